@@ -103,6 +103,11 @@ impl Options {
         self.page_bytes * 192
     }
 
+    /// The most that one bad sector takes: 4 KiB. A store of smaller pages is a model of a smaller disk.
+    pub(crate) fn sector_bytes(&self) -> usize {
+        self.page_bytes.min(4 << 10)
+    }
+
     /// The size up to which a storage tree lies inline. All of such a tree is rehashed when one of
     /// its slots changes, and any larger one takes about 150 bytes of index.
     pub(crate) fn inline_limit(&self) -> usize {

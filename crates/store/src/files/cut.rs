@@ -10,20 +10,37 @@ impl Log {
     /// Removes all that lies after the end of a log that has just been opened. `is_in_last_file` says
     /// whether the file in which it ends has whole writes after that.
     pub(crate) fn cut(&self, is_in_last_file: bool, is_damaged: bool) -> Result<()> {
-        let (folder, end) = (self.folder(), self.end());
+        let folder = self.folder();
+        // If a repair is interrupted, the next needs the note. That counts only while no file lies after the mark.
+        if is_damaged && folder.note()?.is_some() {
+            self.remove_later_files()?;
+            self.shorten_last_file(is_in_last_file)?;
+            return self.move_mark().map(drop);
+        }
         // If the mark cannot be moved, only the files that are about to go make room for a new one.
         // That leaves a sound store sound only if the note tells the next opening not to miss them.
         let is_marked = self.move_mark()?;
         if !is_marked && !is_damaged && !folder.note()?.is_some_and(|note| note.on_trial) {
             return Err(Error::Full);
         }
+        self.remove_later_files()?;
+        if !is_marked {
+            self.make_mark()?;
+        }
+        self.shorten_last_file(is_in_last_file)
+    }
+
+    fn remove_later_files(&self) -> Result<()> {
+        let (folder, end) = (self.folder(), self.end());
         for number in folder.log_numbers()?.into_iter().rev().take_while(|it| *it > end.file) {
             folder.remove(Name::Log(number))?;
             folder.sync()?;
         }
-        if !is_marked {
-            self.make_mark()?;
-        }
+        Ok(())
+    }
+
+    fn shorten_last_file(&self, is_in_last_file: bool) -> Result<()> {
+        let (folder, end) = (self.folder(), self.end());
         let Some(last) = self.files().remove(&end.file).filter(|_| is_in_last_file) else {
             return Ok(());
         };

@@ -71,13 +71,14 @@ impl MarkFile {
 }
 
 impl Folder {
-    /// The note that the mark has now, if that can be read.
+    /// The note that the mark has now, if that and enough of its copies can be read.
     pub(super) fn note(&self) -> Result<Option<Note>> {
         let Some(file) = self.open(Name::Mark)? else { return Ok(None) };
-        Ok(MarkCopies::read(self, &file)?.note())
+        let mark = MarkCopies::read(self, &file)?;
+        Ok(mark.note().filter(|_| mark.are_enough()))
     }
 
-    /// Makes reads of the mark show what the device has, after an attempt to move it has failed.
+    /// Makes reads of the mark show what the device has, after a kill or a failed attempt to move it.
     pub(crate) fn forget_unsynced_mark(&self) -> Result<()> {
         let Some(file) = self.open(Name::Mark)? else { return Ok(()) };
         match file.sync().map_err(Error::from) {

@@ -96,6 +96,8 @@ pub(crate) enum RecordKind {
     SmallCodeLocations,
     /// In the mark, what is known of the last final commit.
     Note,
+    /// Nothing. It keeps two things that stand in for each other out of one sector.
+    Padding,
 }
 
 impl RecordKind {
@@ -114,6 +116,7 @@ impl RecordKind {
             Inventory,
             SmallCodeLocations,
             Note,
+            Padding,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }
@@ -156,6 +159,13 @@ impl Records {
         self.earlier_bytes + start..self.len()
     }
 
+    /// Adds at least so many bytes that say nothing.
+    pub(crate) fn pad(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.push(RecordKind::Padding, |out| out.resize(out.len() + bytes, 0));
+        }
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.earlier_bytes + self.last.len()
     }
@@ -165,6 +175,10 @@ impl Records {
     }
 
     pub(crate) fn append(&mut self, other: Self) {
+        if self.len() == 0 {
+            *self = other;
+            return;
+        }
         self.earlier_bytes = self.len() + other.len();
         self.earlier.push(std::mem::take(&mut self.last));
         self.earlier.extend(other.earlier);

@@ -5,7 +5,8 @@
 //! inventory, and no file from that one on is removed until the next snapshot is complete. The
 //! records that the last inventory lists, and all that follow it, give exactly the index.
 //!
-//! It follows a spare one of the pages alone. Code that comes back is garbage, and changes no root.
+//! A spare one, of the pages alone, has the file before it to itself, and is kept for as long.
+//! Code that comes back is garbage, and changes no root.
 
 use std::collections::BTreeMap;
 
@@ -29,8 +30,8 @@ pub(crate) struct Inventory {
 }
 
 impl Inventory {
-    /// Adds the inventory of `index`, after the spare one.
-    pub(super) fn put(index: &Index, records: &mut Records) {
+    /// Adds the inventory of `index`. The spare one is without its codes.
+    pub(super) fn put(index: &Index, has_codes: bool, records: &mut Records) {
         let add = |offsets: &mut Offsets, Location { start, .. }| {
             offsets.entry(start.file).or_default().push(start.offset)
         };
@@ -39,9 +40,10 @@ impl Inventory {
             page.stored.records().for_each(|record| add(&mut offsets, record));
             true
         });
-        records.push(RecordKind::Inventory, |out| put_offsets(false, &mut offsets, out));
-        index.codes().values().for_each(|record| add(&mut offsets, *record));
-        records.push(RecordKind::Inventory, |out| put_offsets(true, &mut offsets, out));
+        if has_codes {
+            index.codes().values().for_each(|record| add(&mut offsets, *record));
+        }
+        records.push(RecordKind::Inventory, |out| put_offsets(has_codes, &mut offsets, out));
     }
 
     pub(crate) fn take(at: Position, mut body: &[u8]) -> Result<Self, Malformed> {
@@ -61,6 +63,11 @@ impl Inventory {
     /// Whether it says what had become of the record of this kind at `record`.
     pub(crate) fn covers(&self, kind: RecordKind, record: Position) -> bool {
         record < self.at && (self.has_codes || kind != RecordKind::Code)
+    }
+
+    /// Where the last record that it lists in a file starts.
+    pub(crate) fn last_in(&self, file: u32) -> Option<Position> {
+        Some(Position { file, offset: *self.offsets.get(&file)?.last()? })
     }
 
     /// Whether `record` was live when it was written.

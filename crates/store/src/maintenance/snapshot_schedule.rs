@@ -44,6 +44,11 @@ impl SnapshotSchedule {
         self.last.position.file
     }
 
+    /// The first file that cleaning leaves alone.
+    pub(super) fn first_kept_file(&self) -> u32 {
+        Snapshot::spare_file(self.last.position)
+    }
+
     /// The size of the last snapshot.
     pub(super) fn last_bytes(&self) -> u64 {
         self.last.bytes
@@ -65,9 +70,10 @@ impl SnapshotSchedule {
     /// Whether one is being written, or should be begun. `is_bulk` is true in a fast download.
     pub(super) fn is_due(&self, writer: &Writer, pressure: Pressure, is_bulk: bool) -> bool {
         let file_bytes = writer.options().file_bytes;
-        // The head cannot be cleaned, whatever snapshot there is.
+        // A snapshot ends the head. Its garbage is a reason for that only when room has run out.
         let ended = self.tail(writer).count().saturating_sub(1);
-        let garbage_bytes: u64 = self.tail(writer).take(ended).map(FileUse::garbage_bytes).sum();
+        let files = if pressure == Pressure::Critical { ended + 1 } else { ended };
+        let garbage_bytes: u64 = self.tail(writer).take(files).map(FileUse::garbage_bytes).sum();
         let garbage_snapshots =
             if pressure == Pressure::Critical { 1 } else { TAIL_GARBAGE_SNAPSHOTS };
         let tail_snapshots = if is_bulk { BULK_TAIL_SNAPSHOTS } else { TAIL_SNAPSHOTS };
@@ -106,7 +112,6 @@ impl SnapshotSchedule {
     /// Begins one after which no opening reads the last, or any file that the log has now.
     pub(super) fn begin_after_damage(&mut self, writer: &mut Writer) -> Result<()> {
         self.is_damaged = true;
-        writer.start_file()?;
         self.begin(writer)
     }
 

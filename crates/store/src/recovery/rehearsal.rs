@@ -1,5 +1,5 @@
 //! Reading, while the store is open, what its next opening will read: the mark, the snapshot, and all
-//! of the log after that, garbage included. The inventory, which stands in for the snapshot, is read too.
+//! of the log after that, garbage included. The inventories, which stand in for the snapshot, are read too.
 //!
 //! An open store needs none of it, so damage there costs nothing yet. But every command opens the
 //! store and would fail, and the next start would take a repair. So the mark is replaced at once, and
@@ -38,7 +38,12 @@ fn find_damage(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Option<String>> {
         None => Some(Snapshot::NONE.position),
     };
     let Some(start) = start else { return Ok(go_on().then(|| "index".into())) };
-    for number in numbers.into_iter().filter(|number| *number >= start.file) {
+    let first = Snapshot::spare_file(start);
+    // No opening misses that file.
+    if (1..=end.file).contains(&first) && !numbers.contains(&first) {
+        return Ok(Some(format!("{first:08}.log")));
+    }
+    for number in numbers.into_iter().filter(|number| *number >= first) {
         if !is_sound(log, number, end, go_on)? {
             return Ok(go_on().then(|| format!("{number:08}.log")));
         }

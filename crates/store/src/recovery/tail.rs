@@ -14,6 +14,7 @@ use crate::files::{
     Scanner,
 };
 use crate::maintenance::Inventory;
+use crate::meta::{Commit, digest};
 
 /// The files of a log that is being opened.
 pub(super) struct LogFiles {
@@ -49,8 +50,9 @@ impl LogFiles {
                 files.insert(number, file);
             }
         }
-        if !read_only {
+        if !read_only && !files.is_empty() {
             sync_last_file(folder, &files)?;
+            folder.forget_unsynced_mark()?;
         }
         let mut headers = BTreeMap::new();
         for (number, file) in &files {
@@ -127,8 +129,56 @@ impl LogFiles {
         let next = number.checked_add(1).and_then(|next| self.headers.get(&next));
         match next.map(|header| header.position).filter(|end| end.file == number) {
             Some(end) => Ok(end.offset),
-            None => self.last_commit_end(number),
+            None => match self.end_by_next_commit(number)? {
+                Some(end) => Ok(end),
+                None => self.last_commit_end(number),
+            },
         }
+    }
+
+    /// The same if that header cannot be read: the end of the commit that the next commit follows.
+    fn end_by_next_commit(&self, number: u32) -> Result<Option<u32>> {
+        let Some(previous) = self.previous_of_next_commit(number)? else { return Ok(None) };
+        for (&file, _) in self.files.range(..=number).rev() {
+            let followed = |end, body: &[u8]| (digest(body) == previous).then_some(end);
+            if let Some(end) = self.find_commit(file, followed)? {
+                return Ok(Some(if file == number { end } else { HEADER_BYTES }));
+            }
+            if file < number && self.find_commit(file, |_, _| Some(()))?.is_some() {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// [`Commit::previous`] of the first commit after a file, unless a file is missing before that.
+    fn previous_of_next_commit(&self, mut file: u32) -> Result<Option<u64>> {
+        while file < u32::MAX && self.files.contains_key(&(file + 1)) {
+            file += 1;
+            let decode = |_, body: &[u8]| alloy_rlp::decode_exact::<Commit>(body).ok();
+            if let Some(commit) = self.find_commit(file, decode)? {
+                return Ok(Some(commit.previous));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first thing that `look` finds in the commits of a file. It is shown the end and the body of each.
+    fn find_commit<T>(
+        &self,
+        file: u32,
+        look: impl Fn(u32, &[u8]) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let size = u32::try_from(self.files[&file].size()?).unwrap_or(u32::MAX);
+        let mut scanner = self.scan(Position { file, offset: HEADER_BYTES }, size);
+        while let Some(found) = scanner.next()? {
+            if let Found::Record(location, RecordKind::Commit, body) = found
+                && let Some(found) = look(location.end() as u32, body)
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// The end of the last commit of a file that no torn write comes before.
@@ -149,6 +199,15 @@ impl LogFiles {
             }
         }
         Ok(end)
+    }
+
+    /// The offset at which the record at `start` ends, or zero if it cannot be read.
+    pub(super) fn end_of_record(&self, start: Position) -> Result<u32> {
+        let size = u32::try_from(self.files[&start.file].size()?).unwrap_or(u32::MAX);
+        Ok(match self.scan(start, size).next()? {
+            Some(Found::Record(location, ..)) => location.end() as u32,
+            _ => 0,
+        })
     }
 
     /// The last inventory that can be read in a log that ends at `end`.

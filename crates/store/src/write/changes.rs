@@ -60,6 +60,8 @@ pub(crate) struct HeldCopy {
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
     pub records: Records,
+    /// Where in those the first clear record starts.
+    pub first_clear: Option<usize>,
     pub pages: Vec<PageChange>,
     pub reverts: Vec<u8>,
     pub held_copies: Vec<HeldCopy>,
@@ -90,10 +92,21 @@ impl Changes {
 
     /// Drops all that is under a path.
     pub(crate) fn clear(&mut self, tree: Tree, path: Path) {
-        // Twice, so that one flipped bit cannot bring the pages back and so cost a sound root.
-        put_clear(tree, &path, &mut self.records);
+        self.first_clear.get_or_insert(self.records.len());
         put_clear(tree, &path, &mut self.records);
         self.pages.push(PageChange { tree, path, content: Content::Empty, revert: None });
+    }
+
+    /// What goes before its records: a copy of each clear record, at least `gap_bytes` from that.
+    /// So one bad sector cannot bring pages back, and thereby cost a root that is sound.
+    pub(super) fn spare_clears(&self, gap_bytes: usize) -> Records {
+        let mut records = Records::default();
+        let Some(first_clear) = self.first_clear else { return records };
+        for page in self.pages.iter().filter(|page| matches!(page.content, Content::Empty)) {
+            put_clear(page.tree, &page.path, &mut records);
+        }
+        records.pad(gap_bytes.saturating_sub(first_clear));
+        records
     }
 
     /// Notes that a page has a new record and the same leaves.
@@ -130,6 +143,9 @@ impl Changes {
         }
         for (_, record) in &mut other.codes {
             shift(record, self.records.len());
+        }
+        if let Some(first_clear) = other.first_clear {
+            self.first_clear.get_or_insert(self.records.len() + first_clear);
         }
         self.codes.extend(other.codes);
         self.records.append(other.records);

@@ -54,6 +54,8 @@ pub(crate) struct Writer {
     /// The size of all writes since the store was opened, and of the last.
     written_bytes: u64,
     last_write_bytes: u64,
+    /// Whether the next write is the first after one that the opening has left out.
+    follows_torn_write: bool,
 }
 
 impl Writer {
@@ -67,6 +69,10 @@ impl Writer {
         let space = Space::measure(&shared.log, &shared.index.read())?;
         shared.index.write().hide(&meta.orphans);
         let versions = VecDeque::from([Arc::new(shared.index.read().version())]);
+        let end = shared.log.end();
+        let follows_torn_write = space
+            .files()
+            .any(|(number, file)| number == end.file && file.bytes > end.offset.into());
         let shared = Arc::new(shared);
         Ok(Self {
             options,
@@ -80,6 +86,7 @@ impl Writer {
             released_codes: B256Set::default(),
             written_bytes: 0,
             last_write_bytes: 0,
+            follows_torn_write,
         })
     }
 
@@ -171,7 +178,9 @@ impl Writer {
             ));
         }
         let log = &self.shared.log;
-        let mut records = std::mem::take(&mut changes.records);
+        let mut records = changes.spare_clears(self.options.sector_bytes());
+        let spare_bytes = records.len() as u64;
+        records.append(std::mem::take(&mut changes.records));
         let differs =
             |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
         let debt = |change: &DebtChange| AccountDebt {
@@ -180,6 +189,10 @@ impl Writer {
         };
         let added = B256Set::from_iter(changes.codes.iter().map(|(hash, _)| *hash));
         let dropped = B256Set::from_iter(changes.dropped_codes.iter().copied());
+        // Only the new file's header, and this commit, say that the torn write is no part of the log.
+        if std::mem::take(&mut self.follows_torn_write) {
+            records.pad(self.options.sector_bytes().saturating_sub(records.len()));
+        }
         let commit = Commit {
             previous: self.last_commit,
             debts: changes.debts.iter().filter(differs).map(debt).collect(),
@@ -210,7 +223,7 @@ impl Writer {
         self.last_commit = digest;
         self.space.grow_to(log.end());
         changes.branches.sort_by_key(|branch| branch.page);
-        self.adopt(&changes, start, commit);
+        self.adopt(&changes, start.after(spare_bytes), commit);
         Ok(changes.debts)
     }
 

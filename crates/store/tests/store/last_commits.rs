@@ -70,6 +70,24 @@ fn a_flipped_bit_in_the_last_commit_of_a_heal_does_not_cost_the_root_below_it() 
 }
 
 #[test]
+fn a_repair_that_is_interrupted_while_it_takes_back_a_heal_of_several_files_keeps_the_root() {
+    let (mut world, sound) = (World::sized(0, 30, 0), SimFs::default());
+    let mut store = world.import(&sound, options());
+    let base = world.header();
+    for _ in 0..3 {
+        store.replay(&[world.block()], world.header()).unwrap();
+        store.close().unwrap();
+        store = sound.open_store(options()).unwrap();
+    }
+    drop(store);
+    for (path, at) in commits(&sound).into_iter().rev().take(4) {
+        let disk = zeroed(&sound, &path, at);
+        assert_repair_can_be_interrupted(&format!("{path:?}"), &disk);
+        assert_is_repaired_to(&disk, base.clone());
+    }
+}
+
+#[test]
 fn a_bad_sector_under_both_commits_of_the_last_block_does_not_cost_its_root() {
     for is_in_pieces in [false, true] {
         let (mut world, sound) = (World::sized(0, 30, 0), SimFs::default());

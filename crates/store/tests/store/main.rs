@@ -20,6 +20,7 @@ mod pieces;
 mod recovery;
 mod room;
 mod script;
+mod sectors;
 mod single_faults;
 mod snapshots;
 mod space;

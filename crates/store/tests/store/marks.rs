@@ -60,7 +60,7 @@ fn damage_to_the_mark_and_to_the_last_file_is_reported_and_costs_no_later_block(
                 assert!(matches!(disk.open_store(one_file()), Err(Error::Damaged(_))));
                 disk.repair_store(one_file()).unwrap();
                 let base = disk.open_store(one_file()).unwrap().base();
-                assert!(base == store.base() || offset == last_commit, "it is back at {base:?}");
+                assert!(base == store.base(), "it is back at {base:?}");
             });
         }
     }

@@ -1,6 +1,6 @@
 //! A device that fails reads for a while, or for good, and files that vanish with the mark.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use alloy_primitives::Bytes;
 use larkspur_simfs::{Errno, SimFs};
@@ -102,7 +102,9 @@ fn a_repair_of_a_large_store_may_drop_a_sixteenth_of_it() {
         store.write(&Proven::from_codes(vec![Bytes::from(vec![byte; 9 << 20])])).unwrap();
     }
     store.close().unwrap();
-    disk.make_unreadable(Path::new("/state/00000002.log"), 1 << 20..2 << 20);
+    let has_code = |path: &PathBuf| is_log(path) && disk.size(path) > 9 << 20;
+    let second = disk.files().into_iter().filter(has_code).nth(1).unwrap();
+    disk.make_unreadable(&second, 1 << 20..2 << 20);
     let repair = disk.repair_store(Options::default()).unwrap();
     assert!(repair.has_read_all && repair.lost_bytes / (1 << 20) == 9, "{repair}");
 }

@@ -146,6 +146,60 @@ fn a_full_disk_that_copies_on_write_serves_no_block_until_its_mark_has_passed_it
     assert_eq!(open_checked(&disk.copy()).unwrap().head(), Some(world.header()));
 }
 
+/// The header of a file says where the log has left the one before.
+#[test]
+fn a_write_that_was_torn_or_held_back_does_not_come_back_when_the_next_header_rots() {
+    let options = Options { page_bytes: 4_096, ..large_files() };
+    for (is_torn, is_first) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
+        let mut store = world.import(&disk, options.clone());
+        if is_first {
+            drop(store);
+            store = disk.open_store(options.clone()).unwrap();
+        }
+        let earlier_mark = disk.read(Path::new(MARK));
+        world.clone().follow(&mut store).unwrap();
+        drop(store);
+        disk.replace(Path::new(MARK), Some(earlier_mark));
+        if is_torn {
+            let left = last_file(&disk);
+            let records = StoreFile::read(&disk, &left).records;
+            let first_commit = records[records.len() - 2].at.start;
+            disk.replace(&left, Some(disk.read(&left)[..first_commit].to_vec()));
+        }
+        disk.set_full(!is_torn);
+        let mut store = disk.open_store(options.clone()).unwrap();
+        disk.set_full(false);
+        for _ in 0..10 {
+            let empty = world.set(&[], &[]);
+            world.commit(&mut store, empty).unwrap();
+        }
+        drop(store);
+        disk.make_unreadable(&last_file(&disk), 0..4_096);
+        disk.repair_store(options.clone()).unwrap();
+        let head = open_checked(&disk).unwrap().head();
+        assert!(head == Some(world.header()), "torn: {is_torn}, first: {is_first}");
+    }
+}
+
+/// After a kill, a mark that was written and not synced is only in the page cache.
+#[test]
+fn a_block_that_a_full_disk_has_served_after_a_kill_is_not_held_back_after_a_power_cut() {
+    let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
+    let mut store = world.import(&disk, large_files());
+    let ((), moments) = disk.record(|| world.follow(&mut store).unwrap());
+    for (at, killed) in moments.iter().enumerate() {
+        killed.set_full(true);
+        let served = killed.open_store(large_files()).unwrap().head().unwrap();
+        for way in 0..CRASHES.len() {
+            let disk = crashed(killed, way, at);
+            disk.set_full(true);
+            let head = disk.open_store(large_files()).unwrap().head().unwrap();
+            assert!(head.number >= served.number, "it goes back after change {at}, crash {way}");
+        }
+    }
+}
+
 /// Its files have to go before the mark can be moved back from them.
 #[test]
 fn a_trial_that_is_taken_back_on_a_full_disk_that_copies_on_write_leaves_no_damage() {

@@ -41,9 +41,9 @@ fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_aw
     });
 }
 
-/// Follows blocks. After each it flips a bit in the inventories that `choose` picks, of all in the order
-/// of the log, and loses the snapshot too.
-fn lose_snapshot_and_inventories(choose: impl Fn(usize, usize) -> bool) {
+/// Follows blocks. After each it flips a bit in the inventories that `choose` picks, and loses the snapshot
+/// too. `choose` is given a place in the list of them all, which has the file of each in the order of the log.
+fn lose_snapshot_and_inventories(choose: impl Fn(usize, &[&Path]) -> bool) {
     const INVENTORY: u8 = 10;
     let (mut world, sound) = (World::sized(8, 100, 200), SimFs::default());
     let mut store = world.import(&sound, options());
@@ -56,8 +56,9 @@ fn lose_snapshot_and_inventories(choose: impl Fn(usize, usize) -> bool) {
             let found = records.filter(|record| record.payload[0] == INVENTORY);
             inventories.extend(found.map(|record| (path.clone(), record.at.end - 1)));
         }
+        let files = Vec::from_iter(inventories.iter().map(|(path, _)| path.as_path()));
         for (at, (path, offset)) in inventories.iter().enumerate() {
-            if choose(at, inventories.len()) {
+            if choose(at, &files) {
                 disk.flip_bit(path, *offset);
             }
         }
@@ -74,7 +75,13 @@ fn lose_snapshot_and_inventories(choose: impl Fn(usize, usize) -> bool) {
 
 #[test]
 fn the_loss_of_the_snapshot_and_of_the_last_inventory_does_not_cost_the_root() {
-    lose_snapshot_and_inventories(|at, all| at + 1 == all);
+    lose_snapshot_and_inventories(|at, all| at + 1 == all.len());
+}
+
+#[test]
+fn the_loss_of_the_snapshot_and_of_all_inventories_in_one_file_does_not_cost_the_root() {
+    lose_snapshot_and_inventories(|at, files| files.last() == Some(&files[at]));
+    lose_snapshot_and_inventories(|at, files| files.last() != Some(&files[at]));
 }
 
 #[test]
@@ -97,6 +104,19 @@ fn followed() -> SimFs {
         world.follow(&mut store).unwrap();
     }
     disk.copy()
+}
+
+/// The file of the spare inventory has no live records, so an opening does not notice if it is a twin's.
+#[test]
+fn a_header_that_is_a_twins_does_not_hide_what_the_inventory_lists_in_the_file_before() {
+    let (world, disk) = (World::sized(0, 60, 100), SimFs::default());
+    drop(world.import(&disk, Options { file_bytes: 1 << 20, ..options() }));
+    disk.repair_store(options()).unwrap();
+    let second = Path::new("/state/00000002.log");
+    let mut file = StoreFile::read(&disk, second);
+    file.header[4] -= 3_000;
+    file.write(&disk, second);
+    assert_eq!(rebuilt(&disk, &options()).head(), Some(world.header()));
 }
 
 /// Does `harm` under an open store. If a command would then fail, and no page or code is harmed,
