@@ -19,7 +19,7 @@ A heal learnt one level of the trie in a round trip, and all that it asks must b
 
 ## Fix
 
-A heal that ends after half of its root's freshness now counts as a lost pass. The count is kept until one ends within a quarter, or blocks take over. From two on, a pass is *in a hurry*:
+A heal that ends after half of its root's freshness now counts as a lost pass. The count is kept until one ends within [a sixteenth](bug-hurry-ends-too-soon.md), or blocks take over. From two on, a pass is *in a hurry*:
 
 - It *guesses*: it asks at its start for the places that differed in the last two passes, 320 at most (`snap/guesses.rs`). The answers are kept by their hashes, and one is used only when a verified parent names it.
 - A snap/1 peer is asked for all of a small subtree at once, and for the children of a place where we have one leaf or none.
@@ -28,11 +28,11 @@ A heal that ends after half of its root's freshness now counts as a lost pass. T
 These spend bytes, so they apply only to a peer whose replies take at most 1.5 round trips, of at most two seconds, and to a pass with few open nodes. An answer to a guess is charged to the peer's
 [allowance](../docs/design/bound.md#bytes-that-prove-nothing), and credited if it is used. Guesses stop at three quarters of the allowance, so they get no honest peer suspended, and they are never a failure.
 
-Tried and not kept: healing again without the usual wait for blocks, and fewer nodes in a request. The two seeds passed as well without either.
+Tried and not kept: fewer nodes in a request. The two seeds passed as well without it. The usual wait for blocks [was dropped later](bug-vain-waits-for-blocks.md).
 Small subtrees as ranges were [measured earlier](healing-by-nodes.md): each costs a proof.
 
 When this was written, seed 1000000000083 settled in 28 s, and is back in the sweep. Seed 1000000000437 settled in 116 s.
-That one has little to spare: its good heals end 4.3 to 5.9 intervals after their roots, and it needs 6. It failed while peers that hold every answer for 21 s were sent guesses.
+That one had little to spare: its good heals ended 4.3 to 5.9 intervals after their roots, and it needs 6. It failed while peers that hold every answer for 21 s were sent guesses.
 
 ## Cost
 

@@ -377,6 +377,10 @@ impl Engine {
                 self.chain.on_handovers(reply.peer(), *first, &answer);
                 self.on_offers_changed();
             }
+            (Verdict::Refusal, Task::Guesses { pass, places }) => {
+                syncer.accept_guessed(*pass, places, Vec::new(), reply.peer(), self.clock.now());
+                syncer.reconsider_pivot();
+            }
             (Verdict::Refusal, task) => syncer.on_refused(task, self.peers.all().count()),
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
@@ -437,9 +441,13 @@ impl Engine {
     /// Takes the store as far as it can go without another reply.
     fn advance_store(&mut self) {
         let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
-        for (id, bytes) in syncer.take_used_guesses() {
-            if let Some(peer) = self.peers.get_mut(id) {
-                peer.on_guess_used(bytes, now);
+        let guesses = syncer.take_guess_results();
+        for (id, peer) in self.peers.iter_mut() {
+            if let Some(bytes) = guesses.used_bytes.get(&id) {
+                peer.on_guess_used(*bytes, now);
+            }
+            if guesses.missed.contains(&id) {
+                peer.on_guess_missed(now);
             }
         }
         self.peers.review_allowances(now);

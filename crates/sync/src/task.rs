@@ -121,6 +121,8 @@ pub(crate) struct Capacity {
     pub urgent_bytes: usize,
     /// How much it may be asked for that may not be needed. None, if its link or ours is the limit.
     pub spare_bytes: usize,
+    /// Whether it is among those to whom guesses are entrusted.
+    pub takes_guesses: bool,
 }
 
 impl Capacity {

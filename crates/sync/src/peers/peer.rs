@@ -51,6 +51,8 @@ pub(crate) struct Peer {
     was_prompt: bool,
     /// Whether its last answer was the refusal of a root that it should soon have.
     awaits_root: bool,
+    /// When it was last found to have left out a node that was rightly guessed, or was late with guesses.
+    missed_guesses_at: Option<Duration>,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
@@ -75,6 +77,7 @@ impl Peer {
             is_punctual: false,
             was_prompt: false,
             awaits_root: false,
+            missed_guesses_at: None,
             reputation: Reputation::Unknown,
         }
     }
@@ -189,6 +192,14 @@ impl Peer {
         self.on_answer(bytes, 0, now);
     }
 
+    pub(crate) fn on_guess_missed(&mut self, now: Duration) {
+        self.missed_guesses_at = Some(now);
+    }
+
+    pub(crate) fn missed_guesses_at(&self) -> Option<Duration> {
+        self.missed_guesses_at
+    }
+
     /// Notes an answer that verified, and whether it `is_complete`.
     pub(crate) fn on_verified(&mut self, is_complete: bool, elapsed: Duration) {
         self.was_prompt = is_complete && elapsed <= PATIENCE;
@@ -267,6 +278,7 @@ impl Peer {
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.heal_bytes(),
             spare_bytes: self.spare_bytes(now),
+            takes_guesses: false,
         }
     }
 

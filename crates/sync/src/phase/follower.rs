@@ -44,6 +44,8 @@ pub(super) struct Follower {
     caught_up: bool,
     /// When a peer last sent state that verified.
     served_at: Option<Duration>,
+    /// Whether it has waited out its patience for a block, and none has come since.
+    has_waited_in_vain: bool,
 }
 
 impl Follower {
@@ -61,6 +63,7 @@ impl Follower {
             bad_block_after,
             caught_up: false,
             served_at: None,
+            has_waited_in_vain: false,
         }
     }
 
@@ -142,8 +145,14 @@ impl Follower {
         SHORT_PATIENCE + self.root_interval * PATIENCE_ROOTS
     }
 
-    /// Whether a complete store should give up waiting for the next block.
-    pub(super) fn must_heal(&mut self, context: Context<'_>) -> bool {
+    /// Notes that blocks are being applied to the tip, so the next ones are worth waiting for.
+    pub(super) fn on_blocks(&mut self) {
+        self.has_waited_in_vain = false;
+    }
+
+    /// Whether a complete store should give up waiting for the next block. One whose heals `are_late` does not
+    /// wait in vain twice: each root that it waits makes the next heal longer.
+    pub(super) fn must_heal(&mut self, are_late: bool, context: Context<'_>) -> bool {
         let Context { chain, peers, now, is_uplink_thin, .. } = context;
         let Some(head) = &self.tip else {
             self.behind_since.get_or_insert(now);
@@ -177,7 +186,9 @@ impl Follower {
         let passed = newest.number > next
             && peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
         let patience = self.patience() * if is_uplink_thin { JAM_PATIENCE_FACTOR } else { 1 };
+        self.has_waited_in_vain |= waited > patience;
         !newest.is_signed()
+            || (are_late && self.has_waited_in_vain && !is_uplink_thin)
             || self.bad_block_after == Some(head.number)
             || next < headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)

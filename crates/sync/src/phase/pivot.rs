@@ -9,7 +9,8 @@
 //! to expire, while anyone offers a young one.
 //!
 //! A majority that keeps the node from finishing loses its say: over leaving a pivot once it has cut
-//! a heal pass short, and over which is next once a heal has ended far behind.
+//! a heal pass short, and over which is next once a heal has ended far behind. It gets turns
+//! all the same if the others bring no fresh root either (see `waits.rs`).
 
 use std::time::Duration;
 
@@ -131,6 +132,11 @@ impl PivotSelector {
         self.needs_review = true;
     }
 
+    /// Notes that ranges and healing have made the store complete, and whether at a root that `is_fresh`.
+    pub(super) fn on_healed(&mut self, is_fresh: bool) {
+        self.waits.on_healed(is_fresh);
+    }
+
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
         if self.needs_recent_head {
@@ -159,7 +165,10 @@ impl PivotSelector {
         head.is_signed() && (inputs.rolled_to > 0 || inputs.now >= since + self.window)
     }
 
-    fn review(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
+    fn review(&mut self, mut inputs: PivotInputs<'_>) -> Option<Pivot> {
+        if self.waits.is_votes_turn() {
+            inputs.passes_lost = 0;
+        }
         let floor = self.floor(inputs);
         // Peers that are not credible get a vote only if no credible peer offers anything.
         let mut candidates = self.count_votes(inputs, floor, |peer| peer.is_credible(inputs.now));

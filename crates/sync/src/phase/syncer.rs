@@ -1,7 +1,7 @@
 //! Taking an open store to the next root: by blocks if it is complete and they can be had, and
 //! otherwise by ranges and healing toward a pivot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ use crate::jobs::{
 };
 use crate::peers::Peers;
 use crate::requests::Scheduler;
-use crate::snap::{NewWrite, Roll, RollInputs, Roller, SnapSync};
+use crate::snap::{GuessResults, NewWrite, Roll, RollInputs, Roller, SnapSync};
 use crate::task::{Assignment, Capacity, Pivot, Place, Task, TaskSource};
 
 /// Healing starts this long before the download ends.
@@ -335,9 +335,9 @@ impl Syncer {
         self.snap.accept_guessed(pass, places, nodes, from);
     }
 
-    /// The bytes of each peer's answers to guesses that have verified since the last call.
-    pub(crate) fn take_used_guesses(&mut self) -> BTreeMap<PeerId, usize> {
-        self.snap.take_used_guesses()
+    /// What has come of the answers to guesses since the last call.
+    pub(crate) fn take_guess_results(&mut self) -> GuessResults {
+        self.snap.take_guess_results()
     }
 
     /// The next job that reads the store for the heal pass, if there is one.
@@ -455,7 +455,11 @@ impl Syncer {
         } else if let Some(header) = reached {
             return self.declare(header, context);
         }
-        match self.next_blocks(context) {
+        let (blocks, are_late) = (self.next_blocks(context), self.snap.are_heals_late());
+        if blocks.is_some() {
+            self.follower.on_blocks();
+        }
+        match blocks {
             Some((change, last)) if complete => {
                 if self.freshness.admits(&last, context.unix_ms) {
                     self.snap.on_following();
@@ -466,7 +470,7 @@ impl Syncer {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
             Some((change, last)) => self.replay(change, last, now),
-            None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
+            None if complete && !self.follower.must_heal(are_late, context) => self.snap.cancel(),
             None => match reached {
                 Some(header) => self.declare(header, context),
                 None => self.sync(lowest, complete, context),
@@ -631,6 +635,7 @@ impl Syncer {
     fn declare(&mut self, header: TrustedHeader, context: Context<'_>) {
         let age = Duration::from_millis(context.unix_ms.saturating_sub(header.timestamp_ms));
         self.snap.on_healed_at(age.div_duration_f64(self.freshness.0));
+        self.pivot.on_healed(age <= self.freshness.0);
         self.commit(Change::Declare(header), context.now);
     }
 

@@ -3,6 +3,9 @@
 //! An honest peer may be a few roots late, and must then be waited for. But a peer that never delivers can
 //! always seem about to, and each root that the node waits for it makes the heal longer. Until the wait is
 //! over the two look alike. So after each wait that was in vain, more pivots go without one.
+//!
+//! A peer can also deliver, and too late each time. The heals that it keeps a pivot for then end at stale roots,
+//! where a few short passes with the others might have done. Nothing tells which would, so the two take turns.
 
 use larkspur_wire::PeerId;
 
@@ -15,6 +18,10 @@ const FIRST_PIVOTS: u32 = 16;
 /// A late peer that connects afterwards is waited for again within this many.
 const MAX_PIVOTS: u32 = 256;
 
+/// The plain vote gets a turn after this many pivots that were served and brought no fresh root. Heals from a
+/// slow and honest peer get shorter one by one, and need a few in a row.
+const FRUITLESS_PER_TURN: u32 = 4;
+
 /// The current wait, and what the earlier ones have shown.
 #[derive(Debug, Default)]
 pub(super) struct Waits {
@@ -23,9 +30,18 @@ pub(super) struct Waits {
     /// For how many pivots waiting was last given up, and how many of those are left.
     given_up_for: u32,
     pivots_left: u32,
+    /// How many pivots have been served without bringing a fresh root, since the last that did.
+    fruitless: u32,
+    /// For how many more pivots the plain vote has its turn.
+    turn_left: u32,
 }
 
 impl Waits {
+    /// Whether it is the turn of the plain vote, in which no pivot is kept for a few peers.
+    pub(super) fn is_votes_turn(&self) -> bool {
+        self.turn_left > 0
+    }
+
     /// Whether `pivot` is kept for the peers that are `approaching` it.
     pub(super) fn keeps(&mut self, pivot: Pivot, approaching: Vec<PeerId>) -> bool {
         if approaching.is_empty() || self.pivots_left > 0 {
@@ -40,15 +56,34 @@ impl Waits {
     /// Notes that `pivot` is being left before the store is complete.
     pub(super) fn on_left(&mut self, pivot: Pivot, peers: &Peers) {
         self.pivots_left = self.pivots_left.saturating_sub(1);
+        self.turn_left = self.turn_left.saturating_sub(1);
         let Some((_, awaited)) = self.current.take().filter(|(kept, _)| *kept == pivot) else {
             return;
         };
         let mut awaited = awaited.into_iter().filter_map(|id| peers.get(id));
         if awaited.any(|peer| peer.holdings().has_served_from(pivot.number)) {
             self.given_up_for = 0;
+            self.on_fruitless();
         } else {
             self.given_up_for = (self.given_up_for * 4).clamp(FIRST_PIVOTS, MAX_PIVOTS);
             self.pivots_left = self.given_up_for;
+        }
+    }
+
+    /// Notes that a heal has ended, and whether its root `is_fresh`.
+    pub(super) fn on_healed(&mut self, is_fresh: bool) {
+        if is_fresh {
+            self.fruitless = 0;
+        } else {
+            self.on_fruitless();
+        }
+    }
+
+    fn on_fruitless(&mut self) {
+        self.fruitless = self.fruitless.saturating_add(1);
+        if self.fruitless.is_multiple_of(FRUITLESS_PER_TURN) {
+            let turns = self.fruitless / FRUITLESS_PER_TURN;
+            self.turn_left = turns.saturating_mul(FIRST_PIVOTS).min(MAX_PIVOTS);
         }
     }
 }

@@ -37,8 +37,18 @@ pub(super) struct Guesses {
     asked: BTreeSet<Place>,
     /// The answers by their hashes, each with who sent it. Nothing else is known of them.
     nodes: B256Map<(Bytes, PeerId)>,
-    /// The bytes of each peer's answers that have verified, and that it has yet to be credited with.
-    used_bytes: BTreeMap<PeerId, usize>,
+    /// Who has answered for each place that has not been needed yet.
+    answered: BTreeMap<Place, PeerId>,
+    results: GuessResults,
+}
+
+/// What has come of the peers' answers, and has yet to be booked to them.
+#[derive(Debug, Default)]
+pub(crate) struct GuessResults {
+    /// The bytes of each that have verified.
+    pub used_bytes: BTreeMap<PeerId, usize>,
+    /// Those that did not send a node which was rightly guessed.
+    pub missed: BTreeSet<PeerId>,
 }
 
 impl Guesses {
@@ -60,7 +70,7 @@ impl Guesses {
 
     /// Ends a pass. One that was cut short says nothing of the places that it did not reach.
     pub(super) fn end_pass(&mut self, is_finished: bool) {
-        let Self { mut streaks, differing, used_bytes, .. } = std::mem::take(self);
+        let Self { mut streaks, differing, results, .. } = std::mem::take(self);
         if is_finished || streaks.len() + differing.len() > MAX_PLACES {
             streaks.retain(|place, _| differing.contains(place));
         }
@@ -69,7 +79,7 @@ impl Guesses {
             *streak = streak.saturating_add(1);
         }
         self.streaks = streaks;
-        self.used_bytes = used_bytes;
+        self.results = results;
     }
 
     /// Takes up to `most` guesses for one request, leaving out places that the pass has reached.
@@ -91,21 +101,26 @@ impl Guesses {
         }
     }
 
-    /// Keeps what `from` has sent, each with its hash.
-    pub(super) fn insert(&mut self, nodes: Vec<(B256, Bytes)>, from: PeerId) {
+    /// Keeps what `from` has sent for `places`, each with its hash.
+    pub(super) fn insert(&mut self, places: &[Place], nodes: Vec<(B256, Bytes)>, from: PeerId) {
+        self.answered.extend(places.iter().map(|place| (*place, from)));
         self.nodes.extend(nodes.into_iter().map(|(hash, node)| (hash, (node, from))));
     }
 
     /// The answer for `target`, if its node is among those that have been sent.
     pub(super) fn answer(&mut self, target: &Target) -> Option<ProvenDiff> {
-        let (node, from) = self.nodes.remove(&target.node.hash())?;
+        let answered_by = self.answered.remove(&(target.tree, target.path));
+        let Some((node, from)) = self.nodes.remove(&target.node.hash()) else {
+            self.results.missed.extend(answered_by);
+            return None;
+        };
         let mut sent = NodeSet::new(std::slice::from_ref(&node), 1).ok()?;
         let diff = target.verify_nodes(vec![target.path], &mut sent).ok()??;
-        *self.used_bytes.entry(from).or_default() += node.len();
+        *self.results.used_bytes.entry(from).or_default() += node.len();
         Some(diff)
     }
 
-    pub(super) fn take_used_bytes(&mut self) -> BTreeMap<PeerId, usize> {
-        std::mem::take(&mut self.used_bytes)
+    pub(super) fn take_results(&mut self) -> GuessResults {
+        std::mem::take(&mut self.results)
     }
 }

@@ -8,7 +8,7 @@
 //! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). For most of
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
@@ -18,7 +18,7 @@ use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
 use super::frontier::Frontier;
-use super::guesses::Guesses;
+use super::guesses::{GuessResults, Guesses};
 use super::known::KnownNodes;
 use crate::ewma::Ewma;
 use crate::jobs::{Backlog, ReadSketches};
@@ -33,6 +33,9 @@ const NODE_BYTES: f64 = 500.0;
 
 /// A pass with more open nodes than this is limited by its bytes, and hurrying would add to them.
 const MAX_HURRIED_NODES: usize = 1024;
+
+/// Servers look up no more paths than this for one request. An answer that ends far short is a failure.
+const MAX_HURRIED_PATHS: usize = 1024;
 
 /// A branch with this many missing children has dozens of leaves or more. If we have none of them,
 /// ranges are cheaper.
@@ -241,7 +244,7 @@ impl Heal {
         let Some(pass) = self.pass.as_ref().filter(|_| pass == self.last_id) else {
             return Vec::new();
         };
-        self.guesses.insert(nodes, from);
+        self.guesses.insert(places, nodes, from);
         let mut answers = Vec::new();
         for place in places {
             if let Some(target) = pass.frontier.sketched(place)
@@ -261,9 +264,11 @@ impl Heal {
         let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
         let mut nodes = pass.frontier.take(count, self.guesses.asked());
         if nodes.is_empty() {
-            return if is_hurried { self.take_guesses(peer) } else { None };
+            return if is_hurried && peer.takes_guesses { self.take_guesses(peer) } else { None };
         }
-        nodes.iter_mut().for_each(|node| node.is_hurried = is_hurried);
+        if is_hurried {
+            hurry(&mut nodes);
+        }
         let expected = nodes.len() * each;
         let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
         Some(Assignment::new(task, pass.pivot, expected, size))
@@ -282,8 +287,8 @@ impl Heal {
         Some(Assignment::new(task, pass.pivot, expected, peer.urgent_bytes))
     }
 
-    pub(super) fn take_used_guesses(&mut self) -> BTreeMap<PeerId, usize> {
-        self.guesses.take_used_bytes()
+    pub(super) fn take_guess_results(&mut self) -> GuessResults {
+        self.guesses.take_results()
     }
 
     pub(super) fn release_guesses(&mut self, pass: u64, places: &[Place]) {
@@ -352,6 +357,15 @@ impl Heal {
 
     fn current(&mut self, id: u64) -> Option<&mut Pass> {
         self.pass.as_mut().filter(|_| id == self.last_id)
+    }
+}
+
+/// Hurries as many of the `nodes` as one request has room for.
+fn hurry(nodes: &mut [HealNode]) {
+    let mut paths: usize = nodes.iter().map(|node| node.target.paths().len()).sum();
+    for node in nodes {
+        paths += node.target.all_paths().len().saturating_sub(node.target.paths().len());
+        node.is_hurried = paths <= MAX_HURRIED_PATHS;
     }
 }
 

@@ -17,7 +17,7 @@ mod pardons;
 mod ranges;
 mod roll_forward;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
@@ -27,6 +27,7 @@ use larkspur_wire::PeerId;
 use self::debt_limit::DebtLimit;
 use self::debts::DebtQueue;
 use self::doubt::Doubt;
+pub(crate) use self::guesses::GuessResults;
 use self::heal::{Findings, Heal, Healed, Scope};
 pub(crate) use self::pardons::Pardons;
 use self::ranges::Ranges;
@@ -46,6 +47,10 @@ const HURRIED_AFTER_PASSES: u32 = 2;
 /// No more lost passes than this are held against the next heal. A majority of twenty to one has then
 /// lost its say over leaving the pivot.
 const MAX_CARRIED_PASSES: u32 = 4;
+
+/// A heal that ends within this share of its root's freshness would have been in time without the hurry too.
+/// In a state of real size that turns eight round trips into one or two.
+const EARLY_SHARE: f64 = 1.0 / 16.0;
 
 /// A change for the store. The caller must make it the backlog's next write.
 #[derive(Debug)]
@@ -126,9 +131,14 @@ impl SnapSync {
         self.passes_lost
     }
 
-    /// Whether round trips count for more than bytes, because heals have not been ending in time.
+    /// Whether heals have not been ending in time.
+    pub(crate) fn are_heals_late(&self) -> bool {
+        self.passes_lost >= HURRIED_AFTER_PASSES
+    }
+
+    /// Whether a pass is under way for which round trips count for more than bytes.
     pub(crate) fn is_hurried(&self) -> bool {
-        self.passes_lost >= HURRIED_AFTER_PASSES && self.heal.scope().is_some()
+        self.are_heals_late() && self.heal.scope().is_some()
     }
 
     /// Notes that a heal has ended when its root had been fresh for this `share` of the time that it is.
@@ -136,7 +146,7 @@ impl SnapSync {
     pub(crate) fn on_healed_at(&mut self, share: f64) {
         if share > 0.5 {
             self.passes_lost = self.passes_lost.saturating_add(1).min(MAX_CARRIED_PASSES);
-        } else if share > 0.25 {
+        } else if share > EARLY_SHARE {
             self.passes_lost = self.passes_lost.min(MAX_CARRIED_PASSES);
         } else {
             self.passes_lost = 0;
@@ -281,9 +291,9 @@ impl SnapSync {
         findings.liars
     }
 
-    /// The bytes of each peer's answers to guesses that have verified since the last call.
-    pub(crate) fn take_used_guesses(&mut self) -> BTreeMap<PeerId, usize> {
-        self.heal.take_used_guesses()
+    /// What has come of the answers to guesses since the last call.
+    pub(crate) fn take_guess_results(&mut self) -> GuessResults {
+        self.heal.take_guess_results()
     }
 
     /// The next job that reads the store for the heal pass, if there is one.
