@@ -2,9 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, TrustedHeader};
-use larkspur_store::{Error, NextBlock, Reader, Result, Store, Submitted};
+use larkspur_store::{
+    Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
+};
 use larkspur_trie::{HealedSpan, Proven};
 
 use super::SavedBlock;
@@ -19,6 +21,8 @@ pub(crate) enum Change {
     Proven(Vec<Proven>),
     /// Leaves and empty spans that healing has found.
     Healed(Vec<HealedSpan>),
+    /// Nothing changes, but every debt is reported again.
+    ReadDebts,
     /// The store is complete at this header's root, which is to be made durable and held.
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
@@ -78,13 +82,13 @@ impl Held {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     /// Leaves or code were stored.
-    Stored(larkspur_store::Written),
+    Stored(Written),
     /// A validator's block was saved, and the state is as it was.
     Saved,
     /// The store is complete and durable at this header's root.
     Complete(TrustedHeader),
     /// Blocks were replayed durably. If that made the store complete, the last one's header is declared.
-    Replayed { stored: larkspur_store::Written, declared: Option<TrustedHeader> },
+    Replayed { stored: Written, declared: Option<TrustedHeader> },
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
     /// reach that root. The store is still complete at this header.
     WrongRoot(TrustedHeader),
@@ -109,7 +113,11 @@ impl Write {
             | Change::RollForward(blocks, _)
             | Change::Replay(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
             Change::Submitted(block, _) => block.len(),
-            Change::Proven(_) | Change::Healed(_) | Change::Declare(_) | Change::Confirmed(..) => 0,
+            Change::Proven(_)
+            | Change::Healed(_)
+            | Change::ReadDebts
+            | Change::Declare(_)
+            | Change::Confirmed(..) => 0,
         }
     }
 
@@ -118,6 +126,7 @@ impl Write {
         let outcome = match self.0 {
             Change::Proven(proven) => Outcome::Stored(store.write_all(&proven)?),
             Change::Healed(spans) => Outcome::Stored(store.write(&Proven::from_healed(spans))?),
+            Change::ReadDebts => Outcome::Stored(all_debts(store)),
             Change::Declare(header) => {
                 store.declare(header.clone())?;
                 Outcome::Complete(header)
@@ -134,6 +143,21 @@ impl Write {
             }
         };
         Ok(WriteResult { outcome, held: Held::of(store) })
+    }
+}
+
+/// The report of a write that has changed nothing, with all that the store owes.
+fn all_debts(store: &Store) -> Written {
+    let unchanged = |(account, debt): (&B256, &Debt)| DebtChange {
+        account: *account,
+        debt: Some(debt.clone()),
+        proven: false,
+    };
+    Written {
+        root: store.root(),
+        debts: store.debts().map(unchanged).collect(),
+        stored_bytes: store.stored_bytes(),
+        durable: false,
     }
 }
 

@@ -58,10 +58,16 @@ impl Doubt {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use alloy_primitives::B256;
-    use larkspur_trie::Span;
+    use larkspur_store::{Debt, DebtChange, Gaps, Written};
+    use larkspur_trie::{EMPTY_ROOT, Span};
 
     use super::*;
+    use crate::jobs::{Backlog, Change};
+    use crate::snap::SnapSync;
+    use crate::task::{Capacity, Pivot};
 
     fn lie(doubt: &mut Doubt, account: u8, subnet: u8) -> bool {
         let trees = vec![(B256::repeat_byte(account), B256::ZERO)];
@@ -82,5 +88,43 @@ mod tests {
         let mut doubt = Doubt::default();
         let doubted = (1..=255).filter(|subnet| lie(&mut doubt, 0, *subnet));
         assert_eq!(Vec::from_iter(doubted), [3, 9, 21]);
+    }
+
+    #[test]
+    fn a_storage_root_that_is_wrong_in_our_memory_is_read_again_after_a_doubt() {
+        let [root, account, right, flipped] = [1, 2, 4, 5].map(B256::repeat_byte);
+        let debt = |storage_root| Debt {
+            storage_root,
+            local_root: EMPTY_ROOT,
+            gaps: Gaps::all(),
+            code: None,
+        };
+        let mut snap =
+            SnapSync::resume(root, 1, &Gaps::default(), vec![(account, debt(flipped))], 100);
+        let backlog = Backlog::new(1 << 20, Duration::from_secs(1));
+        let peer = Capacity {
+            roots: Some(1..=1),
+            earlier_roots: Default::default(),
+            blocks: None,
+            handovers_from: None,
+            bytes: 1,
+            urgent_bytes: 1,
+            spare_bytes: 0,
+            takes_guesses: false,
+        };
+        snap.set_pivot(Some(Pivot { number: 1, root }), &backlog);
+        for expected in [flipped, right] {
+            while let Some(write) = snap.advance_heal(None, &backlog) {
+                assert!(matches!(write.change, Change::ReadDebts));
+                let debts = vec![DebtChange { account, debt: Some(debt(right)), proven: false }];
+                snap.on_written(Written { root, debts, stored_bytes: 1, durable: false }, 1, None);
+            }
+            let task = snap.take(&peer).unwrap().task;
+            assert_eq!(Vec::from_iter(premises(&task).into_values()), [expected]);
+            snap.release(&task);
+            for subnet in (0..3).map(|it| Subnet::of([10, 0, it, 1].into())) {
+                snap.on_forgery(&task, subnet, &BTreeSet::new());
+            }
+        }
     }
 }

@@ -78,6 +78,8 @@ pub(crate) struct SnapSync {
     passes_lost: u32,
     /// Whether some debt may not be confirmed at the pivot, and no pass has begun to confirm it.
     has_unconfirmed: bool,
+    /// Whether what we remember of the debts may be wrong, and the store has yet to be asked for them.
+    doubts_debts: bool,
     /// Whether the store has leaves from before the pivot, and no pass has begun to heal them.
     has_stale: bool,
     /// Whether healing or the debts get the next request. They take turns, so that debts stay few
@@ -113,6 +115,7 @@ impl SnapSync {
             doubt: Doubt::default(),
             passes_lost: 0,
             has_unconfirmed: false,
+            doubts_debts: false,
             has_stale: false,
             is_heals_turn: true,
             last_accounts_write: 0,
@@ -381,6 +384,7 @@ impl SnapSync {
         self.heal.stop(&mut self.debts);
         self.heal.forget();
         self.debts.forget_confirmations();
+        self.doubts_debts = true;
         self.has_unconfirmed = true;
         self.has_stale = self.stored_bytes > 0;
         true
@@ -394,6 +398,10 @@ impl SnapSync {
         backlog: &Backlog,
     ) -> Option<NewWrite> {
         let pivot = self.pivot?;
+        // A pass compares the store's accounts, and would confirm a storage root that is wrong only here.
+        if std::mem::take(&mut self.doubts_debts) && self.debts.len() > 0 {
+            return Some(NewWrite { change: Change::ReadDebts, bytes: 0, pivot: None });
+        }
         if let Some(healed) = self.heal.advance(&mut self.debts, backlog) {
             return Some(self.write_healed(healed, backlog));
         }
