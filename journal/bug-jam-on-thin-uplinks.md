@@ -1,6 +1,6 @@
 # Followers on thin uplinks fell behind without end
 
-Fixed. [A gang that asks for the blocks](bug-gang-takes-thin-uplinks.md) can still do it.
+Fixed. [A gang that asks for the blocks](bug-gang-takes-thin-uplinks.md) can still do it. [Four flaws in the fix](bug-thin-uplinks-misjudged.md) were mended later.
 
 ## How it showed
 

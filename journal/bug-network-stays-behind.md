@@ -29,7 +29,7 @@ The lab now waits for honest peers to come back from their faults, and fails the
 Two other ways were not taken. Asking for no peers while any block has come lately lets a gang keep a node stale, by feeding it old blocks at the chain's pace.
 Applying the missed blocks together would be much quicker, but the node would then not hold their roots.
 
-Blocks are still kept only in memory. A node that lacks one which no restarted peer has looks for more peers, and heals once others are synced.
+Blocks are still kept only in memory. A node that lacks one which no restarted peer has looks for more peers, and heals once others are synced. That is [open](bug-block-lost-in-an-outage.md).
 
 A node that loses its peers asks for others about two seconds after its last block, however busy its writer was.
 

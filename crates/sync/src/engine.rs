@@ -407,9 +407,11 @@ impl Engine {
             }
             (Verdict::Blocks(blocks), _) => {
                 let now = self.clock.now();
-                let took = (now - reply.asked_at()) / blocks.len().max(1) as u32;
-                let behind = self.chain.lag_without(&blocks);
-                self.announcer.on_blocks_received(reply.peer(), took, behind, now);
+                let count = blocks.len().max(1);
+                let took = (now - reply.asked_at()) / count as u32;
+                let bytes = (reply.bytes() / count) as u64;
+                let (behind, headers) = (self.chain.lag_without(&blocks), self.chain.headers());
+                self.announcer.on_blocks_received(reply.peer(), took, bytes, behind, headers, now);
                 for (header, block) in blocks {
                     syncer.on_block(&header, self.clock.now());
                     self.chain.insert_block(header, block);
@@ -468,7 +470,7 @@ impl Engine {
 
     fn announce(&mut self) {
         let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
-        let state_bytes = self.syncer.as_ref().and_then(Syncer::served_bytes);
+        let state_bytes = self.syncer.as_ref().and_then(Syncer::state_bytes);
         let offer = Offer { roots, blocks: self.chain.blocks().numbers(), state_bytes };
         let (headers, now) = (self.chain.headers(), self.clock.now());
         let since = now.saturating_sub(self.config.network.root_interval);

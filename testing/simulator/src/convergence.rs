@@ -44,7 +44,10 @@ impl Convergence {
         Self {
             calm: setup.calm,
             by_blocks: is_prompt && !setup.root_source && setup.peers[0].has_blocks,
-            must_be_near: is_prompt && (setup.root_source || setup.peers[0].has_blocks),
+            must_be_near: is_prompt
+                && (setup.root_source
+                    || setup.peers[0].has_blocks
+                    || setup.must_be_near_without_blocks),
             calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
             steady_roots: 0,
             followed_roots: vec![0; setup.joiners.len()],

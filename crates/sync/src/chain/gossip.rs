@@ -54,6 +54,9 @@ const MIN_UPLINK_RATE: f64 = 500_000.0;
 /// However slow that is, a root interval has this many turns, once our uplink has been quick.
 const MIN_TURNS: u32 = 8;
 
+/// A block's size is compared with those of this many of the newest.
+const RECENT_BLOCKS: usize = 8;
+
 /// What a node offers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Offer {
@@ -69,6 +72,11 @@ impl Offer {
 
     fn newest_block(&self) -> Option<u64> {
         self.blocks.as_ref().map(|blocks| *blocks.end())
+    }
+
+    /// Whether its sender has a whole state. After a restart it serves no root until it has caught up.
+    fn has_state(&self) -> bool {
+        self.roots.is_some() || self.state_bytes.is_some()
     }
 
     /// Whether its sender has no more need of block `number`.
@@ -128,11 +136,13 @@ struct Listener {
 }
 
 impl Listener {
-    /// The first of our `blocks` that it must wait for on a thin uplink. A joiner waits only for the newest.
+    /// The first of our `blocks` that it must wait for on a thin uplink. A joiner waits only for the newest,
+    /// and so does a restarted peer until its blocks show how far it has come.
     fn next_block(&self, blocks: &RangeInclusive<u64>) -> u64 {
-        let first = match self.theirs.newest_root() {
-            Some(root) => root.saturating_add(1).max(*blocks.start()),
-            None => *blocks.end(),
+        let first = match (self.theirs.newest_root(), self.theirs.newest_block()) {
+            (Some(root), _) => root.saturating_add(1).max(*blocks.start()),
+            (None, Some(block)) if self.theirs.has_state() => block.max(*blocks.start()),
+            (None, _) => *blocks.end(),
         };
         let has_first = self.theirs.blocks.as_ref().filter(|theirs| theirs.contains(&first));
         has_first.map_or(first, |theirs| theirs.end().saturating_add(1))
@@ -167,7 +177,7 @@ impl Listener {
             self.newest_header = newest;
             self.lacks_header_since = None;
         }
-        if self.is_sending && self.told.as_ref().is_some_and(|told| told.roots.is_some()) {
+        if self.is_sending && self.told.as_ref().is_some_and(Offer::has_state) {
             return;
         }
         self.awaits_receipt = false;
@@ -238,21 +248,25 @@ impl Announcer {
     ) {
         // A joiner's own link is full, so it shows nothing about ours.
         let theirs = self.listeners.get(&peer).map(|listener| &listener.theirs);
-        if theirs.is_some_and(|it| it.roots.is_some() && !it.covers(number)) {
-            let bytes = headers.get(number).map_or(0, |header| header.block_bytes);
-            self.uplink.on_sending(peer, Sending { number, bytes, since: now });
+        if theirs.is_some_and(|it| it.has_state() && !it.covers(number)) {
+            let bytes = headers.get(number).map(|header| header.block_bytes);
+            let is_small = bytes.is_some_and(|bytes| is_small(bytes, headers));
+            self.uplink.on_sending(peer, Sending { number, is_small, since: now });
         }
     }
 
-    /// Notes that `peer` has sent us blocks, how long each `took`, and how far we were `behind` without them.
+    /// Notes that `peer` has sent us blocks, how long each `took` and how many `bytes` it had, and how far
+    /// we were `behind` without them.
     pub(crate) fn on_blocks_received(
         &mut self,
         peer: PeerId,
         took: Duration,
+        bytes: u64,
         behind: u64,
+        headers: &Headers,
         now: Duration,
     ) {
-        self.uplink.on_fetched(peer, took, behind, now);
+        self.uplink.on_fetched(peer, took, is_small(bytes, headers), behind, now);
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.awaits_receipt = true;
         }
@@ -443,6 +457,12 @@ fn turn_time(bytes: u64, peer_rate: Option<u64>) -> Duration {
     Duration::from_secs_f64(bytes as f64 / rate.max(MIN_UPLINK_RATE))
 }
 
+/// Whether two recent blocks are over twice as large as `bytes`. One alone is soon over, and jams nothing.
+fn is_small(bytes: u64, headers: &Headers) -> bool {
+    let recent = headers.window().rev().take(RECENT_BLOCKS);
+    recent.filter(|header| header.block_bytes / 2 > bytes).count() >= 2
+}
+
 fn newest_signed(headers: &Headers) -> Option<u64> {
     headers.newest().filter(|newest| newest.is_signed()).map(|newest| newest.number)
 }
@@ -490,8 +510,19 @@ mod tests {
     }
 
     impl Node {
-        /// It and its peers are at block 10, and have told each other so.
+        /// It and its peers are at block 10, and have told each other so. An earlier peer got that quickly.
         fn new(peers: u64) -> Self {
+            let mut node = Self::untimed(peers);
+            node.announcer.add_peer(peers, dialled(peers));
+            node.announcer.on_offer(peers, offer(9, 9), Duration::ZERO);
+            node.announcer.on_block_sent(peers, 10, &node.headers, Duration::ZERO);
+            node.announcer.on_offer(peers, offer(10, 10), Duration::ZERO);
+            node.announcer.remove_peer(peers);
+            node
+        }
+
+        /// The same, but it has never sent a block.
+        fn untimed(peers: u64) -> Self {
             let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 128");
             let mut announcer = Announcer::new(&Config::new(network.unwrap()));
             let mut headers = Headers::new(128, Freshness(Duration::MAX));
@@ -501,12 +532,6 @@ mod tests {
                 announcer.add_peer(peer, dialled(peer));
                 announcer.on_offer(peer, offer(10, 10), Duration::ZERO);
             }
-            // An earlier peer got a block quickly.
-            announcer.add_peer(peers, dialled(peers));
-            announcer.on_offer(peers, offer(9, 9), Duration::ZERO);
-            announcer.on_block_sent(peers, 10, &headers, Duration::ZERO);
-            announcer.on_offer(peers, offer(10, 10), Duration::ZERO);
-            announcer.remove_peer(peers);
             let mut node = Self { announcer, headers };
             assert_eq!(node.told(&offer(10, 10), 0).len() as u64, peers);
             node
@@ -525,6 +550,13 @@ mod tests {
         let mut node = Node::new(50);
         let counts = [0, 99, 100, 300, INTERVAL_MS].map(|ms| node.told(&offer(10, 11), ms).len());
         assert_eq!(counts, [1, 0, 1, 2, 46]);
+    }
+
+    #[test]
+    fn before_any_block_has_been_quick_turns_are_longer_and_still_all_hear_within_an_interval() {
+        let mut node = Node::untimed(50);
+        let counts = [0, 499, 500, INTERVAL_MS].map(|ms| node.told(&offer(10, 11), ms).len());
+        assert_eq!(counts, [1, 0, 1, 48]);
     }
 
     #[test]

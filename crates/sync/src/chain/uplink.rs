@@ -4,9 +4,11 @@
 //! that it has it. The blocks that we fetch count too, so that we know of a jam before we add to it.
 //!
 //! A gang can be as slow as it likes. So only peers that we dialled count, nearly two thirds of those must
-//! have been slow, and any peer to which a block gets quickly refutes them all.
+//! have been slow, and any peer to which a block gets quickly refutes them all. But a peer can also say that
+//! a block has come when it has not. So if most of those that we dialled have been slow, it takes a few
+//! to refute them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_wire::{PeerId, Subnet};
@@ -35,16 +37,22 @@ const MAX_SWAMPED_TURN_SHARE: f64 = 2.0;
 /// could otherwise keep honest peers from counting.
 const FORGET_ROOTS: u32 = 16;
 
+/// The uplink is *swamped* only if peers in this many subnets are slow, since fewer may have thin links of
+/// their own. As many must then be quick to refute them.
+const LEAST_WITNESSES: usize = 3;
+
 /// How long blocks have taken between us and each peer.
 #[derive(Debug)]
 pub(super) struct Uplink {
     root_interval: Duration,
     links: BTreeMap<PeerId, Link>,
-    /// The size of the last block that was slow to send. A far smaller one refutes nothing.
-    slow_bytes: u64,
     forgot_at: Option<Duration>,
     has_been_quick: bool,
     is_thin: bool,
+    /// Whether most of the peers that we dialled were slow at the last review.
+    is_swamped: bool,
+    /// The subnets to which blocks have got quickly since the last refutation.
+    refuters: BTreeSet<Subnet>,
 }
 
 #[derive(Debug)]
@@ -59,7 +67,8 @@ struct Link {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sending {
     pub number: u64,
-    pub bytes: u64,
+    /// Whether it is far smaller than other recent blocks. It then shows nothing by being quick.
+    pub is_small: bool,
     pub since: Duration,
 }
 
@@ -68,10 +77,11 @@ impl Uplink {
         Self {
             root_interval,
             links: BTreeMap::new(),
-            slow_bytes: 0,
             forgot_at: None,
             has_been_quick: false,
             is_thin: false,
+            is_swamped: false,
+            refuters: BTreeSet::new(),
         }
     }
 
@@ -94,11 +104,17 @@ impl Uplink {
     pub(super) fn on_offer(&mut self, peer: PeerId, offer: &Offer, now: Duration) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let Some(sent) = link.sending.take_if(|it| offer.covers(it.number)) else { return };
-        let (took, slow) = (now - sent.since, self.root_interval / SLOW_PARTS);
+        let took = now - sent.since;
+        if sent.is_small && took <= self.root_interval / SLOW_PARTS {
+            return;
+        }
         link.took = Some(took);
-        if took > slow {
-            self.slow_bytes = sent.bytes;
-        } else if took <= self.root_interval / QUICK_PARTS && sent.bytes >= self.slow_bytes / 2 {
+        if took > self.root_interval / QUICK_PARTS {
+            return;
+        }
+        self.refuters.insert(link.connection.subnet);
+        if !self.is_swamped || self.refuters.len() >= LEAST_WITNESSES {
+            self.refuters.clear();
             self.has_been_quick = true;
             for link in self.links.values_mut() {
                 link.took = link.took.map(|before| before.min(took));
@@ -107,8 +123,18 @@ impl Uplink {
     }
 
     /// Notes how long `peer` `took` to send us a block, and by how many roots we were `behind` without it.
-    pub(super) fn on_fetched(&mut self, peer: PeerId, took: Duration, behind: u64, now: Duration) {
+    pub(super) fn on_fetched(
+        &mut self,
+        peer: PeerId,
+        took: Duration,
+        is_small: bool,
+        behind: u64,
+        now: Duration,
+    ) {
         let slow = self.root_interval / SLOW_PARTS;
+        if is_small && took <= slow {
+            return;
+        }
         // No gang can put us this far behind on a network that is quick.
         if took > slow
             && behind >= QUIET_ROOTS.into()
@@ -151,7 +177,7 @@ impl Uplink {
             (link.connection.subnet, link.took.max(waited))
         };
         let times = || self.links.values().filter(|link| link.connection.dialled).map(time);
-        self.is_thin = false;
+        (self.is_thin, self.is_swamped) = (false, false);
         // This spares most nodes the sorting.
         if times().all(|(_, time)| time <= Some(limit)) {
             return None;
@@ -160,6 +186,9 @@ impl Uplink {
         let usual = quantile(by_subnet(known.collect()), GANG_SHARE)?.filter(|it| *it > limit)?;
         self.is_thin = true;
         let most_are_slow = quantile(by_subnet(times().collect()), 0.5)? > Some(limit);
+        let slow = times().filter(|(_, time)| *time > Some(limit));
+        let witnesses: BTreeSet<_> = slow.map(|(subnet, _)| subnet).collect();
+        self.is_swamped = most_are_slow && witnesses.len() >= LEAST_WITNESSES;
         let share = if most_are_slow { MAX_SWAMPED_TURN_SHARE } else { MAX_TURN_SHARE };
         Some(usual.mul_f64(TURN_FACTOR).min(self.root_interval.mul_f64(share)))
     }

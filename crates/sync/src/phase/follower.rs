@@ -25,6 +25,9 @@ pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 /// larger than the blocks, so a network that turned to healing would never catch up.
 const JAM_PATIENCE_FACTOR: u32 = 8;
 
+/// A jam loses ground before it clears. So it is waited for again if the lag is this far below its worst.
+const JAM_GAIN_ROOTS: u64 = 3;
+
 /// The state of following.
 #[derive(Debug)]
 pub(super) struct Follower {
@@ -37,6 +40,8 @@ pub(super) struct Follower {
     behind_since: Option<Duration>,
     /// The least lag since the store fell more than `PATIENCE_ROOTS` behind, and when it got to that.
     least_lag: Option<(u64, Duration)>,
+    /// The greatest lag since then.
+    worst_lag: u64,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -60,6 +65,7 @@ impl Follower {
             healed_to: None,
             behind_since: None,
             least_lag: None,
+            worst_lag: 0,
             bad_block_after,
             caught_up: false,
             served_at: None,
@@ -170,13 +176,10 @@ impl Follower {
             return false;
         };
         let waited = now - *self.behind_since.get_or_insert(now);
-        // Blocks that trickle in at the chain's own pace would keep it far behind for ever.
-        let lag = newest.number - head.number;
-        let least = self.least_lag.filter(|(least, _)| *least <= lag).unwrap_or((lag, now));
-        self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some(least);
-        let not_gaining_for = self.least_lag.map_or(Duration::ZERO, |(_, since)| now - since);
-        let next = head.number.saturating_add(1);
-        let offered = if self.caught_up || is_uplink_thin {
+        let (head, next) = (head.number, head.number.saturating_add(1));
+        // A single slow peer can make the uplink seem thin. It is no jam if the others have no block to send.
+        let is_jam = is_uplink_thin && !peers.many_have_skipped(next);
+        let offered = if self.caught_up || is_jam {
             peers.all().any(|peer| peer.holdings().will_offer_block(next))
         } else {
             peers.first_common_block(next, now) == Some(next)
@@ -185,14 +188,36 @@ impl Follower {
         // Anyone can claim a later root, so its header must be known too.
         let passed = newest.number > next
             && peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
-        let patience = self.patience() * if is_uplink_thin { JAM_PATIENCE_FACTOR } else { 1 };
+        let patience = self.patience() * if is_jam { JAM_PATIENCE_FACTOR } else { 1 };
+        let lag = newest.number - head;
+        let mut not_gaining_for = self.not_gaining_for(lag, now);
+        if is_jam && not_gaining_for > patience && self.worst_lag - lag >= JAM_GAIN_ROOTS {
+            self.least_lag = None;
+            not_gaining_for = Duration::ZERO;
+        }
         self.has_waited_in_vain |= waited > patience;
         !newest.is_signed()
-            || (are_late && self.has_waited_in_vain && !is_uplink_thin)
-            || self.bad_block_after == Some(head.number)
+            || (are_late && self.has_waited_in_vain && !is_jam)
+            || self.bad_block_after == Some(head)
             || next < headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)
             || waited.max(not_gaining_for) > patience
+    }
+
+    /// For how long the store has been far behind without getting nearer, now that it is `lag` roots behind.
+    /// Blocks that trickle in at the chain's own pace would keep it there for ever.
+    fn not_gaining_for(&mut self, lag: u64, now: Duration) -> Duration {
+        match self.least_lag {
+            Some((least, since)) if least <= lag => {
+                self.worst_lag = self.worst_lag.max(lag);
+                now - since
+            }
+            _ => {
+                self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some((lag, now));
+                self.worst_lag = lag;
+                Duration::ZERO
+            }
+        }
     }
 
     /// Notes that the store has become complete at a newer root.

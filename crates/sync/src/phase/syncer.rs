@@ -150,9 +150,9 @@ impl Syncer {
         if self.readiness.is_ready() { self.held.numbers.clone() } else { None }
     }
 
-    /// The size of the state that peers may ask us for.
-    pub(crate) fn served_bytes(&self) -> Option<u64> {
-        if self.readiness.is_ready() { self.held.stored_bytes } else { None }
+    /// The size of the state that peers may ask us for, or that we are catching up from after a restart.
+    pub(crate) fn state_bytes(&self) -> Option<u64> {
+        if self.readiness.is_ready() || self.is_complete() { self.held.stored_bytes } else { None }
     }
 
     pub(crate) fn on_files_checked(&mut self) {

@@ -428,8 +428,7 @@ impl Joiner {
                     Err(Error::Full) => return self.on_full_disk(),
                     event => event.unwrap(),
                 };
-                // A whole network makes too many writes for this, and none of a new kind.
-                if matches!(event, Event::Written(_)) && self.sent.is_none() {
+                if matches!(event, Event::Written(_)) {
                     self.assert_invariant(chain);
                 }
                 self.handle(event);

@@ -1,16 +1,16 @@
 //! A network of followers that get their blocks from each other, over uplinks with little to spare.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use larkspur_sync::{Connection, Event, PeerId, Subnet};
-use larkspur_wire::{Class, Gossip, Raw, Request};
+use larkspur_wire::{Class, Gossip, Raw, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
 use crate::chain::{Chain, GIANT};
-use crate::joiner::{Joiner, TURN};
+use crate::joiner::{Exchange, Joiner, TURN};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const ONE_WAY: Duration = Duration::from_millis(30);
@@ -33,6 +33,7 @@ type Queue = VecDeque<(usize, Raw)>;
 struct Follower {
     node: Joiner,
     queues: BTreeMap<PeerId, Queue>,
+    dialled: BTreeSet<PeerId>,
     /// The newest root that it has been complete at.
     reached: u64,
 }
@@ -46,6 +47,10 @@ struct Network {
     posers: Vec<PeerId>,
     /// Whether they also ask for each block that they are offered, and never read it.
     posers_ask: bool,
+    /// Whether they then say at once that it has come.
+    posers_fake_receipts: bool,
+    /// Of so many blocks only one is large.
+    large_block_every: usize,
     /// When each message arrives, its sender and its recipient.
     on_the_way: VecDeque<(Duration, PeerId, PeerId, Raw)>,
     now: Duration,
@@ -70,12 +75,20 @@ impl Network {
             node.finish(&chain);
             node.disconnect(SERVER);
             node.sent = Some(Vec::new());
-            Follower { node, queues: BTreeMap::new(), reached: 1 }
+            Follower { node, queues: BTreeMap::new(), dialled: BTreeSet::new(), reached: 1 }
         };
         let followers = (0..FOLLOWERS).map(follower).collect();
-        let (posers, posers_ask, on_the_way, now) = Default::default();
-        let mut network =
-            Self { chain, followers, load_percent, posers, posers_ask, on_the_way, now };
+        let mut network = Self {
+            chain,
+            followers,
+            load_percent,
+            posers: Vec::new(),
+            posers_ask: false,
+            posers_fake_receipts: false,
+            large_block_every: 1,
+            on_the_way: VecDeque::new(),
+            now: Duration::ZERO,
+        };
         let mut rng = StdRng::seed_from_u64(0);
         for from in (0..FOLLOWERS / 2).flat_map(|_| 0..FOLLOWERS) {
             let known = &network.followers[from as usize].queues;
@@ -100,9 +113,27 @@ impl Network {
 
     fn connect(&mut self, follower: PeerId, peer: PeerId, dialled: bool) {
         let subnet = Subnet::of([10, 1, peer as u8, 1].into());
-        let Follower { node, queues, .. } = &mut self.followers[follower as usize];
-        node.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled }));
-        queues.insert(peer, Queue::new());
+        let follower = &mut self.followers[follower as usize];
+        follower.node.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled }));
+        follower.queues.insert(peer, Queue::new());
+        if dialled {
+            follower.dialled.insert(peer);
+        }
+    }
+
+    /// Cuts the power of all for so many `roots`. Each then has the same peers again.
+    fn restart_after(&mut self, roots: u32) {
+        for _ in 0..roots {
+            self.make_block();
+            self.now += INTERVAL;
+        }
+        self.on_the_way.clear();
+        for id in 0..FOLLOWERS {
+            let Follower { node, queues, dialled, .. } = &mut self.followers[id as usize];
+            node.crash();
+            let peers = Vec::from_iter(queues.keys().map(|peer| (*peer, dialled.contains(peer))));
+            peers.into_iter().for_each(|(peer, dialled)| self.connect(id, peer, dialled));
+        }
     }
 
     fn send(&mut self, from: PeerId, to: PeerId, raw: Raw) {
@@ -111,7 +142,12 @@ impl Network {
 
     fn make_block(&mut self) {
         self.chain.unix_ms = self.now.as_millis() as u64;
-        change(&mut self.chain);
+        if self.chain.blocks.len().is_multiple_of(self.large_block_every) {
+            change(&mut self.chain);
+        } else {
+            self.chain.change_every(100);
+            self.chain.window = 0..=self.chain.head().number;
+        }
         let headers = Gossip::Headers(vec![self.chain.head().signed().clone()]);
         let blocks = Some(self.chain.window.clone());
         let holding = Gossip::Holding { roots: None, blocks, state_bytes: None };
@@ -152,6 +188,11 @@ impl Network {
             let request = Request::GetBlocks { first: *reached, count: 1, bytes: u64::MAX };
             let chain = node.engine.chain();
             chain.on_answered(poser, &chain.answer(&request).unwrap());
+            if self.posers_fake_receipts {
+                let (roots, blocks) = (Some(0..=*reached), Some(0..=*reached));
+                let receipt = Gossip::Holding { roots, blocks, state_bytes: None };
+                self.send(poser, follower, receipt.encode());
+            }
         }
     }
 
@@ -163,7 +204,7 @@ impl Network {
         let turns = INTERVAL.div_duration_f64(TURN) as usize;
         let uplink_bytes = self.chain.blocks[1].len() * 100 / self.load_percent / turns;
         for from in 0..FOLLOWERS {
-            let Follower { node, queues, reached } = &mut self.followers[from as usize];
+            let Follower { node, queues, reached, .. } = &mut self.followers[from as usize];
             node.unix_ms = self.now.as_millis() as u64;
             node.turn(&self.chain, |_| true);
             if let Some(number) = node.store().head().map(|head| head.number)
@@ -264,10 +305,93 @@ fn a_gang_that_asks_for_blocks_and_never_gets_them_does_not_make_quick_uplinks_s
 }
 
 #[test]
+fn followers_on_thin_uplinks_come_back_from_an_outage_of_them_all() {
+    let mut network = Network::new(33);
+    network.worst_lag(5);
+    while network.followers.iter().any(|it| it.reached < network.chain.head().number) {
+        network.turn();
+    }
+    network.restart_after(10);
+    network.worst_lag(75);
+    network.assert_lag(5, 3);
+}
+
+#[test]
+fn small_blocks_between_large_ones_do_not_make_thin_uplinks_seem_quick() {
+    let mut network = Network::new(33);
+    network.worst_lag(5);
+    network.load_percent = 50;
+    network.large_block_every = 2;
+    network.assert_lag(25, 7);
+}
+
+#[test]
+fn one_peer_that_fakes_its_receipts_does_not_make_thin_uplinks_seem_quick() {
+    let mut network = Network::new(33);
+    network.add_posers(1);
+    (network.posers_ask, network.posers_fake_receipts) = (true, true);
+    network.worst_lag(40);
+    network.assert_lag(5, 3);
+}
+
+#[test]
+fn one_peer_that_is_slow_with_blocks_does_not_keep_a_node_from_healing_while_it_is_fresh() {
+    const SLOW: PeerId = 9;
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 3, |_| {});
+    joiner.finish(&chain);
+    joiner.connect_quietly(SLOW);
+    // The others hold every root, and have no blocks.
+    let next_root = |chain: &mut Chain, joiner: &mut Joiner| {
+        (chain.unix_ms, joiner.unix_ms) = (joiner.unix_ms + 1_000, joiner.unix_ms + 1_000);
+        chain.change_every(100);
+        chain.window = 0..=chain.head().number;
+        let (roots, blocks) = (Some(chain.window.clone()), Some(chain.window.clone()));
+        joiner.gossip(SLOW, &Gossip::Holding { roots, blocks, state_bytes: None });
+    };
+    let from_others = |exchange: &mut Exchange| exchange.peer != SLOW;
+    next_root(&mut chain, &mut joiner);
+    joiner.run_for(&chain, Duration::from_millis(600), from_others);
+    let mut late = joiner.withheld.pop().unwrap();
+    let block = (chain.head().signed().clone(), chain.blocks[1].clone());
+    late.response = Response::Blocks(vec![block]);
+    joiner.deliver(late);
+    joiner.run_for(&chain, Duration::from_millis(400), from_others);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+
+    for _ in 0..40 {
+        next_root(&mut chain, &mut joiner);
+        joiner.run_for(&chain, Duration::from_secs(1), from_others);
+        assert!(joiner.synced_at().is_some(), "it is stale at root {}", chain.head().number);
+    }
+}
+
+#[test]
 #[should_panic(expected = "a follower was")]
 fn known_issue_a_gang_that_asks_for_every_block_does_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
     network.add_posers(10);
     network.posers_ask = true;
     network.assert_lag(30, 7);
+}
+
+#[test]
+#[should_panic(expected = "a follower was")]
+fn known_issue_a_gang_that_fakes_its_receipts_does_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(6);
+    (network.posers_ask, network.posers_fake_receipts) = (true, true);
+    network.assert_lag(20, 7);
+}
+
+#[test]
+#[should_panic(expected = "a follower has not moved")]
+fn known_issue_followers_that_were_a_block_behind_at_an_outage_of_all_go_on() {
+    let mut network = Network::new(33);
+    network.worst_lag(5);
+    let head = network.chain.head().number;
+    assert!(network.followers.iter().any(|it| it.reached < head));
+    network.restart_after(10);
+    network.worst_lag(20);
+    assert!(network.followers.iter().all(|it| it.reached > head), "a follower has not moved");
 }
