@@ -24,6 +24,16 @@ With the engine still stepping twenty times a second, one run took 164 s.
 It was run four more times once [thin uplinks](bug-jam-on-thin-uplinks.md) had turns of their own, on a busy machine. All were back after 151 s and 138 s, from loads of 53 to 78% and 72 to 80%.
 From a load of 64 to 69%, seven were not synced after 180 s. The median lag was 1 by then, but the last node had made no progress since its restart. One run had no time to spare, at 88%.
 
+Then the versions from before and after those turns ran side by side, on two cores each. The second time they swapped cores, and the later one had [four flaws mended](bug-thin-uplinks-misjudged.md).
+
+| | before: load, and time to come back | after |
+|---|---|---|
+| first | 55 to 58%, 111 s | 64 to 67%, 170 s |
+| second | 52 to 67%, 140 s | 63 to 78%, 129 s |
+
+The node that made no progress is not new: both runs of the earlier version had one, and neither of the later. The later version's load was higher both times, mostly in the store's writer, and why was not found.
+Nearly every node takes its want of processor time for a thin uplink after the restart, for up to about 50 s.
+
 The lab now waits for honest peers to come back from their faults, and fails the run if one does not.
 
 Two other ways were not taken. Asking for no peers while any block has come lately lets a gang keep a node stale, by feeding it old blocks at the chain's pace.
