@@ -58,6 +58,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The worst gang is searched for, not scripted](searching-for-gangs.md)
 - [The bound was attacked by someone who had not built it](attacking-the-bound.md) (partly replaced)
 - [Which of the admitted attacks can stop a node](slowing-or-stopping.md)
+- [A second attack on discovery and connections](attacking-the-network-again.md) (partly replaced)
 - [Each special case of the scheduler was switched off and measured](fewer-mechanisms.md)
 - [A slow link is left to a few peers](slow-links.md)
 - [Healing fetches single nodes, not small ranges](healing-by-nodes.md) (partly replaced)
@@ -91,7 +92,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [On a fast link, half of a joiner's memory is the allocator's](a-joiners-memory.md)
 - [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
 - [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
-- [A heal over a held root is provisional](provisional-heals.md)
+- [A heal over a held root is provisional](provisional-heals.md) (partly replaced)
 - [Damage costs a page, and a synced mark tells it from a torn write](damage-costs-a-page.md) (partly replaced)
 - [Cleaning, and collecting code](cleaning.md) (partly replaced)
 - [One bound on the data folder, which the cleaner enforces](a-bound-on-the-disk.md)
@@ -151,6 +152,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
 - [The promises, checked from outside](outside-check.md)
+- [Suspicions, and what became of them](suspicions.md)
 - [A review of the store, the engine and the driver](review-of-the-core.md) (replaced)
 - [The tests of the promises were made to fail](planted-bugs.md)
 - [Mutants of the verifier, header trust, the store's recovery and readiness](mutants.md)
@@ -182,17 +184,18 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
-- [The first two peers that contradict a node's own mistake stay blamed](bug-blamed-before-the-doubt.md)
-- [A node whose UDP port alone is closed is not warned](bug-closed-udp-port.md)
-- [The data folder passes its limit during one large block, and with very small pages](bug-folder-passes-its-limit.md)
-- [A node that gets no blocks stays syncing if its heals are slow beside the chain](bug-heal-needs-time.md)
+- [A peer that was blamed for a fault in our memory stays blamed if the pivot moves first](bug-blamed-without-a-proof.md)
+- [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
+- [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
+- [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
+- [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
+- [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
+- [A gang that asks for blocks can keep followers on thin uplinks behind](bug-gang-takes-thin-uplinks.md)
+- [A node that gets no blocks stays syncing if a heal takes longer than a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
-- [Followers on thin uplinks fall behind without end](bug-jam-on-thin-uplinks.md)
-- [One flipped bit in the last commit costs a root whose pages are all sound](bug-last-commit-costs-the-root.md)
-- [The loss of a file of the log can cost more than that file had](bug-lost-file-costs-more.md)
-- [A useful peer that was lost waits for a swap](bug-lost-peer-waits-for-a-swap.md)
-- [On a full disk that copies on write, damage can pass for a torn write](bug-mark-on-a-disk-that-copies.md)
-- [One liar can give a new node a wrong address](bug-one-liar-moves-our-address.md)
+- [The loss of the snapshot and of every inventory costs the root](bug-index-and-inventories-lost.md)
+- [A new node with few slots is slow to leave peers that lag far](bug-joiner-among-laggards.md)
+- [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 
 ### Fixed
 
@@ -202,25 +205,34 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [An audit passed a page in which the start of a key was wrong](bug-audit-passes-a-moved-key.md)
 - [A backup could link the files of another store](bug-backup-links-another-store.md)
 - [A backup of a damaged store exited with 0, and one of a mended store failed](bug-backup-of-damage.md)
+- [An honest peer in a crash loop was banned](bug-banned-for-greetings.md)
+- [The first two peers that contradicted a node's own mistake stayed blamed](bug-blamed-before-the-doubt.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
 - [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
 - [A block of many changes took memory on top of `--memory`](bug-block-passes-memory.md)
 - [A small block of chosen keys had every page written again](bug-block-rewrites-every-page.md)
 - [A log that could not be written froze the node and its signals](bug-blocked-log.md)
+- [A node that was away threw out the fresh blocks before a misdated handover](bug-blocks-before-a-misdated-handover.md)
+- [A flood could leave addresses blocked in discovery until a restart](bug-blocks-that-never-end.md)
+- [A node could stop dialling its bootnodes](bug-bootnode-forgotten.md)
 - [A clock that had been ahead left a node stuck after it was set](bug-clock-was-ahead.md)
 - [A closed store was reported as empty](bug-closed-store-seems-empty.md)
+- [A node whose UDP port alone was closed was not warned](bug-closed-udp-port.md)
 - [`eth_getCode` could put a sound node into repair](bug-code-read-as-damage.md)
 - [After damage, `block` and `backup` went by a block before a confirmed one](bug-commands-behind-a-lost-block.md)
 - [A command that read the store kept a node out, and a reload then ended the node](bug-commands-keep-a-node-out.md)
 - [Commands removed or overwrote files that they had not made](bug-commands-remove-others-files.md)
 - [A block in pieces was confirmed before it was declared](bug-confirmed-before-declared.md)
 - [A confirmed block was never passed on if its node restarted first](bug-confirmed-block-not-passed-on.md)
+- [The loss of the mark and of the last files could take a node back behind a confirmed block](bug-confirmed-block-only-in-the-log.md)
 - [A confirmed block was not passed on if the node knew its number in another form](bug-confirmed-twin-not-passed-on.md)
 - [Discovery packets that were costly to read took a whole core](bug-costly-discovery-packets.md)
 - [A crash shortened the trust by up to a 64th of its period](bug-crash-shortens-trust.md)
+- [A trial that was taken back on a full disk left the store damaged](bug-cut-leaves-the-mark-ahead.md)
 - [A damaged node called a right block wrong, and confirmed a wrong one](bug-damaged-node-judges-blocks.md)
 - [`--datadir` was overruled, and a command talked to another node](bug-datadir-overruled.md)
 - [A node whose IPv6 route led nowhere could not query a bootnode that had both families](bug-dead-ipv6-route.md)
+- [Records that led nowhere were dialled for ever](bug-dead-records-dialled-for-ever.md)
 - [Connections that had closed left a debt under a cap](bug-debt-of-closed-connections.md)
 - [A join opened 13 times the debts that it allows](bug-debts-pass-their-limit.md)
 - [One near host took a core and a half, and most ports, by asking to be dialled back](bug-dial-backs-take-a-core.md)
@@ -229,9 +241,11 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Discovery packets from one address grew a node without bound](bug-discovery-memory.md)
 - [Anyone could act under another node's id in discovery](bug-discovery-under-another-id.md)
 - [Empty connections from 130 subnets kept a joiner out of an idle server](bug-empty-connections.md)
+- [A refusal as the specification describes it counted as a lie](bug-empty-refusal-is-a-lie.md)
 - [A join that had begun never ended while the state was empty](bug-empty-state-ends-no-join.md)
 - [A node with a right clock said `clock_off`](bug-false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](bug-false-disk-stalled.md)
+- [A node with no free slot never got a peer that took over a second to answer its dial](bug-far-peer-loses-every-swap.md)
 - [A far peer whose first range was nearly empty was taken for useless](bug-far-peer-seems-slow.md)
 - [Under a root source, tips and the next base fee were made up](bug-fees-made-up.md)
 - [A node with peers in fewer than three subnets never doubted itself](bug-few-peers-no-doubt.md)
@@ -239,8 +253,11 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Peers that sat on their first request for blocks were asked for nothing for half a minute](bug-first-request-for-blocks.md)
 - [The layout of a destroyed tree could make the flat size drift](bug-flat-size-drifts.md)
 - [One host kept a synced node unready with requests](bug-flood-of-requests.md)
+- [A flood of UDP from forged addresses hid the network from a new node](bug-forged-flood-hides-the-network.md)
 - [A full disk was cleaned only once](bug-full-disk-cleaned-once.md)
+- [The store's fuzzer once opened without the root that it had held](bug-fuzzer-lost-a-held-root.md)
 - [A gang that had left stayed in a node's samples](bug-gang-stays-in-samples.md)
+- [A store whose own garbage had filled a quota waited for ever in a heal](bug-garbage-stops-a-heal.md)
 - [Honest go-ethereum peers were called liars](bug-geth-cuts-storage-short.md)
 - [One large code made every go-ethereum peer a liar](bug-geth-sends-large-codes.md)
 - [After `network restart`, a node read from the chain that was given up](bug-given-up-chain-read.md)
@@ -250,21 +267,28 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The heads of large frames could get an honest peer evicted](bug-heads-of-large-frames.md)
 - [A heal by trie nodes cancelled itself](bug-heal-cancels-itself.md)
 - [A heal was not cut into pieces](bug-heal-in-one-write.md)
+- [A node that gets no blocks stayed syncing if its heals were slow beside the chain](bug-heal-needs-time.md)
 - [After refusing a block, a node healed back and erased a confirmed one](bug-heals-back-after-a-refusal.md)
 - [A node that had lost its handovers erased the blocks after them](bug-heals-back-without-handovers.md)
 - [In some states every honest peer was rested after each answer](bug-honest-peers-rested.md)
 - [An `auth` with an altered first byte was accepted](bug-hybrid-point-in-auth.md)
 - [Six idle connections made a server throttle honest joiners](bug-idle-connections-throttle-joiners.md)
 - [`init` refused an export, and dropped fields of a genesis](bug-init-misreads-files.md)
+- [Followers on thin uplinks fell behind without end](bug-jam-on-thin-uplinks.md)
 - [One connection that never sent its Status took all of `--download-rate`](bug-junk-before-the-status.md)
 - [A majority that lagged kept a healing node stale](bug-lagging-majority.md)
+- [A large block took a folder past its limit, although cleaning could have made room](bug-large-block-meets-garbage.md)
 - [A large block stayed with a slow peer for five roots](bug-large-block-waits.md)
 - [A heal of over 64 MiB, or a full disk during any heal, cost the last complete root](bug-large-heal-costs-the-root.md)
 - [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
+- [Damage to the last commit cost a root whose pages were all sound](bug-last-commit-costs-the-root.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
+- [The loss of a file of the log could cost more than that file had](bug-lost-file-costs-more.md)
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
 - [A majority that announced only the newest root stopped a join](bug-lost-passes-not-counted.md)
+- [A useful peer that was lost waited for a swap](bug-lost-peer-waits-for-a-swap.md)
 - [One flipped bit in `index` took the root from a store whose log was sound](bug-lost-snapshot-loses-the-root.md)
+- [On a full disk that copies on write, damage could pass for a torn write](bug-mark-on-a-disk-that-copies.md)
 - [After an opening on a full disk, damage could pass for a torn write](bug-mark-stays-behind-on-a-full-disk.md)
 - [Mending kept a failed trial, and gave up a sound base](bug-mending-over-provisional-writes.md)
 - [A restarted node confirmed a misdated block, and then undid it](bug-misdated-block-undone.md)
@@ -276,10 +300,12 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [`/status` said `stored_bytes: 0` just after a start](bug-nothing-stored-after-a-start.md)
 - [One old block for each root kept a node from healing](bug-old-blocks-end-heals.md)
 - [A read at an old root copied tens of megabytes](bug-old-root-reads-copy.md)
+- [After a restart, one very old root wiped a download](bug-old-root-wipes-a-download.md)
 - [An older network file of the same chain cost confirmed blocks](bug-older-file-costs-blocks.md)
 - [One failed call to the root source cost every held root, or the pivot](bug-one-failed-parent.md)
 - [One fault cost a root whose pages were all sound](bug-one-fault-costs-a-sound-root.md)
 - [With `--listen [::]`, one host counted as any number of subnets](bug-one-host-many-subnets.md)
+- [One liar could keep a new node at a wrong address](bug-one-liar-moves-our-address.md)
 - [One valid block stopped a follower on the advised disk](bug-one-write-fills-the-disk.md)
 - [A follower with few slots swapped out its only useful peer](bug-only-useful-peer-swapped.md)
 - [Receipts and blocks were passed on from a source on another chain](bug-other-chain-passed-on.md)
@@ -287,9 +313,12 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A block in pieces destroyed the confirmed state before it](bug-pieces-destroy-the-state.md)
 - [Listed strangers could keep honest nodes from being pinged](bug-pings-starved.md)
 - [A pinned state said that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
+- [One snap/1 peer that never delivered could keep a join from ending](bug-pivot-waits-for-a-silent-peer.md)
 - [A restart made a node forget an equivocation](bug-proof-forgotten.md)
 - [The proof of an equivocation hardly spread](bug-proof-not-passed-on.md)
+- [One burst of dials could make a joiner wait for hours](bug-queue-outlasts-a-burst.md)
 - [Reads came from an abandoned branch while the new one's parents were fetched](bug-reads-while-linking.md)
+- [Any peer could have a node dial third parties, and pass their addresses on](bug-records-unasked.md)
 - [A node never joined from snap/1 peers that were two roots behind](bug-refusal-of-a-new-root.md)
 - [A large block with a wrong root was refused, applied, and later confirmed](bug-refused-block-applied.md)
 - [A refused block was confirmed once the node was past its number](bug-refused-block-confirmed-later.md)
@@ -297,6 +326,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The blocks of a rehearsed restart counted under the real one](bug-rehearsed-restart-counts.md)
 - [One failed read made a node give up a good network file](bug-reload-blames-the-file.md)
 - [A store that lost the snapshot of its repair could hold a root with wrong slots](bug-repair-undone-by-a-lost-snapshot.md)
+- [Blocks that were replayed over a heal took the folder past its limit](bug-replays-pass-the-limit.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
 - [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
 - [Nodes that restarted together answered several roots behind the network](bug-restarted-together.md)
@@ -307,11 +337,13 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Blocks that wait for an earlier one could take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
 - [Nodes that were cut off together forgot all other peers](bug-saved-peers-forgotten.md)
 - [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
+- [A gang that had all the first places could get every dial, for good](bug-servers-passed-over.md)
 - [Accounts that let go of a shared code made every node drop its held roots](bug-shared-code-drops-roots.md)
 - [Contracts that lost most of their slots kept the folder over its limit](bug-shrunken-storage-keeps-its-room.md)
 - [A sketch from an earlier opening made an honest peer a liar](bug-sketch-of-an-earlier-opening.md)
 - [Under a root source one skipped block dropped every held root](bug-skip-drops-window.md)
 - [After a repair, a stray slot kept a store from ever being complete](bug-slot-that-no-heal-removes.md)
+- [A network file from just before a handover cost a node with a slow clock its confirmed blocks](bug-slow-clock-costs-a-handover.md)
 - [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)
@@ -321,9 +353,11 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
 - [A root source that lagged took the node back](bug-source-lags.md)
 - [`stored_bytes` stood still while a node followed](bug-stored-bytes-stand-still.md)
+- [Sybils that kept asking could keep a joiner out of a server for good](bug-sybils-that-keep-asking.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](bug-synced-at-an-ancestor.md)
 - [After two mendings a node said `synced` with a contract's storage gone](bug-synced-without-storage.md)
 - [Taking writes back on a full disk damaged the store](bug-taking-back-on-a-full-disk.md)
+- [Beside a running node, a command missed the last block if two copies of the mark had rotted](bug-two-rotten-copies-of-the-mark.md)
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
