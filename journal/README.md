@@ -187,6 +187,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A peer that was blamed for a fault in our memory stays blamed if the pivot moves first](bug-blamed-without-a-proof.md)
 - [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
 - [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
+- [A node that was a block behind when all stopped cannot get that block](bug-block-lost-in-an-outage.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
 - [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
@@ -195,6 +196,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [The loss of the snapshot and of every inventory costs the root](bug-index-and-inventories-lost.md)
 - [A new node with few slots is slow to leave peers that lag far](bug-joiner-among-laggards.md)
+- [A node whose peers have no blocks stays three or four roots behind](bug-lag-without-blocks.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 
 ### Fixed
@@ -240,6 +242,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One failed receive left discovery deaf](bug-discovery-deaf-after-an-error.md)
 - [Discovery packets from one address grew a node without bound](bug-discovery-memory.md)
 - [Anyone could act under another node's id in discovery](bug-discovery-under-another-id.md)
+- [A storage root that was wrong in memory outlasted the doubt](bug-doubt-keeps-a-wrong-storage-root.md)
 - [Empty connections from 130 subnets kept a joiner out of an idle server](bug-empty-connections.md)
 - [A refusal as the specification describes it counted as a lie](bug-empty-refusal-is-a-lie.md)
 - [A join that had begun never ended while the state was empty](bug-empty-state-ends-no-join.md)
@@ -271,6 +274,8 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [After refusing a block, a node healed back and erased a confirmed one](bug-heals-back-after-a-refusal.md)
 - [A node that had lost its handovers erased the blocks after them](bug-heals-back-without-handovers.md)
 - [In some states every honest peer was rested after each answer](bug-honest-peers-rested.md)
+- [A heal in a hurry asked for more paths than a server looks up](bug-hurry-asks-too-many-paths.md)
+- [A heal that was quick because of the hurry ended the hurry](bug-hurry-ends-too-soon.md)
 - [An `auth` with an altered first byte was accepted](bug-hybrid-point-in-auth.md)
 - [Six idle connections made a server throttle honest joiners](bug-idle-connections-throttle-joiners.md)
 - [`init` refused an export, and dropped fields of a genesis](bug-init-misreads-files.md)
@@ -282,6 +287,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A heal of over 64 MiB, or a full disk during any heal, cost the last complete root](bug-large-heal-costs-the-root.md)
 - [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
 - [Damage to the last commit cost a root whose pages were all sound](bug-last-commit-costs-the-root.md)
+- [One peer that served each pivot late kept a node from ever being synced](bug-late-peer-keeps-every-pivot.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
 - [The loss of a file of the log could cost more than that file had](bug-lost-file-costs-more.md)
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
@@ -325,6 +331,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A block was "refused" although it was applied and passed on](bug-refused-though-applied.md)
 - [The blocks of a rehearsed restart counted under the real one](bug-rehearsed-restart-counts.md)
 - [One failed read made a node give up a good network file](bug-reload-blames-the-file.md)
+- [A repair that was interrupted lost the root under a heal of several files](bug-repair-interrupted-in-a-long-heal.md)
 - [A store that lost the snapshot of its repair could hold a root with wrong slots](bug-repair-undone-by-a-lost-snapshot.md)
 - [Blocks that were replayed over a heal took the folder past its limit](bug-replays-pass-the-limit.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
@@ -337,6 +344,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Blocks that wait for an earlier one could take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
 - [Nodes that were cut off together forgot all other peers](bug-saved-peers-forgotten.md)
 - [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
+- [One bad sector brought a deleted page back, and cost a sound root](bug-sector-under-a-clear.md)
 - [A gang that had all the first places could get every dial, for good](bug-servers-passed-over.md)
 - [Accounts that let go of a shared code made every node drop its held roots](bug-shared-code-drops-roots.md)
 - [Contracts that lost most of their slots kept the folder over its limit](bug-shrunken-storage-keeps-its-room.md)
@@ -357,11 +365,16 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [In a reorganisation a node said `synced` at a root that was not on its disk](bug-synced-at-an-ancestor.md)
 - [After two mendings a node said `synced` with a contract's storage gone](bug-synced-without-storage.md)
 - [Taking writes back on a full disk damaged the store](bug-taking-back-on-a-full-disk.md)
+- [Thin uplinks were taken for quick ones, and a quick one for thin](bug-thin-uplinks-misjudged.md)
+- [A flipped bit in a header brought back a torn write, and cost a sound root](bug-torn-write-comes-back.md)
 - [Beside a running node, a command missed the last block if two copies of the mark had rotted](bug-two-rotten-copies-of-the-mark.md)
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
+- [A full disk served a block, and held it back after a power cut](bug-unsynced-mark-on-a-full-disk.md)
+- [A node whose heals were late waited for blocks before each of them](bug-vain-waits-for-blocks.md)
 - [One flipped bit lost the handovers, and a full disk could not take one](bug-validators-damaged.md)
+- [One near peer could void all of a heal's guesses](bug-voided-guesses.md)
 - [The winning block of a number was dropped and fetched again](bug-winning-block-dropped.md)
 - [A peer's block with a wrong root could replace the last complete state](bug-wrong-block-replaces-the-base.md)
 - [A peer's block with a wrong root could still replace the state before it](bug-wrong-block-takes-the-base.md)
