@@ -12,7 +12,7 @@ A dial keeps its slot for a second, so that nodes which never answer hold up no 
 
 ## Fix
 
-While a node needs peers, one that it has dialled gets a swap if another has had one since that dial began. It may also take the place of a peer that overtook it.
+While a node needs peers, one that it has dialled gets a swap if another has had one since that dial began. It may also take the place of a peer that overtook it, and [only of such a one](bug-slow-dials-throw-each-other-out.md).
 So which nodes get a slot depends on whom we dial, and not on who answers soonest.
 
 ## Cost

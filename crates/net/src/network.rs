@@ -143,6 +143,12 @@ impl NetworkHandle {
         self.hub.note(|manager, _| manager.set_peer_quota(quota_bytes));
     }
 
+    /// Says that the node has a complete root, but an old one. While it needs peers, it then swaps them as
+    /// often as one that has fallen behind.
+    pub fn on_stale(&self) {
+        self.hub.update(|manager, _| manager.on_stale());
+    }
+
     /// Says that the node has begun to offer roots, whether or not it still needs peers.
     pub fn on_serving(&self) {
         self.hub.update(|manager, _| manager.on_serving());

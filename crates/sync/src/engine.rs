@@ -51,6 +51,8 @@ pub struct Engine {
     writer_load: WriterLoad,
     /// What the caller was last told of our need for peers.
     needs_peers: Option<bool>,
+    /// Whether [`Action::Stale`] has been sent.
+    was_stale: bool,
     /// What the current step will return.
     actions: Vec<Action>,
 }
@@ -77,6 +79,7 @@ impl Engine {
             recorder: Recorder::default(),
             writer_load: WriterLoad::default(),
             needs_peers: None,
+            was_stale: false,
             actions: Vec::new(),
             config,
         }
@@ -522,6 +525,10 @@ impl Engine {
         let needs_peers = !complete || (is_behind && !self.writer_load.is_the_limit());
         if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
             self.actions.push(Action::NeedPeers(needs_peers));
+        }
+        if is_stale && !self.was_stale {
+            self.was_stale = true;
+            self.actions.push(Action::Stale);
         }
         let oldest = self.chain.headers().numbers().map(|window| *window.start());
         let is_recent = |newest| oldest.is_some() && newest >= oldest;

@@ -57,6 +57,8 @@ pub enum Action {
     Blame(PeerId, Offence),
     /// Whether more and better peers should be looked for.
     NeedPeers(bool),
+    /// The last complete root is not fresh, so even the useful peers may all lag. It is said only once.
+    Stale,
     /// From now until the store is closed, answer peers' requests from it, and answer reads while
     /// [`Ready::synced`] gives a root. Until now, refuse both.
     Ready(Ready),

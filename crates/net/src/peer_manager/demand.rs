@@ -11,12 +11,14 @@ pub(super) struct Demand {
     pub(super) needs_peers: bool,
     /// Whether we have been synced at any time since we started.
     pub(super) has_synced: bool,
+    /// Whether we have had a complete root that was too old at any time since we started.
+    pub(super) was_stale: bool,
 }
 
 impl Demand {
-    /// Whether the peers that we have, however useful, have not kept us at the head.
+    /// Whether the peers that we have, however useful, have not brought us to the head or kept us there.
     pub(super) fn is_behind(self) -> bool {
-        self.needs_peers && self.has_synced
+        self.needs_peers && (self.has_synced || self.was_stale)
     }
 
     /// How many peers we dial, if that many answer.

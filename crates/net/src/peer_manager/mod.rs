@@ -109,7 +109,7 @@ impl PeerManager {
         let draw = Draw::new(seed);
         Self {
             local,
-            demand: Demand { max_peers, needs_peers, has_synced: !needs_peers },
+            demand: Demand { max_peers, needs_peers, has_synced: !needs_peers, was_stale: false },
             table: Table::new(SubnetOrder(draw.ticket("order"))),
             has_discovered: false,
             bans: Bans::default(),
@@ -198,7 +198,10 @@ impl PeerManager {
             connection.has_waited = self.queue.is_due(now, host.subnet());
             self.queue.on_admitted(host.subnet());
             self.turns.on_admitted(now, host.subnet());
-        } else if newcomer.lost_peer.is_none() {
+        } else {
+            connection.dialled_at = dialled_at;
+        }
+        if !inbound && newcomer.lost_peer.is_none() {
             connection.stands_in_for = match room {
                 Room::Free => self.table.lost_peer_without_stand_in(now),
                 Room::Displace(slot) | Room::Swap(slot) => slot.connection.stands_in_for,
@@ -318,6 +321,12 @@ impl PeerManager {
         self.demand.has_synced = true;
     }
 
+    /// Notes that we have a complete root, but an old one. The download is over, so a swap costs little,
+    /// and peers that are useful may all lag.
+    pub fn on_stale(&mut self) {
+        self.demand.was_stale = true;
+    }
+
     /// What to do now.
     pub fn poll(&mut self, now: Duration) -> Vec<Action> {
         if !self.demand.needs_peers {
@@ -379,7 +388,7 @@ impl PeerManager {
         self.demand.has_synced
     }
 
-    /// Whether this node has been synced, and needs peers again.
+    /// Whether this node has been synced or has had a stale root, and needs peers.
     pub fn is_behind(&self) -> bool {
         self.demand.is_behind()
     }

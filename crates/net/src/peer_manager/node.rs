@@ -64,6 +64,8 @@ pub(super) struct Connection {
     pub(super) host: Host,
     pub(super) inbound: bool,
     pub(super) since: Duration,
+    /// When our dial for it began.
+    pub(super) dialled_at: Option<Duration>,
     pub(super) reputation: Reputation,
     /// The verified bytes that it has delivered.
     pub(super) delivered_bytes: u64,
@@ -88,6 +90,7 @@ impl Connection {
             host,
             inbound,
             since,
+            dialled_at: None,
             reputation,
             delivered_bytes,
             delivered_at,

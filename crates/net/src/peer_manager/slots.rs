@@ -261,7 +261,9 @@ impl PeerSlots {
             let is_due =
                 self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY);
             let is_redrawn = self.is_redraw_due && slot.is_provisional && slot.share.subnet == 1;
-            (is_redrawn || (is_due && slot.is_settled && !slot.is_protected))
+            // Those who dial us could hand a slot on whenever its stay is over, and so keep it from every swap.
+            let has_stayed = slot.is_settled || slot.connection.inbound;
+            (is_redrawn || (is_due && has_stayed && !slot.is_protected))
                 && eligible(slot)
                 && slot.is_as_crowded_as(newcomer.host, share)
                 && (slot.rank == Rank::Useless || is_server)
@@ -298,11 +300,12 @@ impl PeerSlots {
         (has_waited || !self.is_owed_its_stay(&slot)).then_some(Room::Displace(slot))
     }
 
-    /// Makes a swap due for a node that was dialled at `since`. The peers that have overtaken it may go too.
+    /// Makes a swap due for a node that was dialled at `since`. The peers that have overtaken it may go too,
+    /// but not those that were dialled before it, or each of a row of slow dials would throw out the last.
     pub(super) fn allow_swap(&mut self, since: Duration) {
         (self.is_swap_due, self.is_redraw_due) = (true, true);
         for slot in &mut self.occupied {
-            slot.is_settled |= !slot.connection.inbound && slot.connection.since > since;
+            slot.is_settled |= slot.connection.dialled_at > Some(since);
         }
     }
 

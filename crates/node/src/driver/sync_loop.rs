@@ -106,6 +106,7 @@ impl SyncLoop<'_> {
                 self.checkers.spawn_fifo(move || access.sketch(sketch));
             }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
+            (Action::Stale, _) => self.net.on_stale(),
             (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),
             (Action::Pardon(peer), _) => self.net.pardon(peer),
             (Action::Blame(peer, offence), _) => self.blame(peer, offence),

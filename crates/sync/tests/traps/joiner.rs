@@ -94,6 +94,7 @@ pub(crate) struct Joiner {
     /// The headers that it has announced, and to whom.
     pub announced: Vec<(PeerId, Header)>,
     pub needs_peers: bool,
+    pub was_stale: bool,
     ready: Option<Ready>,
     pub disk_stalled: bool,
     /// While this is set, jobs that read the store for a heal are put here and not run.
@@ -136,6 +137,7 @@ impl Joiner {
             unix_ms: 0,
             announced: Vec::new(),
             needs_peers: true,
+            was_stale: false,
             ready: None,
             disk_stalled: false,
             held_sketches: None,
@@ -420,6 +422,7 @@ impl Joiner {
             }
             Action::Ready(ready) => self.ready = Some(ready),
             Action::NeedPeers(needs_peers) => self.needs_peers = needs_peers,
+            Action::Stale => self.was_stale = true,
             Action::Blame(..) => {}
             Action::Pardon(peer) => self.judged.push((peer, Reputation::Unknown)),
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),

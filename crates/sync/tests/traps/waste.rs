@@ -197,6 +197,16 @@ fn a_node_whose_own_root_is_stale_looks_for_peers_even_once_it_has_a_new_header(
 }
 
 #[test]
+fn the_engine_says_when_its_complete_root_is_stale() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    assert!(!joiner.was_stale);
+    joiner.unix_ms = 1_000_000;
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    assert!(joiner.was_stale);
+}
+
+#[test]
 fn a_peer_that_is_first_to_offer_a_block_and_sits_on_it_delays_it_no_longer_than_the_next_offer() {
     const SITTER: u64 = 5;
     let mut chain = Chain::new();

@@ -141,6 +141,10 @@ impl SimNetwork {
         self.manager.set_needs_peers(needs_peers);
     }
 
+    pub(super) fn on_stale(&mut self) {
+        self.manager.on_stale();
+    }
+
     pub(super) fn on_serving(&mut self) {
         self.manager.on_serving();
     }
