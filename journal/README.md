@@ -192,10 +192,10 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A gang that asks for blocks can keep followers on thin uplinks behind](bug-gang-takes-thin-uplinks.md)
+- [A node with many far peers on thin links heals each root too late](bug-heal-outlasts-freshness-among-many-peers.md)
 - [A node that gets no blocks stays syncing if a heal takes longer than a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [The loss of the snapshot and of every inventory costs the root](bug-index-and-inventories-lost.md)
-- [A new node with few slots is slow to leave peers that lag far](bug-joiner-among-laggards.md)
 - [A node whose peers have no blocks stays three or four roots behind](bug-lag-without-blocks.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 
@@ -237,6 +237,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Records that led nowhere were dialled for ever](bug-dead-records-dialled-for-ever.md)
 - [Connections that had closed left a debt under a cap](bug-debt-of-closed-connections.md)
 - [A join opened 13 times the debts that it allows](bug-debts-pass-their-limit.md)
+- [A download was declared at a header before a block that it had applied](bug-declared-below-an-empty-block.md)
 - [One near host took a core and a half, and most ports, by asking to be dialled back](bug-dial-backs-take-a-core.md)
 - [Discovery did not recover from 90 s without UDP](bug-discovery-after-an-outage.md)
 - [One failed receive left discovery deaf](bug-discovery-deaf-after-an-error.md)
@@ -259,6 +260,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A flood of UDP from forged addresses hid the network from a new node](bug-forged-flood-hides-the-network.md)
 - [A full disk was cleaned only once](bug-full-disk-cleaned-once.md)
 - [The store's fuzzer once opened without the root that it had held](bug-fuzzer-lost-a-held-root.md)
+- [A gang kept a slot from every swap by handing it on](bug-gang-hands-a-slot-on.md)
 - [A gang that had left stayed in a node's samples](bug-gang-stays-in-samples.md)
 - [A store whose own garbage had filled a quota waited for ever in a heal](bug-garbage-stops-a-heal.md)
 - [Honest go-ethereum peers were called liars](bug-geth-cuts-storage-short.md)
@@ -280,6 +282,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Six idle connections made a server throttle honest joiners](bug-idle-connections-throttle-joiners.md)
 - [`init` refused an export, and dropped fields of a genesis](bug-init-misreads-files.md)
 - [Followers on thin uplinks fell behind without end](bug-jam-on-thin-uplinks.md)
+- [A new node with few slots was slow to leave peers that lag far](bug-joiner-among-laggards.md)
 - [One connection that never sent its Status took all of `--download-rate`](bug-junk-before-the-status.md)
 - [A majority that lagged kept a healing node stale](bug-lagging-majority.md)
 - [A large block took a folder past its limit, although cleaning could have made room](bug-large-block-meets-garbage.md)
@@ -352,6 +355,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Under a root source one skipped block dropped every held root](bug-skip-drops-window.md)
 - [After a repair, a stray slot kept a store from ever being complete](bug-slot-that-no-heal-removes.md)
 - [A network file from just before a handover cost a node with a slow clock its confirmed blocks](bug-slow-clock-costs-a-handover.md)
+- [Far peers threw each other out a second after they had come](bug-slow-dials-throw-each-other-out.md)
 - [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)

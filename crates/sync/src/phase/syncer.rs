@@ -482,6 +482,9 @@ impl Syncer {
     /// may be a tip that blocks were replayed to, and that is older than the window.
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
         let root = self.snap.settled_root(&self.backlog)?;
+        // Blocks can leave a root as it was. Under an earlier header they would be fetched again.
+        let roller = self.roller.as_ref().filter(|_| self.follower.tip().is_none());
+        let lowest = lowest.max(roller.map_or(0, Roller::applied_to));
         // A tip from the disk may be of a chain that was given up, and the base is then still needed.
         let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
         let mut headers = chain.headers().with_root(root).into_iter().chain(tip);
