@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-None in the suite, since the seed takes half a minute: `larkspur-lab simulate --seeds 1000033010350`.
+`known_issue_a_node_that_heals_from_many_far_peers_on_thin_links_becomes_synced` in `testing/simulator/src/tests.rs`.
