@@ -1,6 +1,6 @@
 # A pinned state said that a transaction of an earlier block was not mined
 
-Fixed, unless the operator asks for that answer.
+Fixed. The flag `--for-fork` [has since gone](bug-fork-was-told-untruths.md).
 
 ## How it showed
 

@@ -1,13 +1,17 @@
 package interop
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth/protocols/snap"
+	"github.com/ethereum/go-ethereum/params"
 
 	"larkspur/interop/geth"
 	"larkspur/interop/larkspur"
@@ -50,6 +54,27 @@ func TestGethJoinsFromUsWhileTheRootMoves(tt *testing.T) {
 	if progress := joiner.Syncer.Progress(); progress.TrienodeHealSynced == 0 || progress.BytecodeHealSynced == 0 {
 		t.Fatalf("geth should have healed nodes and code: %+v", progress)
 	}
+}
+
+// geth asks for 512 KiB at most, and takes whatever it is sent.
+func TestGethFetchesCodesThatAreLargerThanItAsksFor(tt *testing.T) {
+	t := begin(tt)
+	genesis := &core.Genesis{Config: params.AllDevChainProtocolChanges, Alloc: types.GenesisAlloc{}}
+	for i, size := range []int{100, 100 << 10, 600 << 10, 601 << 10, 8 << 20} {
+		genesis.Alloc[common.Address{byte(i + 1)}] = types.Account{Balance: common.Big1, Code: bytes.Repeat([]byte{1}, size)}
+	}
+	network := t.startMirror(genesis, "")
+	proposal, err := network.validators.Propose(network.head, larkspur.Block{}, network.head.Root)
+	t.check(err)
+	t.check(network.first.Submit(t.ctx, proposal))
+
+	enode := t.await(network.first, larkspur.SyncedAt(network.head.Root)).Enode
+	joiner, err := geth.StartJoiner(t.TempDir(), []string{enode})
+	t.check(err)
+	defer joiner.Close()
+	t.check(joiner.Sync(t.ctx, network.head.Root))
+	t.check(joiner.Dropped())
+	t.check(joiner.Audit(network.head.Root))
 }
 
 // syncALittle stops geth as soon as it has stored something more.

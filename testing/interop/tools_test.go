@@ -230,14 +230,43 @@ func TestFoundryAndHardhatForkAPinnedBackupAfterItsNodeAndItsSourceHaveGone(tt *
 	head, backup := chain.Head(), t.newPath("backup")
 	_, err := larkspur.Command("backup", "--datadir", node.DataDir, "--to", backup)
 	t.check(err)
+	feesAt := func(url string) (fees map[string]any) {
+		t.check(t.dial(url).Client().CallContext(t.ctx, &fees, "eth_feeHistory", "0x1", "latest", []int{0, 20, 100}))
+		return fees
+	}
+	fees := feesAt(chain.URL())
 	node.Stop()
 	t.check(chain.Close())
 
 	url := t.serve("larkspur pin", func(address string) *exec.Cmd {
-		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address, "--for-fork")
+		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address)
 	})
 	header, err := t.dial(url).HeaderByNumber(t.ctx, nil)
 	t.check(err)
 	t.equal("the pinned header", header.Hash(), head.Hash())
 	t.forksExecute(url, token)
+	t.equal("the pinned fees", feesAt(url), fees)
+}
+
+// cast asks for its receipt at once, and anvil passes that call on if it has not mined the transaction yet.
+func TestCastSendsThroughAForkOfAPinnedBackupThatHasARootSource(tt *testing.T) {
+	t := begin(tt)
+	chain, node, token := t.tokenFollower()
+	head, backup := chain.Head(), t.newPath("backup")
+	_, err := larkspur.Command("backup", "--datadir", node.DataDir, "--to", backup)
+	t.check(err)
+	node.Stop()
+	t.mine(chain, 2)
+
+	url := t.serve("larkspur pin", func(address string) *exec.Cmd {
+		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address, "--root-source", chain.URL())
+	})
+	anvil := t.fork("anvil", "--fork-url", url, "--auto-impersonate", "--block-time", "1")
+	t.cast(anvil, "rpc", "anvil_setBalance", holder.Hex(), "0xde0b6b3a7640000")
+	payee := common.Address{0x9a}.Hex()
+	t.cast(anvil, "send", "--unlocked", "--from", holder.Hex(), token.Hex(), "transfer(address,uint256)", payee, "89")
+	t.equal("the payee's balance", t.cast(anvil, "call", token.Hex(), "balanceOf(address)(uint256)", payee), "89")
+
+	earlier := chain.Eth.BlockChain().GetBlockByHash(head.ParentHash).Transactions()[0].Hash().Hex()
+	t.equal("an earlier receipt", t.cast(anvil, "receipt", earlier, "blockHash"), head.ParentHash)
 }

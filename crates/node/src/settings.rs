@@ -102,7 +102,7 @@ const MIN_MEMORY_BYTES: u64 = 256 << 20;
 
 /// Reads a URL that may hold a key. clap's own complaint would quote it.
 #[derive(Clone)]
-struct SecretUrl;
+pub struct SecretUrl;
 
 impl TypedValueParser for SecretUrl {
     type Value = Uri;

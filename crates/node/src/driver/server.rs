@@ -10,9 +10,10 @@ use std::task::{Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, cost};
-use larkspur_wire::{Host, Raw, Request, Response};
+use larkspur_wire::{Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
 
 use super::shared::Shared;
@@ -64,12 +65,18 @@ impl Wake for Pending {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Asker {
+    node: NodeId,
+    speaks_lark: bool,
+}
+
 pub(super) struct Server {
     shared: Arc<Shared>,
     log: Option<RequestLog>,
     /// By [`Service`].
     pending: [Arc<Pending>; 2],
-    nodes: Mutex<HashMap<PeerId, NodeId>>,
+    askers: Mutex<HashMap<PeerId, Asker>>,
     served_bytes: AtomicU64,
 }
 
@@ -81,20 +88,20 @@ impl Server {
             pending: [(); 2].map(|()| {
                 Arc::new(Pending { queue: Mutex::new(Queue::bounded()), idle: Mutex::default() })
             }),
-            nodes: Mutex::default(),
+            askers: Mutex::default(),
             served_bytes: AtomicU64::new(0),
         }
     }
 
     pub(super) fn on_connected(&self, peer: PeerId, info: &PeerInfo) {
-        self.nodes.lock().insert(peer, info.node);
+        self.askers.lock().insert(peer, Asker { node: info.node, speaks_lark: info.lark });
         for pending in &self.pending {
             pending.queue.lock().add(peer, Host::of(info.addr.ip()));
         }
     }
 
     pub(super) fn on_disconnected(&self, peer: PeerId) {
-        self.nodes.lock().remove(&peer);
+        self.askers.lock().remove(&peer);
         for pending in &self.pending {
             pending.queue.lock().remove(peer);
         }
@@ -134,11 +141,10 @@ impl Server {
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
                     request.limit(net.max_answer_bytes());
-                    let Shared { store, chain, .. } = &*self.shared;
                     let began = Instant::now();
-                    let response = store.answer(chain, &request, encoding, ANSWER_TIME);
+                    let response = self.answer(peer, &request, encoding);
                     charge = cost(&request, &response, began.elapsed());
-                    chain.on_answered(peer, &response);
+                    self.shared.chain.on_answered(peer, &response);
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
                 }
@@ -146,6 +152,24 @@ impl Server {
             }
             pending.queue.lock().charge(turn, charge);
         }
+    }
+
+    /// A large code goes only to a request that has room for it. But other clients never make room,
+    /// and stop asking a peer that sends nothing. So they get one whenever they would get no other.
+    fn answer(&self, peer: PeerId, request: &Request, encoding: Encoding) -> Response {
+        let Shared { store, chain, .. } = &*self.shared;
+        let response = store.answer(chain, request, encoding, ANSWER_TIME);
+        let Request::GetByteCodes { hashes, .. } = request else { return response };
+        let makes_room = self.askers.lock().get(&peer).is_none_or(|asker| asker.speaks_lark);
+        if makes_room || !response.is_refusal() {
+            return response;
+        }
+        let roomy = Request::GetByteCodes { hashes: hashes.clone(), bytes: MAX_BLOCK_BYTES as u64 };
+        let mut response = store.answer(chain, &roomy, encoding, ANSWER_TIME);
+        if let Response::ByteCodes(codes) = &mut response {
+            codes.truncate(1);
+        }
+        response
     }
 
     fn next(&self, pending: &Arc<Pending>, net: &NetworkHandle) -> Option<(Turn, (Raw, Permit))> {
@@ -173,7 +197,7 @@ impl Server {
     fn record(&self, peer: PeerId, request: &Request, response: &Response) {
         self.served_bytes.fetch_add(response.bytes() as u64, Relaxed);
         let Some(log) = &self.log else { return };
-        let node = self.nodes.lock().get(&peer).copied();
+        let node = self.askers.lock().get(&peer).map(|asker| asker.node);
         if let Some(node) = node
             && let Err(error) = log.record(node, request, response)
         {

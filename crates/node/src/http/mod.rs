@@ -3,6 +3,7 @@
 //! It runs on threads of its own, so that no call delays a peer. Only JSON-RPC reads touch the
 //! disk, and they do so on a separate pool: everything else answers while the disk is stalled.
 
+mod extras;
 mod guard;
 mod latency;
 mod listener;
@@ -26,6 +27,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::task::JoinHandle;
 use tower_http::timeout::TimeoutLayer;
 
+pub use self::extras::{Extras, SavedFees};
 pub use self::guard::AllowList;
 use self::listener::Listener;
 pub use self::pinned::{Pinned, PinnedStatus};

@@ -13,12 +13,11 @@ use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Reader, View};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use super::metrics;
 use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
-use crate::VERSION;
+use super::{Extras, metrics};
 use crate::source_client::SourceClient;
+use crate::{RpcClient, VERSION};
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
 
@@ -41,27 +40,23 @@ pub struct Pinned {
     reader: Reader,
     header: TrustedHeader,
     state: View,
-    transactions: Option<Vec<Value>>,
-    is_for_fork: bool,
+    extras: Extras,
+    root_source: Option<RpcClient>,
     commit: &'static str,
 }
 
 impl Pinned {
     /// Pins the newest root of `reader`, if it holds one. The caller must have verified it.
-    /// `transactions` are those that were saved with it, and `commit` is the one that this program
-    /// was built from.
+    /// `extras` are those that were saved with it, and `commit` is the one that this program was
+    /// built from.
     pub fn new(
         reader: Reader,
-        transactions: Option<Vec<Value>>,
+        extras: Extras,
+        root_source: Option<RpcClient>,
         commit: &'static str,
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        Some(Self { reader, header, state, transactions, is_for_fork: false, commit })
-    }
-
-    /// Has it say of any transaction outside its block that it has not been mined, and make up fees, as a fork needs.
-    pub fn for_fork(self, is_for_fork: bool) -> Self {
-        Self { is_for_fork, ..self }
+        Some(Self { reader, header, state, extras, root_source, commit })
     }
 
     pub(super) fn routes(self) -> Router {
@@ -113,15 +108,11 @@ impl StateSource for Pinned {
     }
 
     fn root_source(&self) -> Option<SourceClient> {
-        None
+        Some(SourceClient::new(self.root_source.clone()?, self.header.network))
     }
 
-    fn saved_transactions(&self) -> &[Value] {
-        self.transactions.as_deref().unwrap_or_default()
-    }
-
-    fn is_for_fork(&self) -> bool {
-        self.is_for_fork
+    fn extras(&self) -> Option<&Extras> {
+        Some(&self.extras)
     }
 
     /// There are no peers to repair it from. The caller has been given the error.

@@ -504,9 +504,20 @@ fn a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block() {
     let receipt = it.place.pin(&line).call("eth_getTransactionReceipt", json!([TRANSACTION]));
     assert_eq!(receipt["error"]["code"], -32001, "{receipt}");
 
-    let for_fork = it.place.pin(&format!("{line} --for-fork"));
-    let receipt = for_fork.call("eth_getTransactionReceipt", json!([B256::ZERO]));
-    assert_eq!(receipt.get("result"), Some(&Value::Null));
+    // No flag makes it say so.
+    it.place.refuses(&format!("{line} --for-fork"), 2, &["--for-fork"]);
+
+    let mined = json!({ "transactionHash": TRANSACTION, "blockNumber": "0x2" });
+    let reply = mined.clone();
+    it.source.set_fault(move |_, params| {
+        (params[0] == json!(TRANSACTION)).then(|| json!({ "result": reply }))
+    });
+    let with_source = it.place.pin(&format!("{line} --root-source {}", it.source.url));
+    let receipt = |hash: B256| with_source.call("eth_getTransactionReceipt", json!([hash]));
+    assert_eq!(receipt(TRANSACTION)["result"], mined);
+    assert_eq!(receipt(B256::ZERO).get("result"), Some(&Value::Null));
+    drop(it.source);
+    assert_eq!(receipt(B256::ZERO)["error"]["code"], -32603);
 }
 
 #[test]
@@ -540,23 +551,67 @@ fn the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all
     }
 }
 
-#[test]
-fn a_pinned_state_makes_up_fees_only_for_a_fork() {
+/// A node at a block that has a base fee, and the line that pins its backup.
+fn with_fees() -> (Sourced, String) {
     let it = Sourced::start();
     let mut a2 = block((0xa2, 0xa1, it.root));
     a2["baseFeePerGas"] = json!("0x8");
     it.reach_block(a2);
-    it.place.output("backup --datadir data --to backup");
     let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
-    let (pinned, for_fork) = (it.place.pin(&line), it.place.pin(&format!("{line} --for-fork")));
+    (it, line)
+}
+
+#[test]
+fn a_pinned_state_makes_up_no_fees() {
+    let (it, line) = with_fees();
+    it.place.output("backup --datadir data --to backup");
+    let pinned = it.place.pin(&line);
     for (method, params) in [
         ("eth_gasPrice", json!([])),
         ("eth_maxPriorityFeePerGas", json!([])),
         ("eth_feeHistory", json!(["0x1", "latest"])),
         ("eth_feeHistory", json!(["0x1", "latest", [50]])),
     ] {
-        let answer = pinned.call(method, params.clone());
+        let answer = pinned.call(method, params);
         assert_eq!(answer["error"]["code"], -32001, "{answer}");
-        assert!(for_fork.call(method, params).get("result").is_some());
     }
+}
+
+#[test]
+fn a_pinned_state_has_the_fees_that_the_source_gave_for_its_block_and_for_no_other() {
+    let (it, line) = with_fees();
+    it.source.set_fault(|method, params| {
+        if method != "eth_feeHistory" {
+            return None;
+        }
+        let tip = |percentile: &Value| U64::from(1_000 + percentile.as_f64().unwrap() as u64);
+        let tips = Vec::from_iter(params[2].as_array().unwrap().iter().map(tip));
+        let mut history = json!({ "oldestBlock": params[1], "baseFeePerGas": ["0x8", "0x9"] });
+        if !tips.is_empty() {
+            history["reward"] = json!([tips]);
+        }
+        Some(json!({ "result": history }))
+    });
+    it.place.output("backup --datadir data --to backup");
+    let pinned = it.place.pin(&line);
+    for params in [json!(["0x1", "latest"]), json!(["0x1", "0x2", [0, 20.0, 99, 100]])] {
+        let answer = pinned.call("eth_feeHistory", params.clone());
+        assert_eq!(answer["result"]["baseFeePerGas"][1], "0x9", "{answer}");
+        assert_eq!(answer, it.node.call("eth_feeHistory", params));
+    }
+    for percentile in [-1.0, 2.5, 101.0] {
+        let answer = pinned.call("eth_feeHistory", json!(["0x1", "latest", [percentile]]));
+        assert_eq!(answer["error"]["code"], -32001, "{answer}");
+    }
+    drop(pinned);
+
+    it.reach(0xa3, 0xa2);
+    let node = it.place.start(&format!(
+        "{RUN} --datadir backup --root-source {} --fresh-intervals 1000",
+        it.source.url
+    ));
+    node.wait_for_block(3);
+    node.stop();
+    let answer = it.place.pin(&line).call("eth_feeHistory", json!(["0x1", "latest", [50]]));
+    assert_eq!(answer["error"]["code"], -32001, "{answer}");
 }

@@ -2,7 +2,6 @@
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -10,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use larkspur::{DataDir, sync_name};
 use larkspur_store::Store;
 
+use crate::extras;
 use crate::store::{Source, ensure_has_confirmed};
-use crate::transactions;
 use crate::verify::audit;
 
 #[derive(clap::Args)]
@@ -37,12 +36,8 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         copied.with_context(|| format!("cannot copy to {name}"))?;
         Ok(store.head())
     })?;
-    // The state is what matters, and it has been saved.
-    if let Some(head) = &head
-        && let Err(why) = transactions::save(head, &args.source.datadir(), &DataDir::from(&args.to))
-    {
-        let note = "without its block's transactions, which Hardhat needs to fork it";
-        writeln!(io::stderr(), "warning: {name} is {note}: {why:#}").ok();
+    if let Some(head) = &head {
+        extras::save(head, &args.source.datadir(), &DataDir::from(&args.to));
     }
     crate::print(match head {
         Some(head) => {

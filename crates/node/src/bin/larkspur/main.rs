@@ -17,6 +17,7 @@ mod config;
 mod db;
 mod display;
 mod export;
+mod extras;
 mod init;
 mod key;
 mod network;
@@ -30,7 +31,6 @@ mod signals;
 mod status;
 mod store;
 mod submit;
-mod transactions;
 mod verify;
 
 use std::io::{self, Write};

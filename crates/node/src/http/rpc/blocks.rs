@@ -64,7 +64,7 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
             let ask = move || with_transactions(&root_source, header.hash(), block);
             return Ok(Answer::PassedOn(Box::new(ask)));
         }
-        let saved = source.saved_transactions();
+        let saved = source.extras().map_or(&[][..], |extras| &extras.transactions);
         if !saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(&block)) {
             return Err(Error::NoTransactions(header.number));
         }

@@ -28,13 +28,13 @@ pub(in crate::http) enum Error {
     #[error("block {0} has transactions, but this backup cannot give what was asked of them")]
     NoTransactions(u64),
     #[error(
-        "a backup cannot tell whether that transaction was mined. If a fork is asking for one of its \
-         own, start `larkspur pin` with --for-fork"
+        "a backup cannot tell whether that transaction was mined. To have a node of its chain asked, \
+         start `larkspur pin` with --root-source"
     )]
     UnknownTransaction,
     #[error(
-        "a backup knows neither tips nor the next base fee. If a fork is asking, start `larkspur pin` \
-         with --for-fork"
+        "this backup does not have those fees. To have a node of its chain asked, start `larkspur pin` \
+         with --root-source"
     )]
     UnknownFees,
     #[error("the call was interrupted")]

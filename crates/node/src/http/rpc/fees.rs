@@ -1,8 +1,8 @@
 //! The fees that wallets, and forks on their behalf, ask for before they send a transaction.
 //!
 //! A network of Larkspur's own has no transactions, and all its fees are zero. Under a root source the
-//! headers give neither tips nor the next base fee, so the source is asked. A pinned state has nobody
-//! to ask, and says so. But a fork needs an answer, and gets tips of zero and a base fee that stays as it is.
+//! headers give neither tips nor the next base fee, so the source is asked. A pinned state without a
+//! source has what was saved of its own block, and gives an error for the rest.
 
 use std::iter;
 
@@ -60,25 +60,21 @@ pub(super) fn tip(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Er
 /// The root source's answer to `method`, or `fee` if there is no source.
 fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Result<Answer, Error> {
     let Some(root_source) = source.root_source() else {
-        ensure_may_go_by_headers(source)?;
+        if source.open(BlockId::Latest).is_ok_and(|(latest, _)| latest.is_from_root_source()) {
+            return Err(Error::UnknownFees);
+        }
         return Ok(json!(fee).into());
     };
     Ok(Answer::PassedOn(Box::new(move || Ok(json!(root_source.call::<U256>(method, json!([]))?)))))
 }
 
-/// Fails for a pinned block of an Ethereum chain, unless it is pinned for a fork.
-fn ensure_may_go_by_headers(source: &dyn StateSource) -> Result<(), Error> {
-    let has_fees = source.open(BlockId::Latest).is_ok_and(|(it, _)| it.is_from_root_source());
-    if has_fees && !source.is_for_fork() { Err(Error::UnknownFees) } else { Ok(()) }
-}
-
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
 pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     let count: U64 = params.plain("the count of blocks must be a number")?;
-    let newest = source.open(params.block()?)?.0;
+    let header = source.open(params.block()?)?.0;
     let percentiles = params.numbers("the percentiles", MAX_PERCENTILES)?;
 
-    let headers = iter::successors(Some(newest), |child| source.parent_of(child));
+    let headers = iter::successors(Some(header.clone()), |child| source.parent_of(child));
     let headers = headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS));
     let mut blocks = headers.map(|header| Fees::of(&header)).collect::<Result<Vec<_>, _>>()?;
     blocks.reverse();
@@ -92,7 +88,11 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
             };
             return Ok(Answer::PassedOn(Box::new(ask)));
         }
-        ensure_may_go_by_headers(source)?;
+        if header.is_from_root_source() {
+            return Ok(saved_history(source, &header, &percentiles)
+                .ok_or(Error::UnknownFees)?
+                .into());
+        }
     }
     let base_fees = blocks.iter().chain(blocks.last()).map(Fees::base_fee);
     Ok(json!({
@@ -102,4 +102,14 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
         "reward": vec![vec![U64::ZERO; percentiles.len()]; blocks.len()],
     })
     .into())
+}
+
+/// What the root source said of `header` when a backup was made at it.
+fn saved_history(
+    source: &dyn StateSource,
+    header: &TrustedHeader,
+    percentiles: &[f64],
+) -> Option<Value> {
+    let fees = source.extras()?.fees.as_ref()?;
+    if fees.block == header.hash() { fees.history_at(percentiles) } else { None }
 }

@@ -1,9 +1,8 @@
 //! Lookups of transactions and receipts, of which a node has none.
 //!
 //! To a wallet, null means that its transaction has not been mined. So under a root source, whose
-//! chain has transactions, the source is asked. A pinned block of such a chain has no source, and cannot tell.
-//! But a fork passes these calls on until it has mined a transaction itself, and fails on an error. So one that
-//! is pinned for a fork says null for all but its own block's.
+//! chain has transactions, the source is asked. A pinned block of such a chain may have no source,
+//! and then cannot tell.
 
 use serde_json::{Map, Value, json};
 
@@ -38,7 +37,7 @@ fn look_up(
         if blocks::lists(&header, hash)? {
             return Err(Error::NoTransactions(header.number));
         }
-        if header.is_from_root_source() && !source.is_for_fork() {
+        if header.is_from_root_source() {
             return Err(Error::UnknownTransaction);
         }
     }
