@@ -52,8 +52,8 @@ renew a set's trust by replaying a header from the future.
 A misdated handover that is *not* in the chain still halts the nodes that are shown it. Its heirs can sign fresh headers,
 so it is a real second history.
 
-**What is not done.** A node does not fetch handovers from before its own first network file, so it cannot serve them. It
-could check them only backward, by hash.
+**What is not done.** A node does not fetch handovers from before its own first network file, since it
+could check them only backward, by hash. [The file now carries them](bug-later-file-strands-a-joiner.md).
 
 **Checks.** The simulator's validators hand over in a quarter of its seeds, and retired sets sign second histories. With
 the end of their period ignored, 13 of the first 400 seeds fail. `testing/scenarios/handover.toml` passes: on a shared 32-core Xeon

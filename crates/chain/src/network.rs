@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256, FixedBytes, keccak256};
+use alloy_primitives::{Address, B256, Bytes, FixedBytes, keccak256};
 use serde::{Deserialize, Serialize};
 
-use crate::Header;
+use crate::{Header, SignedHeader, TrustedHeader};
 
 /// The most validators that a network may have. It bounds a header at 23 KB, and its check at a
 /// few milliseconds.
@@ -45,6 +45,9 @@ pub struct Network {
     /// When `validators` were in office. Without it they are the first set, as of the genesis.
     #[serde(default)]
     pub epoch: Option<Epoch>,
+    /// The signed handovers that led to that epoch, oldest first, for peers that have an older file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Bytes>,
 }
 
 /// The start of a chain. Every header names its hash.
@@ -139,7 +142,13 @@ impl Network {
     /// The same network for a node that takes its roots from a root source: no signature counts,
     /// and there is no trust to expire.
     pub fn without_validators(self) -> Self {
-        Self { validators: Vec::new(), trust_period: None, epoch: None, ..self }
+        Self {
+            validators: Vec::new(),
+            trust_period: None,
+            epoch: None,
+            handovers: Vec::new(),
+            ..self
+        }
     }
 
     /// The file of this network after a halt: `validators` take over from the header `last`, at
@@ -150,7 +159,7 @@ impl Network {
         let handover = keccak256([&last.hash()[..], &now_ms.to_be_bytes()].concat());
         let epoch =
             Epoch { number, handover, timestamp_ms: now_ms, restarted_from: Some(last.hash()) };
-        Self { validators, epoch: Some(epoch), ..self }
+        Self { validators, epoch: Some(epoch), handovers: Vec::new(), ..self }
     }
 
     /// Like [`Header::child`], but in this file's epoch if the network was restarted at `parent`.
@@ -178,6 +187,21 @@ impl Network {
         self.epoch.unwrap_or(Epoch { timestamp_ms, ..Epoch::default() })
     }
 
+    /// Its `handovers`, if hashes lead through them to its epoch. Their signatures are the file's word.
+    pub(crate) fn earlier_handovers(&self) -> Option<Vec<TrustedHeader>> {
+        let (mut handovers, mut expected) = (Vec::new(), self.epoch().handover);
+        for encoded in self.handovers.iter().rev() {
+            let signed: SignedHeader = alloy_rlp::decode_exact(encoded).ok()?;
+            if signed.header.hash() != expected {
+                return None;
+            }
+            expected = signed.header.handover;
+            handovers.push(TrustedHeader::of_network_file(signed));
+        }
+        handovers.reverse();
+        Some(handovers)
+    }
+
     fn check(&self) -> Result<(), NetworkError> {
         let rule = |holds: bool, key, must| {
             if holds { Ok(()) } else { Err(NetworkError::Value { key, must }) }
@@ -201,6 +225,8 @@ impl Network {
             "epoch",
             "has a `handover` unless it is epoch 0",
         )?;
+        let lead_to_epoch = self.earlier_handovers().is_some();
+        rule(lead_to_epoch, "handovers", "must lead to the `handover` of [epoch], or be left out")?;
         rule(self.bootnodes.iter().all(is_node), "bootnodes", node_rule)?;
         rule(self.static_peers.iter().all(is_node), "static_peers", node_rule)
     }

@@ -437,3 +437,35 @@ fn a_file_does_not_overrule_a_handover_for_a_clock_as_slow_as_the_node_allowed()
         assert_eq!(restored(&known, Network { epoch, ..network() }).newest_epoch(), newest_epoch);
     }
 }
+
+#[test]
+fn a_network_file_passes_on_the_handovers_of_one_trust_period() {
+    let chain = chain();
+    let file = Network::parse(&history(network(), &chain).current_network().to_toml()).unwrap();
+    let mut later = history(file.clone(), &[]);
+    assert!(later.handovers_from(0).iter().map(|it| it.signed()).eq(&chain[..2]));
+    assert_eq!(later.oldest_trusted_epoch(60), Some(2), "their signers are not trusted for it");
+
+    take(&mut later, &header(chain[2].header, 120, 3, None), 120);
+    assert_eq!(later.current_network().handovers, file.handovers[1..]);
+    assert!(file.clone().restarted(&chain[2].header, Vec::new(), 70).handovers.is_empty());
+
+    let of_another_epoch = Network { handovers: file.handovers[..1].to_vec(), ..file };
+    assert!(
+        Network::parse(&of_another_epoch.to_toml()).unwrap_err().to_string().contains("handovers")
+    );
+}
+
+#[test]
+#[should_panic(expected = "the first handover is lost")]
+fn known_issue_a_network_file_passes_on_very_many_handovers() {
+    let (mut history, mut last) = (history(network(), &[]), Header::default());
+    for _ in 0..1_000 {
+        let next = vec![address_of(&key(1))];
+        let handover = SignedHeader::sign_handover(last.child(1, B256::ZERO, &[]), next, &[key(1)]);
+        take(&mut history, &handover, 1);
+        last = handover.header;
+    }
+    let later = ValidatorHistory::new(Arc::new(history.current_network()));
+    assert!(!later.handovers_from(0).is_empty(), "the first handover is lost");
+}

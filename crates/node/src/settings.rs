@@ -111,9 +111,15 @@ impl TypedValueParser for SecretUrl {
         const RULE: &str = "--root-source must be a URL such as http://127.0.0.1:8545 or \
                             https://rpc.example.org\n";
         let url = text.to_str().and_then(|text| text.parse::<Uri>().ok());
-        url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")))
+        url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")) && has_sound_port(url))
             .ok_or_else(|| clap::Error::raw(ErrorKind::ValueValidation, RULE))
     }
+}
+
+/// A port that is no number, or too large, would be taken for the scheme's own.
+fn has_sound_port(url: &Uri) -> bool {
+    let ends_with_host = url.authority().is_some_and(|it| it.as_str().ends_with(it.host()));
+    ends_with_host || url.port().is_some()
 }
 
 fn parse_roll_forward(text: &str) -> Result<RollForward, serde::de::value::Error> {

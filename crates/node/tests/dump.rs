@@ -99,6 +99,7 @@ fn a_wrong_file_is_refused_with_what_is_wrong() {
         (account("").repeat(2), "listed twice"),
         (account(r#", "nonce": """#), "a whole number"),
         (account(r#", "storage": {"0x01": "01", "0x0001": "02"}"#), "listed twice"),
+        (account(r#", "storage": {"0x01": "01", "0x0001": "00"}"#), "listed twice"),
         (account(&format!(r#", "storage": {{"0x01": "{long}"}}"#)), "longer than 32 bytes"),
         (account(&format!(r#", "key": "{zero}""#)), "not the hash of its address"),
         (

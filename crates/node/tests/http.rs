@@ -341,6 +341,20 @@ fn a_malformed_call_is_told_what_is_wrong() {
 }
 
 #[test]
+fn no_call_that_json_rpc_allows_goes_unanswered() {
+    let node = Served::new();
+    let with_id =
+        |id: &str| format!(r#"{{"jsonrpc": "2.0", "id": {id}, "method": "eth_accounts"}}"#);
+    for id in ["-1", "1.5", "18446744073709551616"] {
+        for request in [with_id(id), format!("[{}, {}]", with_id("1"), with_id(id))] {
+            assert_eq!(node.post(&request)["error"]["code"], -32600, "{request}");
+        }
+    }
+    let call = with_id("18446744073709551615");
+    assert_eq!(node.post(&format!("{}{call}", " ".repeat(200)))["result"], json!([]));
+}
+
+#[test]
 fn requests_and_batches_are_bounded() {
     let node = Served::new();
     let batch = |calls| json!(vec![call("eth_getBalance", json!([USER])); calls]).to_string();

@@ -46,6 +46,7 @@ impl Validators {
             trust_period: chain.handover_every.map(|_| TRUST_PERIOD),
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
+            handovers: Vec::new(),
             eth: None,
             // The seed stands for the first state, which not every machine of a run makes.
             genesis: Some(Genesis::new(NETWORK_ID, 0, keccak256(seed.to_be_bytes()))),

@@ -9,6 +9,7 @@
 //! Validators' clocks can be wrong, and anybody can replay what they once signed. So a header's time
 //! counts only if it is not in the future, and never takes back what is already known.
 
+mod earlier;
 mod known;
 mod record;
 mod verdict;
@@ -50,12 +51,15 @@ pub struct ValidatorHistory {
     known: Known,
     /// The histories that were known under other network files, the most recently used first.
     set_aside: Arc<Vec<Known>>,
+    /// The handovers in the network file. They are only passed on.
+    earlier: Arc<Vec<TrustedHeader>>,
 }
 
 impl ValidatorHistory {
     /// Knows only the validators in the network file.
     pub fn new(network: Arc<Network>) -> Self {
-        Self { known: Known::new(&network), network, set_aside: Arc::default() }
+        let earlier = Arc::new(network.earlier_handovers().unwrap_or_default());
+        Self { known: Known::new(&network), network, set_aside: Arc::default(), earlier }
     }
 
     /// The number of the newest epoch that it knows of.
@@ -83,13 +87,8 @@ impl ValidatorHistory {
         let epoch = self.epoch();
         let validators = self.known.validators(epoch.number).map(|(_, set)| set.clone());
         let validators = validators.expect("the newest set is always known");
-        Network { validators, epoch: Some(epoch), ..(*self.network).clone() }
-    }
-
-    /// The handovers that ended epoch `first` and those after it, for a peer that lacks them.
-    pub fn handovers_from(&self, first: u64) -> &[TrustedHeader] {
-        let index = self.known.index(first);
-        index.and_then(|index| self.known.handovers.get(index..)).unwrap_or_default()
+        let handovers = self.handovers_to_carry();
+        Network { validators, epoch: Some(epoch), handovers, ..(*self.network).clone() }
     }
 
     /// The proof of an equivocation, if one has been seen.

@@ -41,7 +41,10 @@ impl ValidatorHistory {
                 |known: &Known| known.handovers.is_empty() && known.equivocation.is_none();
             histories.remove(histories.iter().rposition(is_bare).unwrap_or(MAX_SET_ASIDE));
         }
-        Ok((Self { network, known, set_aside: Arc::new(histories) }, chosen != Some(0)))
+        Ok((
+            Self { known, set_aside: Arc::new(histories), ..Self::new(network) },
+            chosen != Some(0),
+        ))
     }
 
     /// Whether `header` is of an epoch that only a history which is set aside has, and that history

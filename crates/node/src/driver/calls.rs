@@ -52,7 +52,7 @@ impl Backend for Node {
         });
         let age_seconds = |timestamp_ms: u64| (now_ms as f64 - timestamp_ms as f64) / 1e3;
         let validators = chain.validators();
-        let trust_period = validators.current_network().trust_period.map(|it| it.as_secs_f64());
+        let trust_period = self.trust.network().trust_period.map(|it| it.as_secs_f64());
         Status {
             reason: match synced {
                 Err(reason) => reason,

@@ -172,7 +172,11 @@ fn import_in_order(mut leaves: Sorter, import: &mut Import) -> Result<(), Error>
             return Err(Error::Repeated(account));
         }
         if let Some(key) = slot {
-            return Ok(import.slot(account, key, &rest[32..])?);
+            let value = &rest[32..];
+            if !value.is_empty() {
+                import.slot(account, key, value)?;
+            }
+            return Ok(());
         }
         let state = Account::from_slim(rest).map_err(larkspur_store::Error::from)?;
         Ok(import.account(account, state.nonce, state.balance, state.code_hash)?)

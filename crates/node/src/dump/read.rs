@@ -18,7 +18,7 @@ use crate::quantity::{DumpedBalance, Quantity};
 
 /// A part of the state. Keys are hashed.
 pub(super) enum Item {
-    /// A slot of the next account. Its value is not zero.
+    /// A slot of the next account. One of zero is no leaf, but may be listed twice like any other.
     Slot(B256, B256),
     /// An account, with its code if the file has that here.
     Account(B256, AccountState, Bytes),
@@ -272,10 +272,7 @@ impl<'de> Visitor<'de> for Slots<'_, '_> {
 
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
         while let Some((Word(key), Word(value))) = map.next_entry()? {
-            if !value.is_zero() {
-                self.file
-                    .emit(Item::Slot(if self.hashed { key } else { keccak256(key) }, value))?;
-            }
+            self.file.emit(Item::Slot(if self.hashed { key } else { keccak256(key) }, value))?;
         }
         Ok(())
     }

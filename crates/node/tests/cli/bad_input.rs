@@ -18,6 +18,7 @@ fn a_wrong_flag_or_value_is_named_with_what_is_allowed() {
         ("--checkpoint-interval 0s", ["--checkpoint-interval", "250ms"]),
         ("--listen example.org", ["--listen", "IP address and a port"]),
         ("--peer enode://nonsense", ["--peer", "enode://"]),
+        ("--root-source http://a.test:85450", ["--root-source", "https://"]),
         ("--root-source ws://a.test", ["--root-source", "https://"]),
         ("--root-source http://a.test --root-source https://b.test", ["--root-source", "only one"]),
         ("LARKSPUR_MEMORY=lots", ["LARKSPUR_MEMORY", "512MiB"]),
@@ -183,4 +184,33 @@ fn a_network_that_is_reset_gets_a_new_genesis_and_refuses_the_data_folders_of_th
     place.write("network.toml", &without_genesis);
     assert_ne!(place.output(&format!("{init} reset")), first);
     place.refuses(RUN, 1, &["data", "another genesis"]);
+}
+
+#[test]
+fn a_genesis_in_the_future_is_refused_since_its_validators_trust_would_never_end() {
+    let place = Place::new();
+    let validator = place.output("key new a.key");
+    let file =
+        place.output(&format!("network new --id 9 --trust-period 1day --validator {validator}"));
+    place.write("network.toml", &file);
+    place.write("genesis.json", r#"{"alloc": {}}"#);
+    let microseconds = larkspur_sync::Now::unix_ms() * 1_000;
+    let init = "init --network network.toml --datadir data genesis.json";
+    place.refuses(
+        &format!("{init} --timestamp-ms {microseconds}"),
+        1,
+        &["--timestamp-ms", "future"],
+    );
+    place.output(init);
+}
+
+#[test]
+fn no_block_is_made_that_no_node_could_take() {
+    let (place, _node) = crate::validating::network();
+    place.write("changes.json", "[]");
+    let heir = |number: u32| format!("--next-validator 0x{number:040x} ");
+    let block = "block changes.json --datadir data";
+    place.refuses(&format!("{block} --key a.key --key a.key"), 1, &["key", "twice"]);
+    place.refuses(&format!("{block} {}", heir(1).repeat(2)), 1, &["--next-validator", "twice"]);
+    place.refuses(&format!("{block} {}", String::from_iter((0..257).map(heir))), 1, &["256"]);
 }

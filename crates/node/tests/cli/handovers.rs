@@ -68,6 +68,29 @@ fn joins_following_restarts_and_backups_carry_on_across_handovers_and_an_expired
 }
 
 #[test]
+fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", Some("c"));
+    extend(&place, "data", "c", None);
+    first.wait_for_block(2);
+    place.output("network current --datadir data --to second.toml");
+    let second = join(&place, "second", "second.toml", &first);
+    second.wait_for_block(2);
+    drop(first);
+    extend(&place, "second", "c", Some("d"));
+    extend(&place, "second", "d", None);
+    place.output("network current --datadir second --to third.toml");
+    let third = join(&place, "third", "third.toml", &second);
+    third.wait_for_block(4);
+    drop(second);
+    extend(&place, "third", "d", Some("e"));
+    extend(&place, "third", "e", None);
+
+    let status = join(&place, "joiner", "network.toml", &third).wait_for_block(6);
+    assert_eq!((&status["epoch"], &status["lies"]), (&json!(3), &json!(0)));
+}
+
+#[test]
 fn a_damaged_record_of_handovers_is_fetched_again_and_a_file_without_a_period_follows_none() {
     let (place, first) = network();
     extend(&place, "data", "ab", Some("c"));

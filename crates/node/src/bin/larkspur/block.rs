@@ -2,6 +2,7 @@
 //!
 //! The result is a block file, which `sign` adds signatures to and `submit` hands to a node.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
@@ -11,7 +12,7 @@ use alloy_primitives::{Address, Bytes};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
 use larkspur::units;
-use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader};
+use larkspur_chain::{MAX_BLOCK_BYTES, MAX_VALIDATORS, SignedHeader, address_of};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,10 @@ impl BlockFile {
 
 pub(crate) fn main(args: Args) -> Result<()> {
     let keys = args.keys.iter().map(|path| crate::key::read(path)).collect::<Result<Vec<_>>>()?;
+    ensure!(are_distinct(keys.iter().map(address_of)), "one validator's key is given twice");
+    let heirs = &args.next_validators;
+    ensure!(are_distinct(heirs.iter().copied()), "--next-validator names an address twice");
+    ensure!(heirs.len() <= MAX_VALIDATORS, "a network has at most {MAX_VALIDATORS} validators");
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
     let (parent, root, block) = args.source.with(|store| {
@@ -89,6 +94,11 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::print(&signed, block)
+}
+
+fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {
+    let mut seen = HashSet::new();
+    addresses.all(|address| seen.insert(address))
 }
 
 /// Reads a JSON file, or standard input for `-`.

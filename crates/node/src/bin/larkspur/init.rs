@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use alloy_primitives::Bytes;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use larkspur::dump;
+use larkspur::{dump, units};
 use larkspur_chain::Header;
 use serde_json::json;
 
@@ -35,12 +35,19 @@ pub(crate) struct Args {
 
 pub(crate) fn main(args: &Args) -> Result<()> {
     let network = crate::network::read(&args.network)?;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    // The first validators' trust counts from that time, and a genesis cannot be changed.
+    let ahead = Duration::from_millis(args.timestamp_ms.unwrap_or(0).saturating_sub(now_ms));
+    ensure!(
+        network.genesis.is_some() || ahead <= network.root_interval,
+        "--timestamp-ms is {} from now, and a network cannot begin in the future",
+        units::time(ahead)
+    );
     let context = || format!("cannot load {}", args.state.display());
     let bar = bar("loading {wide_bar:.blue/dim} {decimal_bytes} read");
     let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);
     // After a reset to the same state, only the timestamp makes the genesis a new one.
     let timestamp_ms = args.timestamp_ms.or(network.genesis.map(|genesis| genesis.timestamp_ms));
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let loaded =
         dump::load(input, &(&args.datadir).into(), &network, timestamp_ms.unwrap_or(now_ms));
     bar.finish_and_clear();

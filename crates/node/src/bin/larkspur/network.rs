@@ -133,6 +133,7 @@ fn new(args: New) -> Result<()> {
         eth: None,
         genesis: None,
         epoch: None,
+        handovers: Vec::new(),
     };
     let text = network.to_toml();
     parse(&text)?;

@@ -193,6 +193,8 @@ impl Rpc {
     async fn answer(self, request: Request) -> Response {
         let (head, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+        // jsonrpsee looks for a request only in the first hundred bytes or so.
+        let body = body.slice_ref(body.trim_ascii_start());
         if let Err(error) = screen(&body) {
             return Json(refusal(&error)).into_response();
         }
