@@ -42,8 +42,8 @@ pub trait Backend: Send + Sync {
     /// Applies a block from a validator durably, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError>;
 
-    /// A network file that names the newest validators that it knows of.
-    fn network_file(&self) -> Option<Network> {
+    /// A network file with which a new node can join at `head`, its newest root.
+    fn network_file(&self, _head: &TrustedHeader) -> Option<Network> {
         None
     }
 

@@ -91,6 +91,19 @@ impl ValidatorHistory {
         Network { validators, epoch: Some(epoch), handovers, ..(*self.network).clone() }
     }
 
+    /// A network file with which a new node can join at `head`. If that is the newest handover, the file
+    /// names its signers: their heirs have signed nothing yet, and may need a node before they can.
+    pub fn network_to_join_at(&self, head: &TrustedHeader) -> Network {
+        let mut before = self.clone();
+        let is_newest_handover =
+            self.known.handovers.last().is_some_and(|it| it.hash() == head.hash());
+        if is_newest_handover && head.epoch >= self.network.epoch().number {
+            Arc::make_mut(&mut before.known.handovers).pop();
+            Arc::make_mut(&mut before.known.retired_ms).pop();
+        }
+        before.current_network()
+    }
+
     /// The proof of an equivocation, if one has been seen.
     pub fn equivocation(&self) -> Option<&Equivocation> {
         self.known.equivocation.as_ref()

@@ -141,8 +141,8 @@ impl Backend for Node {
         }
     }
 
-    fn network_file(&self) -> Option<Network> {
-        let network = self.shared.chain.validators().current_network();
+    fn network_file(&self, head: &TrustedHeader) -> Option<Network> {
+        let network = self.shared.chain.validators().network_to_join_at(head);
         (!network.validators.is_empty()).then_some(network)
     }
 

@@ -91,6 +91,18 @@ fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
 }
 
 #[test]
+fn a_new_validator_joins_with_a_file_from_just_after_its_handover_and_makes_the_next_block() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", Some("c"));
+    first.wait_for_block(1);
+    place.output("network current --datadir data --to current.toml");
+    let heir = join(&place, "heir", "current.toml", &first);
+    heir.wait_for_block(1);
+    extend(&place, "heir", "c", None);
+    first.wait_for_block(2);
+}
+
+#[test]
 fn a_damaged_record_of_handovers_is_fetched_again_and_a_file_without_a_period_follows_none() {
     let (place, first) = network();
     extend(&place, "data", "ab", Some("c"));

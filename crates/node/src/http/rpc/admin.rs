@@ -20,6 +20,6 @@ pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Er
 
 /// The text of a network file that names the validators in office. Only a synced node knows them.
 pub(super) fn network_file(site: &Site, _: &mut Params) -> Result<Value, Error> {
-    site.node.readable().map_err(Error::Syncing)?;
-    Ok(json!(site.node.network_file().map(|network| network.to_toml())))
+    let (head, _) = site.node.readable().map_err(Error::Syncing)?;
+    Ok(json!(site.node.network_file(&head).map(|network| network.to_toml())))
 }
