@@ -99,7 +99,7 @@ impl ValidatorHistory {
             self.known.handovers.last().is_some_and(|it| it.hash() == head.hash());
         if is_newest_handover && head.epoch >= self.network.epoch().number {
             Arc::make_mut(&mut before.known.handovers).pop();
-            Arc::make_mut(&mut before.known.retired_ms).pop();
+            before.known.seen_ms = Arc::make_mut(&mut before.known.retired_ms).pop().unwrap_or(0);
         }
         before.current_network()
     }
