@@ -3,8 +3,12 @@
 //! Blocks are fetched from several peers at once, so one can overtake another, and then waits for as
 //! long as peers withhold the earlier one. It is verified data like any other, so a checkpoint saves
 //! it. Most blocks are applied long before that is due, and are never saved.
+//!
+//! If the earlier one leaves the window, the node turns to later blocks. But a validator can still bring
+//! it, so those that wait for it stay saved, as far as there is room.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
@@ -27,18 +31,29 @@ pub(crate) struct WaitingBlocks {
     unsaved: BTreeMap<u64, Duration>,
     /// The number of the last block that is saved, if any is.
     last_saved: Option<u64>,
+    /// The first block that the node would fetch if it crashed now.
+    next: u64,
+    /// The numbers of those that were fetched to be applied to the tip, and are still in the window.
+    for_tip: Range<u64>,
+    /// The room for saved blocks.
+    max_bytes: usize,
 }
 
 impl WaitingBlocks {
     /// For a store that has just been opened, with `saved` blocks. Any in memory are left from the
     /// last opening, and have waited long enough.
-    pub(crate) fn new(blocks: Blocks, saved: &[SavedBlock]) -> Self {
+    pub(crate) fn new(blocks: Blocks, saved: &[SavedBlock], max_bytes: usize) -> Self {
         let unsaved = blocks.all_from(0).into_iter();
-        Self {
+        let mut waiting = Self {
             unsaved: unsaved.map(|it| (it.signed.header.number, Duration::ZERO)).collect(),
             last_saved: saved.last().map(|it| it.signed.header.number),
+            next: 0,
+            for_tip: 0..0,
+            max_bytes,
             blocks,
-        }
+        };
+        waiting.for_tip.end = waiting.end();
+        waiting
     }
 
     pub(crate) fn on_block(&mut self, number: u64, now: Duration) {
@@ -47,19 +62,51 @@ impl WaitingBlocks {
         }
     }
 
-    /// Since when the saved blocks have been out of date, if they are, for a store that has durably
-    /// applied all blocks before `next`.
-    pub(crate) fn unsaved_since(&mut self, next: u64) -> Option<Duration> {
-        self.unsaved = self.unsaved.split_off(&next);
-        if self.last_saved.is_some_and(|last| last < next) && self.unsaved.is_empty() {
+    /// Takes in the store's durable `tip`, and the `oldest` number of the window. Unless the window has
+    /// the block after the tip, the node goes on with block `next_to_roll`. It would try the tip on disk again
+    /// after a crash, even one that the follower has given up.
+    pub(crate) fn review(&mut self, tip: Option<u64>, oldest: u64, next_to_roll: u64) {
+        self.next = next_to_roll;
+        match tip.map(|tip| tip.saturating_add(1)) {
+            Some(after_tip) if after_tip >= oldest => {
+                self.next = after_tip;
+                self.for_tip = after_tip..self.end();
+            }
+            Some(_) => self.for_tip.start = oldest,
+            None => self.for_tip = 0..0,
+        }
+        let (next, for_tip) = (self.next, &self.for_tip);
+        self.unsaved.retain(|number, _| *number >= next || for_tip.contains(number));
+    }
+
+    /// The number after the last block that is saved or is to be.
+    fn end(&self) -> u64 {
+        let last = self.unsaved.keys().next_back().copied().max(self.last_saved);
+        last.map_or(0, |last| last.saturating_add(1))
+    }
+
+    /// Since when the saved blocks have been out of date, if they are.
+    pub(crate) fn unsaved_since(&self) -> Option<Duration> {
+        let is_useless = |last: u64| last < self.next && !self.for_tip.contains(&last);
+        if self.last_saved.is_some_and(is_useless) && self.unsaved.is_empty() {
             return Some(Duration::ZERO);
         }
         self.unsaved.values().min().copied()
     }
 
     /// The blocks to save in place of those that are saved.
-    pub(crate) fn take(&mut self, next: u64) -> Vec<SavedBlock> {
-        let waiting = self.blocks.all_from(next);
+    pub(crate) fn take(&mut self) -> Vec<SavedBlock> {
+        let mut waiting = Vec::new();
+        let mut bytes = 0;
+        for saved in self.blocks.all_from(self.next.min(self.for_tip.start)).into_iter().rev() {
+            let number = saved.signed.header.number;
+            let has_room = bytes + saved.block.len() <= self.max_bytes;
+            if number >= self.next || (self.for_tip.contains(&number) && has_room) {
+                bytes += saved.block.len();
+                waiting.push(saved);
+            }
+        }
+        waiting.reverse();
         self.unsaved.clear();
         self.last_saved = waiting.last().map(|it| it.signed.header.number);
         waiting

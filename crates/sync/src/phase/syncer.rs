@@ -123,7 +123,11 @@ impl Syncer {
             submissions,
             follower: Follower::new(config.network.root_interval, tip, bad_block_after),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
-            waiting_blocks: WaitingBlocks::new(chain.blocks().clone(), &saved_blocks),
+            waiting_blocks: WaitingBlocks::new(
+                chain.blocks().clone(),
+                &saved_blocks,
+                config.block_lookahead_bytes(),
+            ),
             held,
             healed_since: None,
             declared_at: None,
@@ -229,25 +233,20 @@ impl Syncer {
         now: Duration,
         replies_wait: bool,
     ) -> Option<Checkpoint> {
-        let next = self.first_unapplied_block(headers);
-        let unsaved_since = self.waiting_blocks.unsaved_since(next);
+        self.waiting_blocks.review(self.held.tip, headers.oldest_number(), self.next_to_roll());
+        let unsaved_since = self.waiting_blocks.unsaved_since();
         let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
         if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due) {
             return None;
         }
-        Some(Checkpoint { blocks: blocks_are_due.then(|| self.waiting_blocks.take(next)) })
+        Some(Checkpoint { blocks: blocks_are_due.then(|| self.waiting_blocks.take()) })
     }
 
-    /// The first block that the node would fetch if it crashed now. It would try the tip on disk
-    /// again, even one that the follower has given up.
-    fn first_unapplied_block(&self, headers: &Headers) -> u64 {
-        let after_tip = self.held.tip.map(|tip| tip.saturating_add(1));
+    /// The first block that the node would fetch if it crashed now, and could not go on from a tip.
+    fn next_to_roll(&self) -> u64 {
         let after_pivot =
             self.snap.pivot().map_or(u64::MAX, |pivot| pivot.number.saturating_add(1));
-        match after_tip {
-            Some(next) if next >= headers.oldest_number() => next,
-            _ => self.held.next_block.map_or(after_pivot, |next| next.number),
-        }
+        self.held.next_block.map_or(after_pivot, |next| next.number)
     }
 
     pub(crate) fn on_checkpointed(&mut self) {

@@ -181,12 +181,13 @@ fn a_download_that_is_not_to_roll_forward_takes_no_block_though_they_are_on_offe
     }
 }
 
+fn asks_for(exchange: &Exchange, number: u64) -> bool {
+    matches!(exchange.request, Request::GetBlocks { first, count, .. }
+        if (first..first + u64::from(count)).contains(&number))
+}
+
 #[test]
 fn a_crash_loses_no_block_that_waits_for_an_earlier_one_which_peers_withhold() {
-    let asks_for = |exchange: &Exchange, number| {
-        matches!(exchange.request, Request::GetBlocks { first, count, .. }
-            if (first..first + u64::from(count)).contains(&number))
-    };
     for is_complete in [true, false] {
         let mut chain = Chain::new();
         chain.offers_blocks = true;
@@ -214,6 +215,33 @@ fn a_crash_loses_no_block_that_waits_for_an_earlier_one_which_peers_withhold() {
         chain.change_every(3);
         joiner.finish(&chain);
         assert!(joiner.store().reader().saved_blocks().unwrap().is_empty());
+    }
+}
+
+/// No peer can then send the earlier one, but a validator still can.
+#[test]
+fn a_block_stays_saved_when_the_one_that_it_waits_for_leaves_the_window() {
+    for saving_time in [Duration::ZERO, Duration::from_secs(2)] {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, 8, |_| {});
+        joiner.finish(&chain);
+        chain.offers_blocks = true;
+        (0..4).for_each(|_| chain.change_every(3));
+        chain.window = 1..=4;
+        let has_last = |joiner: &Joiner| joiner.answered.iter().any(|it| asks_for(it, 4));
+        joiner.run(&chain, |exchange| !asks_for(exchange, 1), has_last);
+        joiner.run_for(&chain, saving_time, |_| false);
+        let is_saved = |joiner: &Joiner, chain: &Chain| {
+            joiner.store().reader().saved_blocks().unwrap().ends_with(&chain.blocks[4])
+        };
+
+        (5..=130).for_each(|_| chain.change_every(500));
+        joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+        assert!(is_saved(&joiner, &chain), "after {saving_time:?}");
+
+        (0..2).for_each(|_| chain.change_every(500));
+        joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+        assert!(!is_saved(&joiner, &chain), "it has left the window too");
     }
 }
 
