@@ -52,3 +52,14 @@ tests ran on the same machine. At 4 MiB the most fetched again after one fault w
 Someone who had not written them ran half of the runs of `scripts/faults` at `545a406`: odd seeds with 4 MiB, and even seeds with
 128 MiB. Each ran both by default and with `LARKSPUR_ROLL_FORWARD=never`, four at a time on eight cores. **All 40 passed**, as did eight more
 of `gauntlet.toml` at `eaffcb3`. The most fetched again after one fault was 2.4 MB under 4 MiB, and 37.1 MB under 128 MiB.
+
+## A run needs more than one core
+
+`gauntlet.toml`, seed 103, 4 MiB, without rolling forward, once ended with eight nodes still healing. No promise was broken: the most fetched again was 2.6 MB. It had shared its cores with another run.
+Two runs at once on two cores showed the same at `f90de9f`, in seeds 101 and 103.
+
+The cause is the machine. Neither core was ever idle, and the profile was flat: no function had over 2.1%. A serving thread ran for 1.3 s and waited for a core for 302 s.
+Eight nodes then heal more slowly than the chain changes, and each pass has more to do than the last. It is not that serving and verifying yield to following. With all threads at one
+priority, no node finished in 70 s, and the chain itself fell to 25 blocks of 35.
+
+So `scripts/faults` now makes two runs at once only where it has four cores. The scenarios are as they were.
