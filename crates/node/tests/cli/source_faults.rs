@@ -521,6 +521,22 @@ fn a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block() {
 }
 
 #[test]
+fn a_node_that_is_started_without_its_source_neither_denies_a_transaction_nor_makes_up_a_tip() {
+    let (it, _) = with_a_transaction();
+    it.node.stop();
+    let node = it.place.start(RUN);
+    node.wait_for("no_validators");
+    for (method, params) in [
+        ("eth_getTransactionReceipt", json!([TRANSACTION])),
+        ("eth_getTransactionByHash", json!([TRANSACTION])),
+        ("eth_maxPriorityFeePerGas", json!([])),
+    ] {
+        let answer = node.call(method, params);
+        assert_eq!(answer["error"]["code"], -32002, "{answer}");
+    }
+}
+
+#[test]
 fn the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all_late() {
     const LATE_SECONDS: u64 = 600;
     for (source_behind, code) in [(LATE_SECONDS, "clock_off"), (0, "no_fresh_root")] {

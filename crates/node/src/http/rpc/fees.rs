@@ -60,7 +60,7 @@ pub(super) fn tip(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Er
 /// The root source's answer to `method`, or `fee` if there is no source.
 fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Result<Answer, Error> {
     let Some(root_source) = source.root_source() else {
-        if source.open(BlockId::Latest).is_ok_and(|(latest, _)| latest.is_from_root_source()) {
+        if source.open(BlockId::Latest)?.0.is_from_root_source() {
             return Err(Error::UnknownFees);
         }
         return Ok(json!(fee).into());

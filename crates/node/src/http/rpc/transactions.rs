@@ -33,13 +33,13 @@ fn look_up(
         };
         return Ok(Answer::PassedOn(Box::new(ask)));
     }
-    if let Ok((header, _)) = source.open(BlockId::Latest) {
-        if blocks::lists(&header, hash)? {
-            return Err(Error::NoTransactions(header.number));
-        }
-        if header.is_from_root_source() {
-            return Err(Error::UnknownTransaction);
-        }
+    // A node that is not synced may be one of an Ethereum chain that was started without its source.
+    let (header, _) = source.open(BlockId::Latest)?;
+    if blocks::lists(&header, hash)? {
+        return Err(Error::NoTransactions(header.number));
+    }
+    if header.is_from_root_source() {
+        return Err(Error::UnknownTransaction);
     }
     Ok(Value::Null.into())
 }
