@@ -29,6 +29,7 @@ then started on new seeds, and the seed that failed was run again with the fix i
 |---|---|--:|
 | a valid block aborts the node, with the layout of that time | fuzzer | 19, 280, 1,242 |
 | the same, with today's layout | | **not in 950** |
+| the same, once trees are pruned and pages change size | fuzzer | 2 |
 | a leaf is passed off as a hash | sweep | 16, 40, 42 |
 | a follower that heals has no complete root | sweep | 0.03, 0.08, 0.06 |
 | validators are believed beside a root source | sweep | 0.2, 0.1, 0.7 |
@@ -48,6 +49,7 @@ then started on new seeds, and the seed that failed was run again with the fix i
 | held roots take any amount of memory | sweep | 15, 101, 103 |
 | the laggard: a follower keeps its fastest peers | search, `--course tenure` | under 44, under 88 |
 | the same | sweep; search, `--course follow` | **not in 1,320; not in 510** |
+| the same | sweep of the courted seeds | 23 seeds of 40 fail |
 | the doubter: false diffs are not charged | sweep | not in 138, 50, not in 886, 230; among all seeds 367 |
 | the claimer: junk handovers are not charged | sweep | 50, 64, 108 |
 
@@ -58,6 +60,8 @@ The features and courses were written by people who had read these defects. Thre
   sweep's laggards still have not: they dial the node, and the rule was about the peers that it dials.
 - **A new test for the block that aborts.** A page that loses leaves is now written afresh, so deleting no longer leads to the small branch that the
   defect needs. The fuzzer cannot find it, and its own test had come to pass without the fix. That now makes the branch small in another way.
+
+Both gaps have [since been closed](outside-check.md#the-last-partial-checks).
 
 Of the 24 bugs that a review had planted, two are harmless. The other 22 were planted again in today's code, and each fails a test of `make test`.
 One needed a new test: a header a few seconds ahead of our clock lengthened the trust.

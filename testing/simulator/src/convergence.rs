@@ -75,10 +75,9 @@ impl Convergence {
         let must_find_good = good.len() * 3 >= setup.peers.len() * 2;
         for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
             let lag = joiner.synced(now).map(|header| env.chain.age(&header));
-            let has_good = must_find_good
-                || good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
+            let has_good = good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
             if !self.by_blocks
-                || !has_good
+                || !(has_good || must_find_good)
                 || joiner.troubled_until() + setup.root_interval * 2 >= now
             {
                 *roots = 0;
@@ -87,6 +86,9 @@ impl Convergence {
             } else if lag.unwrap_or(u64::MAX) > allowed {
                 let lag = lag.map_or("unready".into(), |lag| format!("{lag} roots behind"));
                 return Err(Violation::Lag(format!("joiner {index} is {lag}")));
+            } else if setup.is_courted() && !has_good {
+                // It has slots for twelve, and by chance all are bad for one node in millions.
+                return Err(Violation::Lag(format!("joiner {index} has kept only bad peers")));
             } else {
                 env.time.count("roots at which a follower kept up", 1);
             }

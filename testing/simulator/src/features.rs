@@ -130,6 +130,9 @@ impl Setup {
         if setup.is_lonely() {
             setup.make_lonely();
         }
+        if setup.is_courted() {
+            setup.make_courted();
+        }
         // A source that renumbers its blocks needs peers that speak only snap/1, which has no numbers.
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
         setup
@@ -312,7 +315,7 @@ impl Setup {
     }
 
     /// A peer that no honest one outruns.
-    fn fast_peer(&self, behaviour: Behaviour) -> PeerSetup {
+    pub(crate) fn fast_peer(&self, behaviour: Behaviour) -> PeerSetup {
         let (round_trip, turns_after) = (Duration::from_millis(1), Duration::ZERO);
         PeerSetup {
             behaviour,

@@ -8,6 +8,7 @@
 
 mod chain;
 mod convergence;
+mod courted;
 mod distant;
 mod features;
 mod heap;

@@ -10,17 +10,18 @@ use larkspur_simfs::Survives;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::courted::FIRST_COURTED_SEED;
 use crate::millis;
 use crate::setup::{Fault, Kind, Setup, own_rng};
 
-/// The networks of all seeds from this one on are lonely.
+/// The networks of the seeds from this one up to the courted ones are lonely.
 pub(crate) const FIRST_LONELY_SEED: u64 = 2_000_000_000_000;
 
 const STREAM: u64 = 14;
 
 impl Setup {
     pub(crate) fn is_lonely(&self) -> bool {
-        self.seed >= FIRST_LONELY_SEED
+        (FIRST_LONELY_SEED..FIRST_COURTED_SEED).contains(&self.seed)
     }
 
     /// Makes the first joiner a validator's node, and takes its peers away a few times.

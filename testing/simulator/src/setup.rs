@@ -74,6 +74,10 @@ pub(crate) struct Setup {
     pub(crate) max_request_bytes: usize,
     pub(crate) packed: bool,
     pub(crate) max_peers: usize,
+    /// A joiner finds every other machine within this time.
+    pub(crate) discovery_ms: u32,
+    /// Whether laggards and wasters dial the joiners, and do not only wait to be dialled.
+    pub(crate) freeloaders_dial: bool,
     /// The memory that a joiner has for all peers' messages.
     pub(crate) message_bytes: usize,
     /// The chance that a bad peer begins a message that it never ends, in each second.
@@ -283,6 +287,8 @@ impl Setup {
             submits: false,
             wrong_roots: 0.0,
             max_peers: 50,
+            discovery_ms: 1_500,
+            freeloaders_dial: true,
             message_bytes: usize::MAX,
             unfinished_share: 0.0,
             bad_gossip_time: Duration::ZERO,
@@ -321,6 +327,8 @@ impl Setup {
             submits: false,
             wrong_roots: 0.0,
             max_peers: 50,
+            discovery_ms: 1_500,
+            freeloaders_dial: true,
             message_bytes: usize::MAX,
             unfinished_share: 0.0,
             bad_gossip_time: Duration::ZERO,

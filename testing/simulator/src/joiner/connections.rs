@@ -232,7 +232,7 @@ impl Joiner {
         let joiners =
             (0..env.setup.joiners.len()).filter(|other| *other != self.index).map(End::Joiner);
         for other in (0..env.setup.peers.len()).map(End::Peer).chain(joiners) {
-            let delay = env.time.some_millis(1..1_500);
+            let delay = env.time.some_millis(1..env.setup.discovery_ms);
             self.plan(delay, JoinerEvent::Discover(other), env);
         }
         self.poll_at = Duration::MAX;

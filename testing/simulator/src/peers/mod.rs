@@ -69,7 +69,7 @@ impl Peers {
 
     /// Has `peer` dial a joiner after `pause`, if it is one that does.
     pub(crate) fn plan_dial(&self, peer: usize, joiner: usize, pause: Duration, env: &mut Env<'_>) {
-        let from = if self.peers[peer].dials() {
+        let from = if self.peers[peer].dials() && env.setup.freeloaders_dial {
             Some(Duration::ZERO)
         } else {
             self.gangs.dials_from(joiner, peer, env.setup)

@@ -184,6 +184,13 @@ impl Chain {
 
     /// Shrinks a tree that has `keys`, grows it to about some threshold, or changes a few slots.
     fn change_slots(&mut self, mut keys: Vec<B256>, may_be_large: bool) -> Slots {
+        if self.workload.prune.is_some_and(|prune| prune.hits(&mut self.rng))
+            && let [Some(one), Some(other)] = [(); 2].map(|()| keys.choose(&mut self.rng))
+        {
+            let kept = Path::new(one, (shared_nibbles(one, other) + 1).min(64));
+            keys.retain(|key| !kept.covers(key));
+            return keys.into_iter().map(|key| (key, Vec::new())).collect();
+        }
         if !keys.is_empty() && self.workload.shrink.hits(&mut self.rng) {
             return self.victims(keys).into_iter().map(|key| (key, Vec::new())).collect();
         }

@@ -57,6 +57,8 @@ pub(super) struct Workload {
     pub purge_accounts: Chance,
     /// Rewrites one unrelated tree, which makes the store old.
     pub churn: Chance,
+    /// Leaves a tree only what lies under one prefix. Only [`Features::draw_with_pruning`] has it.
+    pub prune: Option<Chance>,
 }
 
 /// What happens to a store while it is closed.
@@ -97,6 +99,9 @@ pub(super) struct Features {
     pub trial: Option<Chance>,
 
     // At each opening.
+    /// Another size for pages, for which those on disk are too large or too small. Only
+    /// [`Features::draw_with_pruning`] has it.
+    pub resize: Option<Chance>,
     pub power_cut: Chance,
     pub failing_call: Chance,
     pub read_outage: Chance,
@@ -108,6 +113,8 @@ pub(super) struct Features {
     pub harm: Chance,
     pub harms: Vec<Harm>,
 }
+
+pub(super) const PAGE_SIZES: &[usize] = &[300, 1_200, 4_096, 12_000, 32 << 10];
 
 const RARE: &[f64] = &[0.02, 0.1];
 const ANY: &[f64] = &[0.05, 0.2, 0.6];
@@ -144,6 +151,7 @@ impl Features {
             restart: Chance(pick(rng, &[0.0, 0.02, 0.05, 0.2])),
             rot: None,
             trial: None,
+            resize: None,
             power_cut: Chance::draw(rng, OFTEN),
             failing_call: Chance::draw(rng, ANY),
             read_outage: Chance::draw(rng, ANY),
@@ -177,6 +185,14 @@ impl Features {
             if rng.random_ratio(1, 4) { Self::draw_with_rot(seed) } else { Self::draw(seed) };
         Self { trial: Some(Chance(pick(rng, ANY))), ..rest }
     }
+
+    /// The same as the first, for a store in which branches that are small enough to merge lose all their
+    /// siblings. Otherwise only cleaning makes such a branch, and seldom.
+    pub(super) fn draw_with_pruning(seed: u64) -> Self {
+        let mut features = Self::draw(seed);
+        features.workload.prune = Some(Chance(0.3));
+        Self { resize: Some(Chance(1.0)), restart: Chance(0.3), steps: 100, ..features }
+    }
 }
 
 impl Workload {
@@ -196,13 +212,13 @@ impl Workload {
             small_trees: Chance::draw(rng, ANY),
             purge_accounts: Chance::draw(rng, RARE),
             churn: Chance::draw(rng, OFTEN),
+            prune: None,
         }
     }
 }
 
 fn options(rng: &mut ChaCha8Rng) -> Options {
-    let (page_bytes, usual) =
-        (pick(rng, &[300, 1_200, 4_096, 12_000, 32 << 10]), Options::default());
+    let (page_bytes, usual) = (pick(rng, PAGE_SIZES), Options::default());
     Options {
         network: 1,
         retained_roots: pick(rng, &[1, 2, 6, 24]),

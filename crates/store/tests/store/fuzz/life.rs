@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::chain::Chain;
 use super::checks::read_along;
-use super::features::Features;
+use super::features::{Features, PAGE_SIZES, pick};
 use super::steps::Session;
 use crate::{snapshots, world};
 
@@ -58,6 +58,9 @@ pub(super) fn live(seed: u64, features: Features) {
         let store = life.open(found_damage);
         found_damage = life.run(store);
         life.suffer_while_closed();
+        if life.features.resize.is_some_and(|resize| resize.hits(&mut life.rng)) {
+            life.features.options.page_bytes = pick(&mut life.rng, PAGE_SIZES);
+        }
     }
     life.features.skip_scrub = Default::default();
     let mut store = life.open(found_damage);

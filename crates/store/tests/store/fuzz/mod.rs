@@ -51,6 +51,11 @@ fn whatever_is_tried_and_taken_back_every_held_root_reads_as_the_model_does() {
     run_seeds(Features::draw_with_trials);
 }
 
+#[test]
+fn whatever_is_pruned_from_pages_of_any_size_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_with_pruning);
+}
+
 fn run_seeds(draw: fn(u64) -> Features) {
     let (left, failed, start) = (Mutex::new(seeds()), Mutex::new(None), Instant::now());
     let next = || left.lock().next().filter(|_| failed.lock().is_none());
