@@ -479,9 +479,9 @@ With its block it goes on at once, stalled disk or not: `a_header_goes_on_at_onc
 | The lab's probes of a syncing node | Restored, from 16 addresses. |
 | The lab's `unbroken_from` | A process cannot take back a root that it has said it holds. |
 | The lab's measuring of folders; the short siege's sybils | Restored. |
-| `a_useful_peer_that_was_lost…` | Restored, and [fails](bug-lost-peer-waits-for-a-swap.md). |
+| `a_useful_peer_that_was_lost…` | Restored. It failed, and that [has been fixed](bug-lost-peer-waits-for-a-swap.md). |
 | The lab's 0.5 to 4 s for replies in flight | Restored: a second at most, and less if its sender was asked again. A reply that takes longer counts against the node. The eight short scenarios that were run with it pass. |
-| The block that aborted a node; the laggard | **Not restored.** A fuzzer whose pages changed size at each opening did not find that block in 92 seeds. The store's own test guards against it. |
+| The block that aborted a node; the laggard | Restored [later](#the-last-partial-checks). A fuzzer whose pages only changed size at each opening did not find that block in 92 seeds. |
 
 The lonely seeds were tried against four planted bugs. Pieces that are not on trial, a commit that is not synced, and a success for a block whose root
 was not checked were each found within 500 seeds. A floor of zero was not found in 20 s.
@@ -543,3 +543,38 @@ One run in between failed by the check's own fault. Peers had come to exchange r
 
 Two more stories were run once, and are not kept. Twelve followers met crashes, rot, restores, full and stalled disks, changed settings and a lack of file descriptors in random order, and six nodes without peers
 met most of those while blocks were handed in. No claim was broken.
+
+## The last partial checks
+
+Someone who wrote none of the node closed the five rows that were checked only in part. That makes 57 claims.
+
+| story | what it demands | it failed with |
+|---|---|---|
+| `window` | Peers keep 128 roots. Two joiners, with blocks and without, store more at a later pivot in each of three such windows, blame nobody, and finish. | not tried |
+| `giant` | Fifty peers of 50 kB/s deliver one tree of 13 MB in a tenth of the time that one would take. A heal of a tenth of its slots writes at most twice its size. | a cap of 300 kB/s: 48 s for 26. The heal's limit was not seen to fail |
+| `share-messages` | Each of three floods from up to 100 subnets makes an idle node grow by at most a quarter of `--memory`, and 16 MiB for what is no message. It grew by 46 to 70 MiB, where the quarter is 64. | twice the memory: 137 MiB |
+| `share-roots` | A node whose roots would take twice their share peaks at most a third of `--memory` above one that holds two roots. | four times the memory: 165 MiB for 85 |
+| `share-processor` | Two addresses that open connections as fast as they can get a quarter of a core, by the kernel's count, and newcomers are served. | no budget: 16.5 s for 6.2 |
+| `shape-thinned`, `shape-combed` | The limit on the folder, under a block that clears a twelfth of every page of 410 MB, and with 1,400 trees whose keys share long prefixes. | `f90de9f`: 747 MiB for 713, and 1.17 times the limit |
+| `shape-codes` | The same with 1.2 million codes of four bytes. In these three the node may have `--memory`, and the 60 bytes for each page and code that operating.md names. | `f90de9f`: 355 MiB of memory for 324 |
+
+### Checks that no longer reached their defect
+
+Each defect was planted again in today's code.
+
+| defect | why it was missed | now |
+|---|---|---|
+| A valid block aborts the node, from outside | It needs a branch that is too small, and only cleaning makes one, by folding in the deltas that kept it large enough. Deleting leaves no delta any more. | `ageing` also has ten trees of rising sizes whose pages get a delta each. The planted node aborts, and passes the story as it was. |
+| The same, in the fuzzer | That window is narrow, and all siblings of the branch must then go in one block. | A fourth kind of seed changes the size of pages at each opening, and prunes trees to one prefix. The second seed fails. The other three kinds pass their 60. |
+| A follower keeps its fastest peers, in the sweep | Its laggards dialled the node, and lagged from the start. And a node that has kept only laggards now looks for others after two roots, which the bound on lag allows. | The courted seeds, in which it must keep an honest peer. The planted node fails 23 of 40, and the real one passed 400. The kept strategy `laggard.toml` does not show it. |
+| Blocks in pieces, in `pieces-rewritten` and `extremes` | Their blocks added a slot to each page, which has since come to cost only a delta. The story looked for the word "pieces" anywhere in the log, and found it at earlier blocks. | The blocks also delete from each page, and the log must name that very block. |
+
+### A second reader on the last changes
+
+| what changed | as strict? |
+|---|---|
+| The judge's own test | Stricter than at `6811c89`: ten forgeries for each of 15 claims, where it was one for each of six. |
+| `rolled` dates a block from the pong that follows it | As strict as the promise, which counts from verification. It no longer counts the time in the joiner's socket. The node answers each ping, in order, so no block takes a later one's date. The program of `6811c89` fails it beside a laggard, with 3.9 s. |
+| A second for replies in flight (`6a8e9a0`) | Stricter than the 4 s that it replaces, and never more than the first rule's second. |
+| The simulator's wrong headers, by hash (`9f8cf27`) | Stricter: any root used to pass. Its operator now replaces the network file after two handovers, which is what promises.md asks for, and after nothing else that the validators signed. |
+| What a node may halt on, the fuzzer's tip, and geth's refused read (`112584a`) | Stricter. Each only adds a condition. |

@@ -5,6 +5,7 @@ package main
 import (
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,8 +60,9 @@ func (n *node) applyFiller() bool {
 	return n.apply(0, code, nil)
 }
 
-// deleteAfterCleaning fills sixteen pages under one branch, and deletes nearly all of them. When the cleaner
-// has rewritten what is left, it deletes that branch's only sibling.
+// deleteAfterCleaning fills sixteen pages under one branch, and deletes most of their slots. When the cleaner has
+// rewritten what is left, it deletes that branch's only sibling. It does so in several trees, which keep different
+// numbers of slots: in some, only the deltas that cleaning folds in have kept those pages from being merged.
 func (n *node) deleteAfterCleaning() bool {
 	ofEachPage := func(from, to int, value []byte) map[hash][]byte {
 		slots := map[hash][]byte{}
@@ -76,6 +78,18 @@ func (n *node) deleteAfterCleaning() bool {
 	sibling, all := hash{0x80}, ofEachPage(0, 33, noise(32))
 	all[sibling] = noise(32)
 	going := n.apply(1, nil, all) && n.apply(1, nil, ofEachPage(8, 33, nil)) && n.apply(1, nil, ofEachPage(1, 8, nil))
+	trees := []int{1}
+	for kept := 8; kept < 18; kept++ {
+		tree, last := 500+kept, ofEachPage(kept, 33, nil)
+		others := maps.Clone(last)
+		maps.DeleteFunc(last, func(key hash, _ []byte) bool { return key[0] != 15 })
+		maps.DeleteFunc(others, func(key hash, _ []byte) bool { return key[0] == 15 })
+		// One page stays large until the others have their deltas.
+		for _, slots := range []map[hash][]byte{all, others, ofEachPage(0, 1, noise(32)), last} {
+			going = going && n.apply(tree, nil, slots)
+		}
+		trees = append(trees, tree)
+	}
 	written := slices.Max(n.files("*.log"))
 	isCleaned := func() bool { return !slices.Contains(n.files("*.log"), written) }
 	for blocks := 0; going && !isCleaned() && blocks < 200; blocks++ {
@@ -83,8 +97,10 @@ func (n *node) deleteAfterCleaning() bool {
 		going = n.applyFiller() && n.apply(1000+blocks, noise(100), nil)
 	}
 	n.expect("applies", isCleaned(), "the file with those pages is cleaned")
-	if !going || !n.apply(1, nil, map[hash][]byte{sibling: nil}) {
-		return false
+	for _, tree := range trees {
+		if !going || !n.apply(tree, nil, map[hash][]byte{sibling: nil}) {
+			return false
+		}
 	}
 	n.audit(n.chain, n.chain.head().Number)
 	return true
@@ -124,11 +140,13 @@ func (n *node) watchFolder(flatBytes int64) (end func()) {
 	go func() {
 		for ; !isClosed(done); sleep(100) {
 			// A walk can count both a file that goes and one that comes after it, but the next does not count those again.
-			record(event{Node: n.name, Kind: "weighed", Value: min(n.folderBytes(), n.folderBytes()), Limit: 128<<20 + 3*flatBytes/2})
+			record(event{Node: n.name, Kind: "weighed", Value: min(n.folderBytes(), n.folderBytes()), Limit: folderLimit(flatBytes)})
 		}
 	}()
 	return func() { close(done) }
 }
+
+func folderLimit(flatBytes int64) int64 { return 128<<20 + 3*flatBytes/2 }
 
 func (n *node) folderBytes() (sum int64) {
 	filepath.Walk(n.folder(), func(_ string, info os.FileInfo, err error) error {

@@ -53,11 +53,15 @@ func attack(c *chain, n *node) {
 			return p != nil && n.askOnce(p) && p.Close() == nil
 		})
 		n.weigh(step.what)
-		for _, conn := range a.held {
-			conn.Close()
-		}
-		a.held = nil
+		a.hangUp()
 	}
+}
+
+func (a *attacker) hangUp() {
+	for _, conn := range a.held {
+		conn.Close()
+	}
+	a.held = nil
 }
 
 // with runs a step on a new connection, if the node takes it.

@@ -53,6 +53,8 @@ var claims = map[string]string{
 	"keeps up":  "2: a follower with one honest peer is less than three roots behind it",
 	"gang":      "2: bad peers cost a join few roots and few bytes",
 	"fifty":     "2: many peers share a giant, and a join goes on after all fifty have failed",
+	"scale":     "2: a join outlasts windows of 128 roots, and a giant costs neither the time of one peer nor its ancestors for each leaf",
+	"shares":    "peers' messages, held roots and handshakes each keep to their share of its memory or processor",
 	"sybils":    "2: many keys on few addresses get neither all slots nor all of the uplink",
 	"clients":   "no client keeps another out",
 	"one voice": "4: it answers no read while it says that it is syncing",
@@ -74,7 +76,11 @@ type knownIssue struct {
 }
 
 // Each of these has a line under "Known issues" in the README.
-var knownIssues = []knownIssue{}
+var knownIssues = []knownIssue{
+	{"shape-thinned", "", []string{"bounded"}, "a block that deletes from most pages takes the folder past its limit"},
+	{"shape-combed", "", []string{"bounded"}, "keys that share long prefixes keep the folder past its limit"},
+	{"shape-codes", "", []string{"memory"}, "the index of many small codes takes more than 60 bytes for each"},
+}
 
 func knownIssueOf(node, claim, what string) *knownIssue {
 	for i, issue := range knownIssues {

@@ -34,7 +34,7 @@ func run(command ...string) error { return exec.Command(command[0], command[1:].
 func newDisk(name string) *disk {
 	d := &disk{path: filepath.Join(work, name)}
 	check(os.Mkdir(d.path, 0o755))
-	d.own = run("mkfs.ext4", "-q", "-m0", "-b4096", d.path+".img", "600M") == nil && d.mount() == nil
+	d.own = d.format("600M") == nil && d.mount() == nil
 	if !d.own {
 		saySkipped()
 	}
@@ -44,6 +44,20 @@ func newDisk(name string) *disk {
 		os.RemoveAll(d.path)
 	})
 	return d
+}
+
+func (d *disk) format(size string) error {
+	return run("mkfs.ext4", "-q", "-m0", "-b4096", d.path+".img", size)
+}
+
+// enlarge replaces a disk that is still empty.
+func (d *disk) enlarge(size string) {
+	if d.own {
+		check(unix.Unmount(d.path, unix.MNT_DETACH))
+		check(os.Remove(d.path + ".img"))
+		check(d.format(size))
+		check(d.mount())
+	}
 }
 
 // The long commit interval keeps the journal from saving by chance what the node has not synced.

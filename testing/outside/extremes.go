@@ -141,12 +141,12 @@ func applyExtremes() {
 
 	maker.expectLargeBlocks()
 	follower.expectLargeBlocks()
-	fillPages(c, paths[0])
+	someOfEach := fillPages(c, paths[0])
 	allGoOn(c, nodes[:2], "applies", "the largest blocks")
 	l = newJoiner(c, "bulk", "--peer", maker.enode(), "--peer", follower.enode())
 	l.relay(maker, 5)
 	joinInBulk(l.joiner)
-	rewritePages(c, paths[0], maker, follower)
+	rewritePages(c, paths[0], someOfEach, maker, follower)
 	stop(follower)
 	stop(maker)
 }
@@ -164,26 +164,35 @@ func inGroup(group int, nibble byte) hash {
 	return key
 }
 
-// fillPages makes blocks of nearly the largest size. No key has 15 as its sixth nibble.
-func fillPages(c *chain, account hash) {
+// fillPages makes blocks of nearly the largest size. No key has 15 as its sixth nibble. It returns a
+// fifteenth of each group's keys.
+func fillPages(c *chain, account hash) (someOfEach []hash) {
 	const groupsInBlock = 60
 	for first := 0; first < groups; first += groupsInBlock {
 		var keys []hash
 		for i := range groupsInBlock * groupSlots {
 			keys = append(keys, inGroup(first+i/groupSlots, byte(i%15)))
+			if i%groupSlots < groupSlots/15 {
+				someOfEach = append(someOfEach, keys[i])
+			}
 		}
 		c.make(func(d *draft) { d.write(account, nil, withValues(keys, 32)) })
 		sleep(intervalMs)
 	}
+	return someOfEach
 }
 
-// rewritePages makes small blocks that each have every page written again. The follower loses power meanwhile.
-func rewritePages(c *chain, account hash, maker, follower *node) {
+// rewritePages makes blocks that each have every page written again, as they delete `someOfEach` or put that back.
+// The follower loses power meanwhile.
+func rewritePages(c *chain, account hash, someOfEach []hash, maker, follower *node) {
 	var keys []hash
 	for group := range groups {
 		keys = append(keys, inGroup(group, 15))
 	}
 	slots := withValues(keys, 32)
+	for _, key := range someOfEach {
+		slots[key] = nil
+	}
 	for range 4 {
 		claimed, before := number(follower.recovers(c, "large blocks")), follower.folderBytes()
 		maker.fault("a block that rewrites every page")
@@ -193,6 +202,7 @@ func rewritePages(c *chain, account hash, maker, follower *node) {
 		follower.verify("held", claimed)
 		follower.start()
 		allGoOn(c, []*node{maker, follower}, "applies", "a block that rewrites every page")
+		maker.expect("applies", maker.hasAppliedInPieces(made), "block %d was applied in pieces", made)
 		// The next block deletes those slots, or puts them back.
 		for key, value := range slots {
 			if slots[key] = nil; value == nil {

@@ -83,6 +83,9 @@ func play() {
 		{{"gang-follower", followAmongGang}, {"gang-surrounded", followWhileSurrounded}, {"gang-joiner", joinAmongGang}, {"fifty", joinFromFifty},
 			{"sybils", joinAmongSybils}, {"exact", loseNothingOld}, {"repair-once", repairWithOneLimit}, {"absence", returnAfterAbsence}, {"habits", keepHabits}},
 		{{"large-heal", healPastTheLimit}, {"clients", floodWithClients}, {"flicker", flicker}, {"tools", useTools}, {"calm", stayCalm}},
+		{{"window", outlastRealWindows}, {"giant", joinAndHealGiant},
+			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}},
+		shapes(),
 	} {
 		var plays []func()
 		for _, s := range act {

@@ -34,6 +34,7 @@ type node struct {
 	id                 []byte
 	process            atomic.Pointer[os.Process] // nil while it is meant to be down
 	ended              chan struct{}
+	indexMiB           int64 // the one part that `--memory` does not cover, if it is large enough to count
 	exitCode           int
 	logsOnItsDisk      bool
 	hasHung, isRetired atomic.Bool
@@ -55,6 +56,7 @@ type status struct {
 	IsEmpty              bool  `json:",omitempty"` // `stored_bytes` is zero, and not null
 	Lies, Equivocations  int
 	Pivots               int
+	GivenUp              int `json:"roots_given_up"`
 	Epoch                uint64
 	Peers                []struct{}
 	Enode, Enr           string `json:",omitempty"`
@@ -167,12 +169,8 @@ func (n *node) end(signal syscall.Signal) {
 
 // weigh records the most memory that the process has had.
 func (n *node) weigh(after string) {
-	if process := n.process.Load(); process != nil {
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.Pid))
-		_, rest, _ := strings.Cut(string(text), "VmHWM:")
-		var kib int64
-		fmt.Sscan(rest, &kib)
-		record(event{Node: n.name, Kind: "memory", What: after, Value: kib >> 10, Limit: memoryMiB})
+	if n.process.Load() != nil {
+		record(event{Node: n.name, Kind: "memory", What: after, Value: n.peakMiB(), Limit: memoryMiB + n.indexMiB})
 	}
 }
 

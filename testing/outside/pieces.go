@@ -5,9 +5,13 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/trie"
 )
 
 // A crowd is many contracts that are alike, and have one page each. Together they are more than a third of `--memory`.
@@ -15,6 +19,16 @@ type crowd struct {
 	contracts, slots, valueBytes int
 	// large makes a block that changes so much of them that it is applied in pieces.
 	large func(crowd, *chain)
+	// If it is set, the contracts are small, and so many share the first four nibbles of their keys and so a page.
+	perPage int
+}
+
+func (w crowd) key(i int) hash {
+	key := keccak(address(firstInCrowd + i).Bytes())
+	if w.perPage > 0 {
+		binary.BigEndian.PutUint16(key[:], uint16(i/w.perPage))
+	}
+	return key
 }
 
 // The first accounts are those of the genesis.
@@ -22,8 +36,8 @@ const firstInCrowd = 300
 
 func piecewise() []story {
 	return slices.Concat(
-		bothWays("pieces-rewritten", slowInterval, crowd{3800, 400, 32, crowd.rewriteAll}.try),
-		bothWays("pieces-cleared", slowInterval, crowd{29_500, 105, 1, crowd.clearMost}.try),
+		bothWays("pieces-rewritten", slowInterval, crowd{3800, 400, 32, crowd.rewriteAll, 0}.try),
+		bothWays("pieces-cleared", slowInterval, crowd{29_500, 105, 1, crowd.clearMost, 0}.try),
 	)
 }
 
@@ -42,7 +56,7 @@ func (w crowd) change(c *chain, isChosen func(int) bool, wipe bool, slots map[ha
 			if !isChosen(i) {
 				continue
 			}
-			key := keccak(address(firstInCrowd + i).Bytes())
+			key := w.key(i)
 			if change == nil {
 				change = c.write(d.state, key, wipe, nil, slots)
 				account = must(d.state.Get(key[:]))
@@ -63,10 +77,15 @@ func (w crowd) slotsUnder(first, last byte, count int) map[hash][]byte {
 	return withValues(keys, w.valueBytes)
 }
 
-// rewriteAll adds a slot under a nibble that has none, which has each page written again.
+// rewriteAll adds a slot under a nibble that has none, and deletes a twelfth of the others, which has each page written again.
 func (w crowd) rewriteAll(c *chain) {
 	nibble := 12 + byte(c.head().Number%4)
-	w.change(c, func(int) bool { return true }, false, w.slotsUnder(nibble, nibble, 1))
+	slots := w.slotsUnder(nibble, nibble, 1)
+	storage := c.open(accountIn(c.open(c.head().Root), w.key(0)).Root)
+	for old := trie.NewIterator(must(storage.NodeIterator(nil))); len(slots) <= w.slots/12 && old.Next(); {
+		slots[hash(old.Key)] = nil
+	}
+	w.change(c, func(int) bool { return true }, false, slots)
 }
 
 // clearMost writes little, but has very much undo data.
@@ -75,8 +94,10 @@ func (w crowd) clearMost(c *chain) { w.change(c, func(i int) bool { return i%9 >
 func changeOne(c *chain) { c.make(func(d *draft) { d.write(keccak(address(0).Bytes()), nil, nil) }) }
 
 // fill gives every contract its slots, in blocks of nearly the largest size, and hands those to a node.
-func (w crowd) fill(c *chain, n *node) {
-	slots, inBlock := w.slotsUnder(0, 11, w.slots), mostBlockBytes*7/8/(w.slots*(34+w.valueBytes))
+func (w crowd) fill(c *chain, n *node) { w.fillWith(c, n, w.slotsUnder(0, 11, w.slots)) }
+
+func (w crowd) fillWith(c *chain, n *node, slots map[hash][]byte) {
+	inBlock := mostBlockBytes * 7 / 8 / (w.slots * (34 + w.valueBytes))
 	for first := 0; first < w.contracts; first += inBlock {
 		w.change(c, func(i int) bool { return first <= i && i < first+inBlock }, false, slots)
 		n.hand(c, c.head().Number)
@@ -105,7 +126,7 @@ func (w crowd) try(t *trial) {
 	t.fault("a large block with a wrong root")
 	t.refuses(wrong, "a large block with a wrong root")
 	t.isWhole("a large block with a wrong root")
-	t.expect("refused", bytes.Contains(must(os.ReadFile(t.logPath())), []byte("pieces")), "that block was applied in pieces")
+	t.expect("refused", t.hasAppliedInPieces(wrong.head().Number), "that block was applied in pieces")
 	t.restart()
 	t.refuses(wrong, "after a restart, a large block with a wrong root")
 
@@ -123,6 +144,10 @@ func (w crowd) try(t *trial) {
 	t.kill()
 	t.expect("commands", t.askCommands(), "the commands find a whole state just after a large block was confirmed")
 	t.start()
+}
+
+func (n *node) hasAppliedInPieces(number uint64) bool {
+	return bytes.Contains(must(os.ReadFile(n.logPath())), fmt.Appendf(nil, "block %d changes so much that it is applied in pieces", number))
 }
 
 // interrupt offers a large block while `fault` runs. If the block is not on the disk then, the node gets another for that number.

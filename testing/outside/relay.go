@@ -63,6 +63,7 @@ type relay struct {
 	hasSentHeader  atomic.Bool
 	isFound        bool         // the joiner has it in `peers.txt`, so it has none of a static peer's privileges
 	move           atomic.Int32 // see gangs.go
+	bytesPerSecond atomic.Int64 // if it is set, the pace of what the joiner gets
 	pongs          chan struct{}
 	asked, inGiant atomic.Int64 // the requests that it got; those for the storage of the first account
 }
@@ -178,6 +179,9 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 			continue
 		case lieEvery == 0:
 			l.count(id, message, codes)
+		}
+		if rate := r.bytesPerSecond.Load(); rate > 0 && !isJoiners {
+			sleep(len(message) * 1000 / int(rate))
 		}
 		to.send(id, message)
 		if l.timesBlocks && id == getBlocks+1 {
