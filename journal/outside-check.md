@@ -565,7 +565,7 @@ Each defect was planted again in today's code.
 | defect | why it was missed | now |
 |---|---|---|
 | A valid block aborts the node, from outside | It needs a branch that is too small, and only cleaning makes one, by folding in the deltas that kept it large enough. Deleting leaves no delta any more. | `ageing` also has ten trees of rising sizes whose pages get a delta each. The planted node aborts, and passes the story as it was. |
-| The same, in the fuzzer | That window is narrow, and all siblings of the branch must then go in one block. | A fourth kind of seed changes the size of pages at each opening, and prunes trees to one prefix. The second seed fails. The other three kinds pass their 60. |
+| The same, in the fuzzer | That window is narrow, and all siblings of the branch must then go in one block. | A fourth kind of seed changes the size of pages at each opening, and prunes trees to one prefix. Seed 1 fails. The other three kinds pass their 60. |
 | A follower keeps its fastest peers, in the sweep | Its laggards dialled the node, and lagged from the start. And a node that has kept only laggards now looks for others after two roots, which the bound on lag allows. | The courted seeds, in which it must keep an honest peer. The planted node fails 23 of 40, and the real one passed 400. The kept strategy `laggard.toml` does not show it. |
 | Blocks in pieces, in `pieces-rewritten` and `extremes` | Their blocks added a slot to each page, which has since come to cost only a delta. The story looked for the word "pieces" anywhere in the log, and found it at earlier blocks. | The blocks also delete from each page, and the log must name that very block. |
 

@@ -29,7 +29,7 @@ then started on new seeds, and the seed that failed was run again with the fix i
 |---|---|--:|
 | a valid block aborts the node, with the layout of that time | fuzzer | 19, 280, 1,242 |
 | the same, with today's layout | | **not in 950** |
-| the same, once trees are pruned and pages change size | fuzzer | 2 |
+| the same, once trees are pruned and pages change size | fuzzer | under 2 |
 | a leaf is passed off as a hash | sweep | 16, 40, 42 |
 | a follower that heals has no complete root | sweep | 0.03, 0.08, 0.06 |
 | validators are believed beside a root source | sweep | 0.2, 0.1, 0.7 |
