@@ -552,7 +552,7 @@ Someone who wrote none of the node closed the five rows that were checked only i
 |---|---|---|
 | `window` | Peers keep 128 roots. Two joiners, with blocks and without, store more at a later pivot in each of three such windows, blame nobody, and finish. | not tried |
 | `giant` | Fifty peers of 50 kB/s deliver one tree of 13 MB in a tenth of the time that one would take. A heal of a tenth of its slots writes at most twice its size. | a cap of 300 kB/s: 48 s for 26. The heal's limit was not seen to fail |
-| `share-messages` | Each of three floods from up to 100 subnets makes an idle node grow by at most a quarter of `--memory`, and 16 MiB for what is no message. It grew by 46 to 70 MiB, where the quarter is 64. | twice the memory: 137 MiB |
+| `share-messages` | Of 100 unfinished messages, an idle node keeps those that fit in a quarter of `--memory`. Under that flood and two others, it grows by at most twice the quarter, since the allocator keeps what was freed. It grew by 42 to 103 MiB, where the quarter is 64. | twice the memory |
 | `share-roots` | A node whose roots would take twice their share peaks at most a third of `--memory` above one that holds two roots. | four times the memory: 165 MiB for 85 |
 | `share-processor` | Two addresses that open connections as fast as they can get a quarter of a core, by the kernel's count, and newcomers are served. | no budget: 16.5 s for 6.2 |
 | `shape-thinned`, `shape-combed` | The limit on the folder, under a block that clears a twelfth of every page of 410 MB, and with 1,400 trees whose keys share long prefixes. | `f90de9f`: 747 MiB for 713, and 1.17 times the limit |

@@ -26,8 +26,9 @@ func withShape(name string, flatBytes int64, indexed int, grow func(*chain, *nod
 		n.expectLargeBlocks()
 		defer n.watchFolder(flatBytes)()
 		grow(c, n)
-		s, _ := n.status()
-		n.expect("bounded", s.Stored <= flatBytes && s.Stored > flatBytes*7/8, "its state has nearly %d bytes: %d", flatBytes, s.Stored)
+		n.until("stored", "its state has nearly the size that its limit is for", func(s status) bool {
+			return s.Stored <= flatBytes && s.Stored > flatBytes*7/8
+		})
 		n.measure("the folder of "+name+", in thousandths of its limit", 1000*n.folderBytes()/folderLimit(flatBytes))
 		n.losePower()
 		n.start()
@@ -69,7 +70,7 @@ func (w crowd) fillWithCombs(c *chain, n *node) {
 }
 
 // So many accounts have a code of their own, and each of those has at most this flat size with it.
-const smallCodes, smallCodeBytes = 1_200_000, 68
+const smallCodes, smallCodeBytes = 1_200_000, 74
 
 func addSmallCodes(c *chain, n *node) {
 	const inBlock = 100_000

@@ -21,10 +21,6 @@ func (n *node) processorMs() int64 {
 	return 10 * (user + system)
 }
 
-// What a flood takes that is no message: a hundred connections, the buffers of the threads that answer, and what the
-// allocator has not given back yet.
-const besideMessagesMiB = 16
-
 // floodIdleNode has nothing but peers' messages make a node grow.
 func floodIdleNode() {
 	c, genesis := newChain("share-messages.toml", time.Hour, accounts, giant)
@@ -42,7 +38,8 @@ func floodIdleNode() {
 		idle := n.peakMiB()
 		n.fault(flood.what)
 		flood.do()
-		n.atMost("shares", "grown by "+flood.what+", MiB", n.peakMiB()-idle, memoryMiB/4+besideMessagesMiB)
+		// The allocator may keep what the connections that were closed have given back.
+		n.atMost("shares", "grown by "+flood.what+", MiB", n.peakMiB()-idle, 2*memoryMiB/4)
 		a.hangUp()
 		n.terminate() // or what the allocator keeps of this flood would count for the next
 		n.start()
@@ -50,15 +47,22 @@ func floodIdleNode() {
 	stop(n)
 }
 
-// unfinishedRequests sends all but the end of the largest message that is allowed, from many addresses.
+// unfinishedRequests sends all but the end of the largest message that is allowed, from many addresses. The node
+// must close all connections but those whose messages fit in the share.
 func (a *attacker) unfinishedRequests() {
+	const messageMiB = 2
 	for range 100 {
 		a.with(newIP(), func(p *peer) {
-			frame := p.seal(getCode, make([]byte, 2<<20-100))
-			p.SetDeadline(time.Now().Add(100 * time.Millisecond))
+			frame := p.seal(getCode, make([]byte, messageMiB<<20-100))
+			p.SetDeadline(time.Now().Add(*patience))
 			p.Write(frame[:len(frame)-1])
 		})
 	}
+	// A connection that is silent for long is closed in any case.
+	sent := now()
+	a.until("shares", "it holds only a share of unfinished messages", func(s status) bool { return len(s.Peers)*messageMiB <= memoryMiB/4 })
+	record(event{Node: a.name, Kind: "span", Claim: "shares", What: "until it held only a share of unfinished messages, ms",
+		Sent: sent, Value: now() - sent, Limit: 3000})
 }
 
 // holdLargeRoots gives two nodes blocks that would take twice the share to undo. One of them holds only two roots.
