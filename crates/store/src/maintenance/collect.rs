@@ -110,6 +110,16 @@ impl Collector {
         Ok(has_swept || self.marking.is_some())
     }
 
+    /// The same among provisional writes, and only if unnamed code may take half of the memory for history.
+    /// That frees no room, and the base keeps its code: an opening stops short of the commits that drop any.
+    pub(super) fn step_for_memory(&mut self, writer: &mut Writer, bytes: u64) -> Result<bool> {
+        let memory_bytes = writer.meta().released_codes * CODE_MEMORY_BYTES;
+        if memory_bytes <= writer.options().history_bytes as u64 / 2 || writer.meta().on_trial {
+            return Ok(false);
+        }
+        self.step(writer, bytes)
+    }
+
     /// The collections that wait for earlier roots to go, oldest first.
     pub(super) fn waiting(&self) -> impl Iterator<Item = &Collection> {
         self.waiting.iter()

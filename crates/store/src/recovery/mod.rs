@@ -3,6 +3,7 @@
 mod audit;
 mod debts;
 pub(crate) mod mend;
+mod pending;
 mod rehearsal;
 mod repair;
 mod replay;

@@ -229,7 +229,8 @@ impl LogFiles {
         Ok(None)
     }
 
-    fn scan(&self, start: Position, end: u32) -> Scanner<'_> {
+    /// Scans a file from `start` up to the offset `end`.
+    pub(super) fn scan(&self, start: Position, end: u32) -> Scanner<'_> {
         let salt = self.identity.map_or(0, |identity| identity.salt);
         Scanner::new(&self.folder, &self.files[&start.file], salt, start, end)
     }

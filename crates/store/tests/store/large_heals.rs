@@ -1,5 +1,7 @@
 //! The last complete root outlasts a heal for as long as there is room for both.
 
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_chain::AccountState;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
@@ -129,18 +131,52 @@ fn known_issue_a_heal_that_does_not_fit_beside_the_last_root_leaves_it_on_the_di
 }
 
 #[test]
-fn a_heal_stays_provisional_only_while_an_opening_has_the_memory_to_make_it_again() {
-    let (disk, _, after, writes) = before_a_heal();
-    let mut store = disk.open_store(Options { history_bytes: 500_000, ..options() }).unwrap();
-    heal(&mut store, &writes[..5]);
-    assert!(store.has_base());
-    for writes in writes[5..].chunks(5) {
-        drop(store);
-        store = disk.open_store(Options { history_bytes: 500_000, ..options() }).unwrap();
+fn a_heal_leaves_the_last_root_on_the_disk_though_no_opening_has_the_memory_to_hold_that() {
+    let (disk, before, after, writes) = before_a_heal();
+    let options = Options { history_bytes: 50_000, ..options() };
+    let mut is_held = Vec::new();
+    for writes in writes.chunks(3) {
+        let mut store = disk.open_store(options.clone()).unwrap();
+        is_held.push(store.reader().latest().is_some());
         heal(&mut store, writes);
+        assert!(store.has_base());
+        store.close().unwrap();
     }
-    assert!(!store.has_base());
+    assert!(is_held[1] && !is_held[is_held.len() - 1]);
+    assert_commands_see(&disk, &before);
+    disk.open_store(options).unwrap().declare(after.header()).unwrap();
+    assert_commands_see(&disk, &after);
+}
+
+#[test]
+fn code_that_a_long_heal_leaves_unnamed_goes_from_the_memory_and_the_last_root_keeps_its_own() {
+    let (mut before, disk) = (World::sized(0, 20, 0), SimFs::default());
+    let contract = |world: &mut World, number: u32| {
+        let code = Bytes::from(number.to_be_bytes());
+        let state = AccountState { nonce: 1, balance: U256::ONE, code_hash: keccak256(&code) };
+        world.set(&[(B256::ZERO, Some(state))], &[code])
+    };
+    let options = Options { history_bytes: 20_000, ..options() };
+    let mut store = before.import(&disk, options.clone());
+    let block = contract(&mut before, 0);
+    before.commit(&mut store, block).unwrap();
+    let mut after = before.clone();
+    for number in 1..300 {
+        store.replay(&[contract(&mut after, number)], after.header()).unwrap();
+    }
+    for _ in 0..2 {
+        let has = |number: &u32| store.reader().code(&keccak256(number.to_be_bytes())).unwrap();
+        assert!((0..300).filter_map(|number| has(&number)).count() < 100);
+        assert!(store.has_base());
+        assert_commands_see(&disk, &before);
+        drop(store);
+        store = disk.open_store(options.clone()).unwrap();
+    }
+    let taken_back = disk.copy();
+    taken_back.open_store(options.clone()).unwrap().take_back().unwrap();
+    taken_back.open_store(options).unwrap().audit(|_| {}).unwrap();
     store.declare(after.header()).unwrap();
+    assert_commands_see(&disk, &after);
 }
 
 #[test]

@@ -96,10 +96,10 @@ fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
     heal_for(writes, left_behind())
 }
 
-/// The same, for a node that has no memory to keep its root through a heal.
+/// The same, for a node that has no room to keep its root through a heal.
 fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
     let (mut joiner, chain) = left_behind();
-    (joiner.options.heal_bytes, joiner.options.history_bytes) = (0, 0);
+    (joiner.options.heal_bytes, joiner.options.slack_bytes) = (0, 0);
     joiner.crash();
     let (joiner, chain) = heal_for(writes, (joiner, chain))?;
     assert!(!joiner.store().has_base());
