@@ -14,7 +14,7 @@ After a full disk it was made final in order to clean, whether or not that was o
 
 ## Fix
 
-A heal stays provisional without held roots, while the disk, the size limit and the memory of the next opening allow. After a full disk a heal of up to 64 MiB is left as it is.
+A heal stays provisional without held roots, while the disk and the size limit allow. [Memory](bug-memory-costs-the-root.md) was a third bound at first. After a full disk a heal of up to 64 MiB is left as it is.
 
 Taking such a heal back would let the node clean, but it would fetch durable data again, against promise 3. Never cleaning over a heal would stop a node that
 has filled its own quota, so a larger one still gives way.
@@ -26,4 +26,4 @@ folder grows toward its limit, and a start reads all that the heal wrote. Damage
 
 ## Test
 
-`crates/store/tests/store/large_heals.rs`. Two older tests that need a heal to be final now also set `history_bytes` to zero.
+`crates/store/tests/store/large_heals.rs`.

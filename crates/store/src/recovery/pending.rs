@@ -17,7 +17,7 @@ use crate::pages::{Heading, Stored};
 use crate::{Error, Result};
 
 /// About how much of the log is read again at a time.
-const STRETCH_BYTES: u32 = 1 << 20;
+const STRETCH_BYTES: u32 = 256 << 10;
 
 /// What a record of the log says.
 pub(super) enum Logged {

@@ -22,6 +22,8 @@ use crate::{Error, Reader, Result};
 pub(crate) struct Provisional {
     pub start: Position,
     pub disk_bytes: u64,
+    /// Whether the store was complete before them. If not, they begin with a block that nothing has checked.
+    pub is_over_base: bool,
 }
 
 impl Provisional {
@@ -78,7 +80,8 @@ impl Unfinished {
     /// Makes the writes again, as versions after the one that `writer` has. `reader` goes on holding the
     /// root under them if the memory allows.
     pub(crate) fn resume(self, writer: &mut Writer, reader: &Reader) -> Result<Provisional> {
-        let mut resumed = Provisional { start: self.start, disk_bytes: 0 };
+        let is_over_base = reader.latest().is_some();
+        let mut resumed = Provisional { start: self.start, disk_bytes: 0, is_over_base };
         if self.is_empty() {
             return Ok(resumed);
         }

@@ -3,6 +3,9 @@
 //!
 //! None of this moves the base. A block *on trial* is all or nothing: unless it gives its root, the
 //! next opening takes back all that it wrote, whatever has failed meanwhile.
+//!
+//! A store without its base can check no block before the last. There a block can be taken back until
+//! the next is built on it, which shows that the validators have not replaced it.
 
 use larkspur_chain::{BlockChanges, TrustedHeader};
 
@@ -89,10 +92,44 @@ impl Store {
         Ok(written)
     }
 
-    /// Has the next opening take back the provisional writes, and any that follow them.
-    /// The store must [have its base](Self::has_base).
+    /// Replays the block of `header` over a store that has lost its base to a heal. It stays provisional
+    /// if there is room, until the next such block. An earlier one that it does not follow must be
+    /// [taken back](Self::take_back) first.
+    pub fn replay_unchecked(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        header: TrustedHeader,
+    ) -> Result<Written> {
+        if self.has_unchecked_block() {
+            if self.tip().as_ref() == Some(&header) {
+                return self.replay(blocks, header);
+            }
+            self.make_final()?;
+        }
+        if !self.make_room_for(blocks)? {
+            return self.replay(blocks, header);
+        }
+        // No crash may leave a part of it, which the next block would make final.
+        self.begin_trial()?;
+        let written = self.replay(blocks, header)?;
+        let meta = Meta { on_trial: false, ..self.writer.meta().clone() };
+        self.writer.apply(Changes::default(), meta, Durability::Now)?;
+        Ok(written)
+    }
+
+    /// Whether it has [such a block](Self::replay_unchecked) that can still be taken back.
+    pub fn has_unchecked_block(&self) -> bool {
+        self.writer.meta().provisional && !self.has_base()
+    }
+
+    /// Has the next opening take back the provisional writes, and any that follow them. The store must
+    /// [have its base](Self::has_base), or an [unchecked block](Self::has_unchecked_block).
     pub fn take_back(&mut self) -> Result<()> {
-        assert!(self.has_base(), "there is a root to go back to");
+        assert!(self.has_base() || self.has_unchecked_block(), "there is a state to go back to");
+        self.begin_trial()
+    }
+
+    fn begin_trial(&mut self) -> Result<()> {
         // Whole files can be removed even from a full disk.
         self.writer.start_file()?;
         let meta = Meta { on_trial: true, ..self.writer.meta().clone() };

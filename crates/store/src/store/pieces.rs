@@ -73,7 +73,7 @@ impl Store {
             let bytes = changes.records.len() as u64;
             if !self.fits(bytes) && !self.must_reopen() {
                 if self.writer.meta().provisional {
-                    self.give_up_base()?;
+                    self.make_final()?;
                     continue;
                 }
                 // Cleaning moves pages, and the plan is then void.
@@ -146,7 +146,7 @@ impl Store {
     }
 
     /// Makes the provisional writes final, so that what they have replaced can be cleaned.
-    fn give_up_base(&mut self) -> Result<()> {
+    pub(super) fn make_final(&mut self) -> Result<()> {
         self.reader.drop_held_roots();
         let meta = Meta { provisional: false, ..self.writer.meta().clone() };
         self.writer.apply(Changes::default(), meta, Durability::Now)?;

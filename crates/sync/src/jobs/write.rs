@@ -57,6 +57,8 @@ pub(crate) struct Held {
     pub has_base: bool,
     /// See [`Store::has_lost_records`].
     pub has_lost_records: bool,
+    /// See [`Store::has_unchecked_block`].
+    pub has_unchecked_block: bool,
     /// The number of its [tip](Store::tip).
     pub tip: Option<u64>,
     /// See [`Store::next_block`].
@@ -73,6 +75,7 @@ impl Held {
             base: store.base(),
             has_base: store.has_base(),
             has_lost_records: store.has_lost_records(),
+            has_unchecked_block: store.has_unchecked_block(),
             tip: store.tip().map(|tip| tip.number),
             next_block: store.next_block(),
         }
@@ -96,7 +99,7 @@ pub(crate) enum Outcome {
     /// complete at this header.
     NoRoom(TrustedHeader),
     /// Blocks were written and did not get to their header's root. The store is opened again, which takes
-    /// back all since its base. Unless they are known to be wrong, a heal under them or the room is the cause.
+    /// back all that is provisional. Unless they are known to be wrong, a heal under them or the room is the cause.
     TakenBack { base: TrustedHeader, is_wrong: bool },
 }
 
@@ -219,6 +222,14 @@ fn apply(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> R
 
 fn replay(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     let stored = store.replay(blocks, header.clone())?;
+    declare_if_complete(stored, header, store)
+}
+
+fn declare_if_complete(
+    stored: Written,
+    header: TrustedHeader,
+    store: &mut Store,
+) -> Result<Outcome> {
     if !store.is_complete_at(header.root) {
         return Ok(Outcome::Replayed { stored, declared: None });
     }
@@ -241,7 +252,7 @@ fn try_block(
     store: &mut Store,
 ) -> Result<Outcome> {
     if !store.has_base() {
-        return replay(blocks, header.clone(), store);
+        return try_without_base(blocks, header, store);
     }
     let was_complete = store.head().is_some();
     if was_complete && let Commit::Done(outcome) = commit(blocks, header, store)? {
@@ -262,6 +273,23 @@ fn try_block(
         }
         Err(error) => Err(error),
     }
+}
+
+/// Applies a block whose root cannot be checked yet. The block before may have had a wrong root too, and
+/// the validators may have signed another since. It must then go, or what it changed would stay for good.
+fn try_without_base(
+    blocks: &[EncodedBlock],
+    header: &TrustedHeader,
+    store: &mut Store,
+) -> Result<Outcome> {
+    let keeps_tip =
+        store.tip().is_some_and(|tip| [header.parent, header.hash()].contains(&tip.hash()));
+    if store.has_unchecked_block() && !keeps_tip {
+        store.take_back()?;
+        return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
+    }
+    let stored = store.replay_unchecked(blocks, header.clone())?;
+    declare_if_complete(stored, header.clone(), store)
 }
 
 /// A job that makes every finished write durable, and saves the blocks that wait for an earlier

@@ -158,7 +158,9 @@ impl<'a> Target<'a> {
         if held.has_lost_records {
             return None;
         }
-        Some(Self { base, has_base: false, tip: tip? })
+        // If the blocks fell short of their root, the last may be the cause.
+        let tip = if held.has_unchecked_block { tip.unwrap_or(base) } else { tip? };
+        Some(Self { base, has_base: false, tip })
     }
 
     fn is_parent_of(&self, header: &TrustedHeader) -> bool {

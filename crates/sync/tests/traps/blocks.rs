@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Block, Header, MAX_BLOCK_BYTES, TrustedHeader};
+use larkspur_chain::{AccountChange, Block, Header, MAX_BLOCK_BYTES, TrustedHeader};
 use larkspur_store::Options;
 use larkspur_sync::{Event, Rejection, Submission};
+use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
@@ -17,6 +18,15 @@ pub(crate) fn submit(
     header: TrustedHeader,
 ) -> Result<(), Rejection> {
     let block = chain.blocks[header.number as usize].clone();
+    submit_block(joiner, chain, header, block)
+}
+
+fn submit_block(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    header: TrustedHeader,
+    block: Bytes,
+) -> Result<(), Rejection> {
     let (submission, answer) = Submission::new(header, block)?;
     joiner.handle(Event::Submitted(submission));
     joiner.turn(chain, |_| false);
@@ -158,6 +168,64 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
         }
         joiner.finish(&chain);
         assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    }
+}
+
+/// Until it is restarted, a node has the chain's headers, and refuses any other.
+fn restarted_without_its_root() -> (Joiner, Chain) {
+    let (mut joiner, chain) = half_healed_for_good(2).unwrap();
+    joiner.store().reader().checkpoint().unwrap();
+    joiner.crash();
+    assert!(!joiner.store().has_base());
+    (joiner, chain)
+}
+
+/// Submits, as block `number`, one that deletes an account which the chain leaves alone.
+fn submit_wrong(joiner: &mut Joiner, chain: &Chain, number: usize) -> Result<(), Rejection> {
+    let blocks = Vec::from_iter(chain.blocks[1..].iter().map(|it| Block::decode(it).unwrap()));
+    let is_changed =
+        |key: &B256| blocks.iter().flat_map(|it| &it.accounts).any(|it| it.key == *key);
+    let key = *chain.keys[&Tree::Accounts].iter().find(|key| !is_changed(key)).unwrap();
+    let accounts = vec![AccountChange { key, ..AccountChange::default() }];
+    let block = Block { accounts, codes: Vec::new() }.encode();
+    let real = &chain.headers[number];
+    let header = chain.headers[number - 1].child(real.timestamp_ms, real.root, &block);
+    submit_block(joiner, chain, chain.sign(header), block)
+}
+
+#[test]
+fn a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wrong_root() {
+    for (wrong, crashes) in (1..=4).flat_map(|wrong| [(wrong, false), (wrong, true)]) {
+        let (mut joiner, chain) = restarted_without_its_root();
+        (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+        for _ in 0..if wrong == 1 { 2 } else { 1 } {
+            let answer = submit_wrong(&mut joiner, &chain, wrong);
+            assert_eq!(answer, Err(Rejection::Unchecked(wrong as u64 + 1)));
+        }
+        if crashes {
+            joiner.crash();
+        }
+        if wrong > 1 {
+            assert_eq!(submit_real(&mut joiner, &chain, wrong), Err(Rejection::MissingParent(0)));
+        }
+        (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()), "block {wrong} has stayed");
+    }
+}
+
+#[test]
+fn no_kill_during_such_a_block_leaves_a_part_of_it() {
+    let (mut joiner, chain) = restarted_without_its_root();
+    let (answer, kills) = joiner.disk.clone().record(|| submit_wrong(&mut joiner, &chain, 1));
+    assert_eq!(answer, Err(Rejection::Unchecked(2)));
+    for killed in &kills {
+        let options = joiner.options.clone();
+        joiner.restart(|disk| {
+            disk.restore(killed);
+            disk.open_store(options).unwrap()
+        });
+        (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
     }
 }
 
