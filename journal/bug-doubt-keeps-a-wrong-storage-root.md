@@ -13,7 +13,7 @@ So the node asked by the same root until the account changed or the node was res
 
 ## Fix
 
-After a doubt the store reports all its debts again (`Change::ReadDebts`). A flip in the store's own copy is not covered: only opening the store reads that again.
+After a doubt the store reports all its debts again (`Change::ReadDebts`). A flip in the store's own copy is [another bug](bug-wrong-debt-never-doubted.md).
 
 ## Cost
 

@@ -54,6 +54,8 @@ struct Tail {
     note: Arc<Note>,
     durable: Position,
     durable_note: Arc<Note>,
+    /// The size of the mark. It is written in place, so it stays as long as its longest note has made it.
+    mark_bytes: u64,
     failure: Option<Error>,
 }
 
@@ -69,7 +71,9 @@ impl Log {
         let Header { salt, network, position: end } = header;
         let note = Arc::new(note);
         let durable_note = note.clone();
-        let tail = Tail { head: None, end, note, durable: end, durable_note, failure: None };
+        let mark_bytes = mark_bytes(&note);
+        let tail =
+            Tail { head: None, end, note, durable: end, durable_note, mark_bytes, failure: None };
         Self {
             folder,
             salt,
@@ -120,7 +124,7 @@ impl Log {
 
     /// The size of the mark.
     pub(crate) fn mark_bytes(&self) -> u64 {
-        mark_bytes(&self.tail.lock().durable_note)
+        self.tail.lock().mark_bytes
     }
 
     /// Its files, by number.
@@ -187,7 +191,7 @@ impl Log {
         let mut mark = self.mark.lock();
         if mark.is_none() {
             let draft = self.draft_mark()?;
-            self.name_mark()?;
+            self.name_mark(&draft)?;
             *mark = Some(draft);
         }
         Ok(())
@@ -222,7 +226,7 @@ impl Log {
             draft => draft?,
         };
         // If this fails, the file that syncs would go on writing to may have no name.
-        self.note_failure(self.name_mark())?;
+        self.note_failure(self.name_mark(&draft))?;
         *mark = Some(draft);
         Ok(true)
     }
@@ -232,8 +236,9 @@ impl Log {
         MarkFile::create(&self.folder, Name::MarkDraft, header, &note)
     }
 
-    fn name_mark(&self) -> Result<()> {
+    fn name_mark(&self, draft: &MarkFile) -> Result<()> {
         self.folder.rename(Name::MarkDraft, Name::Mark)?;
+        self.tail.lock().mark_bytes = draft.bytes();
         self.folder.sync()
     }
 
@@ -249,6 +254,7 @@ impl Log {
         let mut tail = self.tail.lock();
         tail.durable = end;
         tail.durable_note = note.clone();
+        tail.mark_bytes = tail.mark_bytes.max(mark_bytes(&note));
         drop(tail);
         self.note_failure(mark.advance(self.header(end), &note))
     }

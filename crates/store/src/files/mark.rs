@@ -44,6 +44,11 @@ impl MarkFile {
         Ok(Self { file, next: 0, note: note.clone() })
     }
 
+    /// Its size, until a longer note is written.
+    pub(super) fn bytes(&self) -> u64 {
+        mark_bytes(&self.note)
+    }
+
     /// Durably moves the mark of an earlier opening, if there is one, to the position of `header`.
     pub(super) fn overwrite(folder: &Folder, header: Header, note: &Note) -> Result<()> {
         let Some(file) = folder.open_to_overwrite(Name::Mark)? else { return Ok(()) };
@@ -118,7 +123,12 @@ impl MarkCopies {
         Note::open(self.newest()?.salt, &self.rest)
     }
 
-    /// Whether the newest of them covers every sync that has returned.
+    /// Whether one of them must be from the last sync that has returned. Two places of damage can take both of its copies.
+    pub(crate) fn has_last_sync(&self) -> bool {
+        self.headers.len() > COPIES / 2
+    }
+
+    /// Whether the newest of them covers every sync that has returned, after a power cut or one stretch of damage.
     pub(crate) fn are_enough(&self) -> bool {
         self.headers.len() >= COPIES / 2
     }

@@ -1,9 +1,11 @@
 //! Computing the hashes of all branches from those of the pages. No branch is kept on disk, so
 //! this is done whenever a store is opened.
 
-use larkspur_trie::{NodeRef, Path, Tree, encode_branch, encode_extension};
+use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
+use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
 
-use super::cell::Cell;
+use super::cell::{BranchId, Cell};
 use super::trees::{Index, Undo};
 use crate::{Error, Result};
 
@@ -45,27 +47,92 @@ fn hash(
     let Cell::Branch { node: had, id } = cell else {
         return Ok(cell.node().map(|node| Top { node, branch: None }));
     };
-    let (mut children, mut last) = ([None; 16], None);
+    let mut children = [None; 16];
     for (nibble, child) in (0..).zip(index.cells(id)) {
-        let top = hash(index, *child, path.child(nibble), wrong)?;
-        children[usize::from(nibble)] = top.map(|top| top.node);
-        last = top.or(last);
+        children[usize::from(nibble)] = hash(index, *child, path.child(nibble), wrong)?;
     }
+    let lone = || Error::Damaged(format!("pages are missing under {path:?}"));
+    let top = join(path, &children).ok_or_else(lone)?;
+    if top.node != had {
+        wrong.push((path, top.node));
+    }
+    Ok(Some(top))
+}
+
+/// The branch at `path` that has these children. Nothing, if it has none, or only a page.
+fn join(path: Path, children: &[Option<Top>; 16]) -> Option<Top> {
     let mut encoded = Vec::with_capacity(600);
     let below = if children.iter().flatten().count() > 1 {
-        encode_branch(&children, &mut encoded);
+        encode_branch(&children.map(|child| child.map(|top| top.node)), &mut encoded);
         None
     } else {
-        let lone = || Error::Damaged(format!("pages are missing under {path:?}"));
-        let (below, branch) = last.and_then(|top| top.branch).ok_or_else(lone)?;
+        let (below, branch) = children.iter().flatten().next()?.branch?;
         encode_extension(path.depth(), &below, &branch, &mut encoded);
         Some((below, branch))
     };
     let node = NodeRef::to(&encoded);
-    if node != had {
-        wrong.push((path, node));
+    Some(Top { node, branch: below.or(Some((path, node))) })
+}
+
+/// A branch would be left with a single page, which no writer does.
+#[derive(Clone, Copy)]
+struct Lone;
+
+/// Works out the roots that a tree would have without some of its pages.
+pub(crate) struct Without<'a> {
+    index: &'a Index,
+    tree: Tree,
+    /// The branches with all of their pages.
+    whole: HashMap<BranchId, Result<Option<Top>, Lone>>,
+}
+
+impl<'a> Without<'a> {
+    pub(crate) fn new(index: &'a Index, tree: Tree) -> Self {
+        Self { index, tree, whole: HashMap::default() }
     }
-    Ok(Some(Top { node, branch: below.or(Some((path, node))) }))
+
+    /// The root without these pages, which ascend. Nothing, if no writer would have left the rest as they are.
+    pub(crate) fn root(&mut self, pages: &[Path]) -> Option<B256> {
+        let top = self.hash(self.index.root(self.tree), Path::ROOT, pages).ok()?;
+        Some(top.map_or(EMPTY_ROOT, |top| top.node.hash()))
+    }
+
+    fn hash(&mut self, cell: Cell, path: Path, pages: &[Path]) -> Result<Option<Top>, Lone> {
+        let Cell::Branch { id, .. } = cell else {
+            return Ok(cell
+                .node()
+                .filter(|_| pages.is_empty())
+                .map(|node| Top { node, branch: None }));
+        };
+        if !pages.is_empty() {
+            return self.hash_branch(id, path, pages);
+        }
+        if let Some(top) = self.whole.get(&id) {
+            return *top;
+        }
+        let top = self.hash_branch(id, path, pages);
+        self.whole.insert(id, top);
+        top
+    }
+
+    fn hash_branch(
+        &mut self,
+        id: BranchId,
+        path: Path,
+        mut pages: &[Path],
+    ) -> Result<Option<Top>, Lone> {
+        let mut children = [None; 16];
+        for (nibble, child) in (0..).zip(self.index.cells(id)) {
+            let count = pages.partition_point(|page| page.nibble(path.depth()) == nibble);
+            children[usize::from(nibble)] =
+                self.hash(*child, path.child(nibble), &pages[..count])?;
+            pages = &pages[count..];
+        }
+        if children.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+        join(path, &children).map(Some).ok_or(Lone)
+    }
 }
 
 /// After pages have been lost: removes the branches that have none left, and returns the highest of

@@ -60,6 +60,11 @@ impl Inventory {
         Ok(Self { at, has_codes, offsets })
     }
 
+    /// The file that it is in.
+    pub(crate) fn file(&self) -> u32 {
+        self.at.file
+    }
+
     /// Whether it says what had become of the record of this kind at `record`.
     pub(crate) fn covers(&self, kind: RecordKind, record: Position) -> bool {
         record < self.at && (self.has_codes || kind != RecordKind::Code)

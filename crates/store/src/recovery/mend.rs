@@ -10,17 +10,16 @@ use alloy_primitives::{B256, keccak256};
 use larkspur_trie::Tree;
 
 use super::audit::check_page;
-use super::debts::{list_debts, list_page};
+use super::debts::{debt_of, list_debts};
 use super::repair::Repair;
 use crate::error::unless_damaged;
 use crate::files::{Location, Position};
-use crate::index::{Index, Walk};
 use crate::meta::Meta;
 use crate::pages::RawPage;
 use crate::scrub::Live;
 use crate::shared::Shared;
 use crate::write::{Changes, Durability, Writer, plan_loss};
-use crate::{Debt, DebtChange, Result};
+use crate::{DebtChange, Result};
 
 /// Bad sectors come in runs, so all that lies this close to a bad record is checked with it.
 const NEARBY_BYTES: u32 = 1 << 20;
@@ -108,12 +107,4 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let changes = Changes { debts: debts.collect(), ..Changes::default() };
     writer.shared().index.write().hide(&meta.orphans);
     writer.apply(changes, Meta { repairing: false, ..meta }, Durability::Now).map(drop)
-}
-
-/// Works out an account's debt afresh, from its page and the index.
-fn debt_of(writer: &Writer, index: &Index, account: B256) -> Result<Option<Debt>> {
-    let Some(page) = Walk::accounts(account).next_pages(index, 1).pop() else { return Ok(None) };
-    let page = RawPage::read(&writer.shared().log, &page)?.decode()?;
-    let mut debts = list_page(index, &page, writer.debts())?.debts.into_iter();
-    Ok(debts.find(|(key, _)| *key == account).map(|(_, debt)| debt))
 }

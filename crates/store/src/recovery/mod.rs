@@ -2,6 +2,7 @@
 
 mod audit;
 mod debts;
+mod deleted;
 pub(crate) mod mend;
 mod pending;
 mod rehearsal;
@@ -13,7 +14,7 @@ mod unfinished;
 
 pub use self::audit::Audit;
 pub(crate) use self::audit::audit;
-pub(crate) use self::debts::list_unlisted_debts;
+pub(crate) use self::debts::{check_debts, list_unlisted_debts};
 pub(crate) use self::rehearsal::rehearse_opening;
 pub use self::repair::Repair;
 pub(crate) use self::repair::{LITTLE_BYTES, repair};

@@ -12,6 +12,7 @@ use larkspur_trie::{Path, Tree};
 
 use super::audit::{Contents, check_page};
 use super::debts::{interrupted, list_debts};
+use super::deleted::drop_deleted;
 use super::replay::{OnDamage, Replayed, Until, renew_mark, replay};
 use crate::debts::Debts;
 use crate::error::unless_damaged;
@@ -135,7 +136,8 @@ fn drop_damage(
     go_on: &dyn Fn() -> bool,
 ) -> Result<(Replayed, Repair)> {
     let mut replayed = replay(folder, options, OnDamage::GoOn, Until::LastWholeWrite)?;
-    let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
+    let Replayed { shared, damage, torn, unreadable, doubtful_before, meta, noted_base, .. } =
+        &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
     let mut lost = Vec::new();
     if torn.mark {
@@ -146,6 +148,10 @@ fn drop_damage(
     let check: Check =
         if damage.is_empty() { check_page } else { |_, raw| Contents::of(&raw.decode()?) };
     repair.kept_bytes = drop_bad_pages(shared, check, go_on, &mut repair, &mut lost)?;
+    if let Some(unbroken_from) = *doubtful_before {
+        let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
+        drop_deleted(shared, unbroken_from, root, go_on)?;
+    }
     for hash in shared.code_hashes() {
         let code = unless_damaged(shared.code(&hash))?.flatten();
         if let Some(code) = code.filter(|code| keccak256(code) == hash) {

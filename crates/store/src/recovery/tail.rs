@@ -27,6 +27,8 @@ pub(super) struct LogFiles {
     /// The furthest position that is known to have been synced.
     pub synced: Position,
     pub mark: Mark,
+    /// See [`MarkCopies::has_last_sync`].
+    pub has_last_sync: bool,
     /// The mark's note, if it speaks of all the log up to `synced`.
     pub note: Option<Note>,
 }
@@ -84,16 +86,32 @@ impl LogFiles {
             marked = note.final_end();
         }
         let synced = marked.max(others);
+        let has_last_sync = mark.has_last_sync();
         let mark = match mark_file {
             None => Mark::Missing,
             Some(_) if mark.are_enough() => Mark::Intact,
             Some(_) => Mark::Garbled,
         };
-        Ok(Self { folder: folder.clone(), files, headers, identity, synced, mark, note })
+        Ok(Self {
+            folder: folder.clone(),
+            files,
+            headers,
+            identity,
+            synced,
+            mark,
+            has_last_sync,
+            note,
+        })
     }
 
     pub(super) fn has_header(&self, number: u32) -> bool {
         self.headers.contains_key(&number)
+    }
+
+    /// The first file from which on none is missing.
+    pub(super) fn unbroken_from(&self) -> u32 {
+        let follows_gap = |number: &u32| !self.files.contains_key(&number.saturating_sub(1));
+        self.files.keys().copied().rfind(follows_gap).unwrap_or(0)
     }
 
     /// Leaves out all that lies after the mark. Returns that end, and how many bytes those are.

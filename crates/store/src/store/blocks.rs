@@ -101,9 +101,6 @@ impl Store {
         header: TrustedHeader,
     ) -> Result<Written> {
         if self.has_unchecked_block() {
-            if self.tip().as_ref() == Some(&header) {
-                return self.replay(blocks, header);
-            }
             self.make_final()?;
         }
         if !self.make_room_for(blocks)? {

@@ -4,6 +4,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use alloy_primitives::B256;
+use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
 
@@ -110,6 +112,30 @@ fn a_command_beside_a_node_sees_the_last_block_whichever_two_copies_of_the_mark_
         disk.flip_bit(Path::new(MARK), second * COPY_BYTES);
         let frozen = Store::open_while_in_use_on(Arc::new(disk), SimFs::STORE).unwrap();
         assert_eq!(frozen.head(), store.head(), "copies {first} and {second}");
+    }
+}
+
+#[test]
+fn a_full_disk_that_copies_on_write_holds_no_confirmed_block_back_whichever_two_copies_have_rotted()
+{
+    let (_, sound, store, _) = followed();
+    for (first, second) in (0..4).flat_map(|second| (0..second).map(move |first| (first, second))) {
+        let disk = sound.copy();
+        disk.flip_bit(Path::new(MARK), first * COPY_BYTES);
+        disk.flip_bit(Path::new(MARK), second * COPY_BYTES);
+        disk.set_full(true);
+        let head = disk.open_store(one_file()).unwrap().head();
+        assert_eq!(head, store.head(), "copies {first} and {second}");
+    }
+}
+
+#[test]
+fn the_mark_counts_in_full_after_its_note_has_become_shorter() {
+    let (world, disk, mut store, _) = followed();
+    for number in [u64::MAX, 5] {
+        let header = Header { number, ..*world.header() };
+        store.declare(TrustedHeader::vouched(header, B256::ZERO)).unwrap();
+        assert_eq!(store.reader().disk_use().unwrap().bytes, disk.used_bytes());
     }
 }
 

@@ -9,7 +9,7 @@ use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Tree};
 use rayon::prelude::*;
 
-use crate::crashes::{CRASHES, crashed, is_log};
+use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
 use crate::layout::next_header;
 use crate::world::{self, World, in_case, open_checked, options};
 
@@ -266,6 +266,25 @@ fn a_page_that_a_repair_has_dropped_does_not_come_back_unnoticed_when_the_snapsh
     let store = disk.open_store(options).unwrap();
     assert_eq!(store.head(), Some(world.header()));
     world.state.assert_read_by(&store.reader().latest().unwrap().1);
+}
+
+#[test]
+fn a_store_that_has_its_base_again_after_damage_has_it_after_a_power_cut() {
+    let (world, disk) = (World::sized(0, 60, 0), SimFs::default());
+    drop(world.import(&disk, large_files()));
+    let file = last_file(&disk);
+    for record in StoreFile::read(&disk, &file).records {
+        if matches!(record.holds(), Holds::Code(_)) {
+            disk.flip_bit(&file, record.at.end - 1);
+        }
+    }
+    disk.repair_store(large_files()).unwrap();
+    let mut store = disk.open_store(large_files()).unwrap();
+    while store.maintain().unwrap() {}
+    assert!(!store.has_base());
+    store.write(&Proven::from_codes(world.codes.clone())).unwrap();
+    assert!(store.has_base());
+    assert_eq!(open_checked(&without_unsynced(&disk)).unwrap().head(), Some(world.header()));
 }
 
 #[test]

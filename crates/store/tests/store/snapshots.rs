@@ -5,7 +5,8 @@ use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 
-use alloy_primitives::keccak256;
+use alloy_primitives::{B256, U256, keccak256};
+use larkspur_chain::AccountState;
 use larkspur_simfs::{Holds, Record, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::Proven;
@@ -41,27 +42,33 @@ fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_aw
     });
 }
 
-/// Follows blocks. After each it flips a bit in the inventories that `choose` picks, and loses the snapshot
-/// too. `choose` is given a place in the list of them all, which has the file of each in the order of the log.
-fn lose_snapshot_and_inventories(choose: impl Fn(usize, &[&Path]) -> bool) {
+/// A copy of `sound` with a flipped bit in the inventories that `choose` picks. That is given a place in the
+/// list of them all, which has the file of each in the order of the log.
+fn without_inventories(sound: &SimFs, choose: impl Fn(usize, &[&Path]) -> bool) -> SimFs {
     const INVENTORY: u8 = 10;
+    let (disk, mut inventories) = (sound.copy(), Vec::new());
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(&disk, &path).records.into_iter();
+        let found = records.filter(|record| record.payload[0] == INVENTORY);
+        inventories.extend(found.map(|record| (path.clone(), record.at.end - 1)));
+    }
+    let files = Vec::from_iter(inventories.iter().map(|(path, _)| path.as_path()));
+    for (at, (path, offset)) in inventories.iter().enumerate() {
+        if choose(at, &files) {
+            disk.flip_bit(path, *offset);
+        }
+    }
+    disk
+}
+
+/// Follows blocks. After each it loses the inventories that `choose` picks, and the snapshot too.
+fn lose_snapshot_and_inventories(choose: impl Fn(usize, &[&Path]) -> bool) {
     let (mut world, sound) = (World::sized(8, 100, 200), SimFs::default());
     let mut store = world.import(&sound, options());
     let mut lost_roots = 0;
     for _ in 0..40 {
         world.follow(&mut store).unwrap();
-        let (disk, mut inventories) = (sound.copy(), Vec::new());
-        for path in disk.files().into_iter().filter(|path| is_log(path)) {
-            let records = StoreFile::read(&disk, &path).records.into_iter();
-            let found = records.filter(|record| record.payload[0] == INVENTORY);
-            inventories.extend(found.map(|record| (path.clone(), record.at.end - 1)));
-        }
-        let files = Vec::from_iter(inventories.iter().map(|(path, _)| path.as_path()));
-        for (at, (path, offset)) in inventories.iter().enumerate() {
-            if choose(at, &files) {
-                disk.flip_bit(path, *offset);
-            }
-        }
+        let disk = without_inventories(&sound, &choose);
         let mut rebuilt = rebuilt(&disk, &options());
         if rebuilt.head() != store.head() {
             lost_roots += 1;
@@ -85,9 +92,68 @@ fn the_loss_of_the_snapshot_and_of_all_inventories_in_one_file_does_not_cost_the
 }
 
 #[test]
-#[should_panic(expected = "pages that were deleted have come back")]
-fn known_issue_the_loss_of_the_snapshot_and_of_every_inventory_does_not_cost_the_root() {
+fn the_loss_of_the_snapshot_and_of_every_inventory_does_not_cost_the_root() {
     lose_snapshot_and_inventories(|_, _| true);
+}
+
+/// An older one may be left, which knows nothing of what was deleted since.
+#[test]
+fn the_loss_of_the_snapshot_and_of_both_of_its_inventories_does_not_cost_the_root() {
+    lose_snapshot_and_inventories(|at, all| at + 2 >= all.len());
+}
+
+/// Where keys are hashes, this and a wiped tree are how pages come to lie under an empty path.
+#[test]
+fn the_loss_of_the_snapshot_and_of_every_inventory_does_not_bring_back_a_tree_that_went_inline() {
+    let options =
+        Options { page_bytes: 4_000, file_bytes: 100_000, retained_roots: 1, ..options() };
+    let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
+    // This keeps the file with the tree's pages from being cleaned.
+    world.codes.push(vec![9; 90_000].into());
+    let state =
+        AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(&world.codes[4]) };
+    world.set(&[(B256::ZERO, Some(state))], &[]);
+    world.large_block(100, 0, 0);
+    drop(world.import(&sound, options.clone()));
+    let mut store = sound.open_store(options.clone()).unwrap();
+    let block = world.large_block(0, 0, 0xf0);
+    world.commit(&mut store, block).unwrap();
+    while sound.files().contains(&"/state/00000002.log".into()) {
+        let block = world.large_block(0, 1, 0);
+        world.commit(&mut store, block).unwrap();
+    }
+    let rebuilt = rebuilt(&without_inventories(&sound, |_, _| true), &options);
+    assert_eq!(rebuilt.head(), Some(world.header()));
+    rebuilt.audit(|_| {}).unwrap();
+}
+
+/// A store that has lost its snapshot and inventories, in which a block has emptied `deleted` pages of a
+/// tree whose 256 pages have not changed otherwise. Returns whether a repair finds its root.
+fn finds_deleted_among_old_pages(deleted: u8) -> bool {
+    let options =
+        Options { page_bytes: 2_000, file_bytes: 100_000, retained_roots: 1, ..options() };
+    let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
+    world.large_block(5_000, 0, 0);
+    drop(world.import(&sound, Options { file_bytes: 1 << 20, ..options.clone() }));
+    let mut store = sound.open_store(options.clone()).unwrap();
+    let block = world.large_block(0, 0, deleted);
+    world.commit(&mut store, block).unwrap();
+    while sound.files().contains(&"/state/00000002.log".into()) {
+        let block = world.large_block(0, 0, 0);
+        world.commit(&mut store, block).unwrap();
+    }
+    rebuilt(&without_inventories(&sound, |_, _| true), &options).head() == Some(world.header())
+}
+
+#[test]
+fn the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
+    assert!(finds_deleted_among_old_pages(2));
+}
+
+#[test]
+#[should_panic(expected = "pages that were deleted have come back")]
+fn known_issue_the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
+    assert!(finds_deleted_among_old_pages(8), "pages that were deleted have come back");
 }
 
 /// A store that has a snapshot, several files after it, and none of its first ones.

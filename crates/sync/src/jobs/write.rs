@@ -21,7 +21,7 @@ pub(crate) enum Change {
     Proven(Vec<Proven>),
     /// Leaves and empty spans that healing has found.
     Healed(Vec<HealedSpan>),
-    /// Nothing changes, but every debt is reported again.
+    /// Nothing changes, but every debt is compared with its account, and reported again.
     ReadDebts,
     /// The store is complete at this header's root, which is to be made durable and held.
     Declare(TrustedHeader),
@@ -129,7 +129,10 @@ impl Write {
         let outcome = match self.0 {
             Change::Proven(proven) => Outcome::Stored(store.write_all(&proven)?),
             Change::Healed(spans) => Outcome::Stored(store.write(&Proven::from_healed(spans))?),
-            Change::ReadDebts => Outcome::Stored(all_debts(store)),
+            Change::ReadDebts => {
+                store.check_debts()?;
+                Outcome::Stored(all_debts(store))
+            }
             Change::Declare(header) => {
                 store.declare(header.clone())?;
                 Outcome::Complete(header)
@@ -282,9 +285,11 @@ fn try_without_base(
     header: &TrustedHeader,
     store: &mut Store,
 ) -> Result<Outcome> {
-    let keeps_tip =
-        store.tip().is_some_and(|tip| [header.parent, header.hash()].contains(&tip.hash()));
-    if store.has_unchecked_block() && !keeps_tip {
+    let tip = store.tip().map(|tip| tip.hash());
+    if store.has_unchecked_block() && tip == Some(header.hash()) {
+        return declare_if_complete(all_debts(store), header.clone(), store);
+    }
+    if store.has_unchecked_block() && tip != Some(header.parent) {
         store.take_back()?;
         return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
     }
@@ -308,6 +313,55 @@ impl Checkpoint {
             None => Ok(()),
             Some(blocks) if blocks.is_empty() => reader.save_blocks(&[]),
             Some(blocks) => reader.save_blocks(&alloy_rlp::encode(blocks)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use alloy_primitives::U256;
+    use larkspur_chain::{AccountChange, AccountState, Block, Header};
+    use larkspur_simfs::{SimFs, StoreFile};
+    use larkspur_store::Options;
+
+    use super::*;
+
+    /// A bit that flips in the store's memory gets to the disk with the next commit or snapshot that has the debt.
+    #[test]
+    fn a_debt_that_is_wrong_in_the_store_itself_is_damage_once_it_is_doubted() {
+        let (account, code) = (B256::repeat_byte(1), B256::repeat_byte(2));
+        for flipped in [account, code] {
+            let disk = SimFs::default();
+            let mut store = disk.open_store(Options::default()).unwrap();
+            let empty = Header { root: store.root(), ..Header::default() };
+            store.declare(TrustedHeader::vouched(empty, B256::ZERO)).unwrap();
+            let state = Some(AccountState { nonce: 0, balance: U256::ZERO, code_hash: code });
+            let accounts = vec![AccountChange { key: account, state, ..Default::default() }];
+            store
+                .roll_forward(&[Block { accounts, codes: Vec::new() }], Default::default())
+                .unwrap();
+            // This makes the write final, so that the repair saves its debt in a snapshot.
+            store.reclaim().unwrap();
+            Write(Change::ReadDebts).run(&mut store).unwrap();
+            drop(store);
+            disk.repair_store(Options::default()).unwrap();
+            let path = Path::new("/state/index");
+            let mut file = StoreFile::read(&disk, path);
+            let commit = &mut file.records.last_mut().unwrap().payload;
+            let at = commit.windows(32).position(|it| it == flipped).unwrap();
+            commit[at] ^= 4;
+            file.write(&disk, path);
+
+            let mut store = disk.open_store(Options::default()).unwrap();
+            let doubted = Write(Change::ReadDebts).run(&mut store);
+            assert!(matches!(doubted, Err(Error::Damaged(_))), "{doubted:?}");
+            assert!(matches!(store.mend(), Err(Error::Damaged(_))));
+            drop(store);
+            disk.repair_store(Options::default()).unwrap();
+            let store = disk.open_store(Options::default()).unwrap();
+            assert!(store.debts().map(|(key, debt)| (*key, debt.code)).eq([(account, Some(code))]));
         }
     }
 }
