@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use alloy_primitives::U64;
+use alloy_primitives::{B256, U64};
+use larkspur_chain::TrustedHeader;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -24,6 +26,8 @@ pub(crate) enum SourceError {
     TooLarge(&'static str),
     #[error("does not have block {0}")]
     Lacks(u64),
+    #[error("does not have this block {0} on its chain: it is behind, or on another branch")]
+    OtherBranch(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]
     Behind { now: u64, before: u64 },
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
@@ -36,11 +40,19 @@ pub(crate) struct SourceClient {
     client: RpcClient,
     /// The chain that the source must be on.
     pub chain_id: u64,
+    /// The number and hash of a block that must be on that chain.
+    through: Option<(u64, B256)>,
 }
 
 impl SourceClient {
     pub(crate) fn new(client: RpcClient, chain_id: u64) -> Self {
-        Self { client, chain_id }
+        Self { client, chain_id, through: None }
+    }
+
+    /// The same source, but only while its chain goes through `header`. On another branch, numbers
+    /// name other blocks, and a source that has not reached it denies its transactions.
+    pub(crate) fn through(self, header: &TrustedHeader) -> Self {
+        Self { through: Some((header.number, header.hash())), ..self }
     }
 
     /// The result of `method`, if the source is still on our chain after it has answered.
@@ -51,6 +63,7 @@ impl SourceClient {
     ) -> Result<T, SourceError> {
         let result = self.call_unchecked(method, params)?;
         self.check_chain()?;
+        self.check_branch()?;
         Ok(result)
     }
 
@@ -74,6 +87,20 @@ impl SourceClient {
         let theirs = self.call_unchecked::<U64>("eth_chainId", json!([]))?.saturating_to();
         if theirs != self.chain_id {
             return Err(SourceError::OtherChain { theirs, ours: self.chain_id });
+        }
+        Ok(())
+    }
+
+    fn check_branch(&self) -> Result<(), SourceError> {
+        #[derive(Deserialize)]
+        struct Block {
+            hash: B256,
+        }
+        let Some((number, hash)) = self.through else { return Ok(()) };
+        let block: Option<Block> =
+            self.call_unchecked("eth_getBlockByNumber", json!([U64::from(number), false]))?;
+        if block.is_none_or(|block| block.hash != hash) {
+            return Err(SourceError::OtherBranch(number));
         }
         Ok(())
     }

@@ -108,7 +108,9 @@ impl StateSource for Pinned {
     }
 
     fn root_source(&self) -> Option<SourceClient> {
-        Some(SourceClient::new(self.root_source.clone()?, self.header.network))
+        Some(
+            SourceClient::new(self.root_source.clone()?, self.header.network).through(&self.header),
+        )
     }
 
     fn extras(&self) -> Option<&Extras> {

@@ -631,3 +631,76 @@ fn a_pinned_state_has_the_fees_that_the_source_gave_for_its_block_and_for_no_oth
     let answer = it.place.pin(&line).call("eth_feeHistory", json!(["0x1", "latest", [50]]));
     assert_eq!(answer["error"]["code"], -32001, "{answer}");
 }
+
+/// A reply to `eth_feeHistory` with a tip of 5 at each percentile that `params` name.
+fn tips_of_five(params: &Value) -> Value {
+    json!({ "result": { "reward": [vec!["0x5"; params[2].as_array().unwrap().len()]] } })
+}
+
+#[test]
+fn a_pinned_state_passes_on_nothing_from_a_source_that_has_left_its_block_or_not_reached_it() {
+    let (it, line) = with_fees();
+    it.place.output("backup --datadir data --to backup");
+    it.node.stop();
+    it.source
+        .set_fault(|method, params| (method == "eth_feeHistory").then(|| tips_of_five(params)));
+    let pinned = it.place.pin(&format!("{line} --root-source {}/v3/SECRET", it.source.url));
+    let calls = [
+        ("eth_feeHistory", json!(["0x1", "latest", [50]])),
+        ("eth_getBlockByNumber", json!(["0x1"])),
+        ("eth_getTransactionReceipt", json!([TRANSACTION])),
+    ];
+    for (method, params) in calls.clone() {
+        assert!(pinned.call(method, params).get("result").is_some(), "{method}");
+    }
+    let assert_refused = || {
+        for (method, params) in calls.clone() {
+            let answer = pinned.call(method, params);
+            assert_eq!(answer["error"]["code"], -32603, "{method}: {answer}");
+            assert!(!answer.to_string().contains("SECRET"));
+        }
+    };
+    it.source.blocks.lock().pop();
+    assert_refused();
+    it.source.add(&[(0xb1, 0xa0, it.root), (0xb2, 0xb1, it.root)]);
+    assert_refused();
+}
+
+#[test]
+fn the_fees_of_another_branch_are_neither_given_nor_saved_as_those_of_a_block() {
+    let (it, line) = with_fees();
+    it.reach(0xa3, 0xa2);
+    // The source has left A2, and the node's next poll has yet to show that.
+    let other = block((0xb2, 0xa1, it.root));
+    it.source.set_fault(move |method, params| match method {
+        "eth_feeHistory" => Some(tips_of_five(params)),
+        "eth_getBlockByNumber" if params[0] != "latest" => Some(json!({ "result": other })),
+        _ => None,
+    });
+    let params = json!(["0x1", B256::repeat_byte(0xa2), [50]]);
+    let answer = it.node.call("eth_feeHistory", params);
+    assert_eq!(answer["error"]["code"], -32603, "{answer}");
+
+    it.place.output("backup --datadir data --to backup");
+    let answer = it.place.pin(&line).call("eth_feeHistory", json!(["0x1", "latest", [50]]));
+    assert_eq!(answer["error"]["code"], -32001, "{answer}");
+}
+
+#[test]
+fn a_pinned_state_gives_what_it_has_saved_while_its_source_is_down() {
+    let (it, line) = with_a_transaction();
+    it.source.set_fault(|method, params| match method {
+        "eth_getBlockByHash" => {
+            Some(json!({ "result": { "transactions": [{ "hash": TRANSACTION }] } }))
+        }
+        "eth_feeHistory" => Some(tips_of_five(params)),
+        _ => None,
+    });
+    it.place.output("backup --datadir data --to backup");
+    let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
+    drop(it.source);
+    let fees = pinned.call("eth_feeHistory", json!(["0x1", "latest", [50]]));
+    assert_eq!(fees["result"]["reward"], json!([["0x5"]]), "{fees}");
+    let block = pinned.call("eth_getBlockByNumber", json!(["latest", true]));
+    assert_eq!(block["result"]["transactions"][0]["hash"], json!(TRANSACTION), "{block}");
+}

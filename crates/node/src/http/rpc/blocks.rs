@@ -60,13 +60,11 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
     };
     let mut block = block_json(&header)?;
     if full_transactions && !transaction_hashes(&block).is_empty() {
-        if let Some(root_source) = source.root_source() {
-            let ask = move || with_transactions(&root_source, header.hash(), block);
-            return Ok(Answer::PassedOn(Box::new(ask)));
-        }
         let saved = source.extras().map_or(&[][..], |extras| &extras.transactions);
         if !saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(&block)) {
-            return Err(Error::NoTransactions(header.number));
+            let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
+            let ask = move || with_transactions(&root_source, header.hash(), block);
+            return Ok(Answer::PassedOn(Box::new(ask)));
         }
         block.insert("transactions".into(), saved.into());
     }

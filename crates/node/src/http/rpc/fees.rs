@@ -1,8 +1,8 @@
 //! The fees that wallets, and forks on their behalf, ask for before they send a transaction.
 //!
 //! A network of Larkspur's own has no transactions, and all its fees are zero. Under a root source the
-//! headers give neither tips nor the next base fee, so the source is asked. A pinned state without a
-//! source has what was saved of its own block, and gives an error for the rest.
+//! headers give neither tips nor the next base fee, so the source is asked. A pinned state has
+//! what was saved of its own block. Without a source it gives an error for the rest.
 
 use std::iter;
 
@@ -81,7 +81,11 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
     if let Some(newest) = blocks.last()
         && (newest.base_fee_per_gas.is_some() || !percentiles.is_empty())
     {
+        if let Some(saved) = saved_history(source, &header, &percentiles) {
+            return Ok(saved.into());
+        }
         if let Some(root_source) = source.root_source() {
+            let root_source = root_source.through(&header);
             let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
             let ask = move || {
                 Ok(root_source.call::<Map<String, Value>>("eth_feeHistory", params)?.into())
@@ -89,9 +93,7 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
             return Ok(Answer::PassedOn(Box::new(ask)));
         }
         if header.is_from_root_source() {
-            return Ok(saved_history(source, &header, &percentiles)
-                .ok_or(Error::UnknownFees)?
-                .into());
+            return Err(Error::UnknownFees);
         }
     }
     let base_fees = blocks.iter().chain(blocks.last()).map(Fees::base_fee);
