@@ -1,25 +1,29 @@
-# A network file carries only the newest 256 KiB of handovers
+# A network file carried only the newest 256 KiB of handovers
 
-Open.
+Fixed.
 
 ## How it showed
 
-After 1,000 handovers within one trust period, a node that starts from a current network file lacks the first. If all of a joiner's peers are such nodes, and its own file is from before that handover,
-it stays at `unknown_validators` and asks for a current file. No data is lost, and no answer is wrong.
+After 39 handovers between 256 validators, a current network file had 15 of them. If all of a joiner's peers had begun with such files, and its own was from before those,
+it stayed at `unknown_validators` and asked for a current file.
 
 ## Cause
 
-[The file carries the handovers](bug-later-file-strands-a-joiner.md), and must stay small enough to hand around: Kubernetes allows 1 MiB. One handover between 256 validators has [17 KB](handovers.md).
+[The file carries the handovers](bug-later-file-strands-a-joiner.md). It was cut to fit a ConfigMap of Kubernetes, and it came from the node in one answer.
 
 ## Fix
 
-None for the rest. The file could instead name the oldest validators who are still trusted, and a node could fetch the handovers since then. That takes a second history beside the trusted one, into which retired validators can
-put a false branch until it has been linked to the file. And a node would be synced before it had them, so the joiner could still be left without.
+The file has all handovers of the last trust period. `network current` asks the node for them a page at a time, so no answer is larger than before.
+
+A node could instead fetch them from peers, backward by hash from its file. That was not built, because it cannot be whole. A node would be synced before it had them, and if the older nodes left meanwhile
+the joiner would be stranded as before. And no header names the signers of the first handover, so a peer could hand it false signatures that get it banned.
 
 ## Cost
 
-None.
+The file has no fixed limit. It grows by 34 KB for each handover between 256 validators, so from about 30 of those in one trust period it needs a volume in Kubernetes, and not a ConfigMap.
+There is a new call, `larkspur_handovers`.
 
 ## Test
 
-`known_issue_a_network_file_passes_on_very_many_handovers` in `crates/chain/tests/validators.rs`.
+`a_network_file_passes_on_very_many_handovers` in `crates/chain/tests/validators.rs`, and
+`the_first_network_file_joins_from_a_later_one_after_many_handovers_of_the_largest_set` in `crates/node/tests/cli/handovers.rs`.

@@ -1,6 +1,6 @@
 # A valid network file could not join from peers that began with later ones
 
-Fixed, [up to a size](bug-file-carries-few-handovers.md).
+Fixed. The limit on their size [has since gone](bug-file-carries-few-handovers.md).
 
 ## How it showed
 

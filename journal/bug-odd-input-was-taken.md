@@ -1,6 +1,6 @@
 # Five kinds of odd input were taken without a word
 
-Fixed.
+Fixed. The calls of 3 are [now answered](bug-odd-id-failed-a-batch.md).
 
 ## How it showed
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, Bytes, FixedBytes, keccak256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, SignedHeader, TrustedHeader};
+use crate::Header;
+use crate::validators::Earlier;
 
 /// The most validators that a network may have. It bounds a header at 23 KB, and its check at a
 /// few milliseconds.
@@ -187,21 +188,6 @@ impl Network {
         self.epoch.unwrap_or(Epoch { timestamp_ms, ..Epoch::default() })
     }
 
-    /// Its `handovers`, if hashes lead through them to its epoch. Their signatures are the file's word.
-    pub(crate) fn earlier_handovers(&self) -> Option<Vec<TrustedHeader>> {
-        let (mut handovers, mut expected) = (Vec::new(), self.epoch().handover);
-        for encoded in self.handovers.iter().rev() {
-            let signed: SignedHeader = alloy_rlp::decode_exact(encoded).ok()?;
-            if signed.header.hash() != expected {
-                return None;
-            }
-            expected = signed.header.handover;
-            handovers.push(TrustedHeader::of_network_file(signed));
-        }
-        handovers.reverse();
-        Some(handovers)
-    }
-
     fn check(&self) -> Result<(), NetworkError> {
         let rule = |holds: bool, key, must| {
             if holds { Ok(()) } else { Err(NetworkError::Value { key, must }) }
@@ -225,8 +211,9 @@ impl Network {
             "epoch",
             "has a `handover` unless it is epoch 0",
         )?;
-        let lead_to_epoch = self.earlier_handovers().is_some();
-        rule(lead_to_epoch, "handovers", "must lead to the `handover` of [epoch], or be left out")?;
+        let handovers_rule =
+            "must be undamaged and lead to the `handover` of [epoch], or be left out";
+        rule(Earlier::of(self).is_some(), "handovers", handovers_rule)?;
         rule(self.bootnodes.iter().all(is_node), "bootnodes", node_rule)?;
         rule(self.static_peers.iter().all(is_node), "static_peers", node_rule)
     }

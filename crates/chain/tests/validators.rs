@@ -457,8 +457,58 @@ fn a_network_file_passes_on_the_handovers_of_one_trust_period() {
 }
 
 #[test]
-#[should_panic(expected = "the first handover is lost")]
-fn known_issue_a_network_file_passes_on_very_many_handovers() {
+fn a_network_file_with_one_wrong_bit_in_its_handovers_is_refused() {
+    let file = history(network(), &chain()).current_network();
+    for (index, carried) in file.handovers.iter().enumerate() {
+        for at in 0..carried.len() {
+            let (mut damaged, mut bytes) = (file.clone(), carried.to_vec());
+            bytes[at] ^= 1;
+            damaged.handovers[index] = bytes.into();
+            assert!(Network::parse(&damaged.to_toml()).is_err(), "byte {at} of handover {index}");
+        }
+    }
+    let [first, second] = [0, 1].map(|index| file.handovers[index].clone());
+    for handovers in [vec![second.clone(), first], vec![second.clone(), second], vec![[].into()]] {
+        assert!(Network::parse(&Network { handovers, ..file.clone() }.to_toml()).is_err());
+    }
+}
+
+#[test]
+fn a_handover_that_is_dated_back_is_passed_from_file_to_file_for_its_whole_trust_period() {
+    let in_office = header(Header::default(), 90, 1, None);
+    let dated_back = Header { timestamp_ms: 1, ..in_office.header.child(91, B256::ZERO, &[]) };
+    let handover = SignedHeader::sign_handover(dated_back, vec![address_of(&key(2))], &[key(1)]);
+    let mut follower = history(network(), &[]);
+    take(&mut follower, &in_office, 90);
+    take(&mut follower, &handover, 91);
+
+    let mut file = follower.current_network();
+    for (now_ms, carried) in [(120, 1), (189, 1), (190, 0)] {
+        let mut joiner = history(file, &[]);
+        take(&mut joiner, &header(handover.header, now_ms, 2, None), now_ms);
+        file = joiner.current_network();
+        assert_eq!(file.handovers.len(), carried, "at {now_ms}");
+    }
+}
+
+#[test]
+fn a_file_from_just_after_a_handover_names_its_signers_though_its_block_has_yet_to_be_applied() {
+    let before = header(Header::default(), 9, 1, None);
+    let first = header(before.header, 10, 1, Some(2));
+    let second = header(first.header, 11, 2, Some(3));
+    let chain = [before, first, second];
+    for heard in 1..=2 {
+        let known = history(network(), &chain[..=heard]);
+        for applied in &chain[..=heard] {
+            let file = known.network_to_join_at(&known.verify(applied.clone(), 60).unwrap());
+            assert_eq!(file.epoch().timestamp_ms, chain[heard].header.timestamp_ms);
+            history(Network::parse(&file.to_toml()).unwrap(), &chain[heard..=heard]);
+        }
+    }
+}
+
+#[test]
+fn a_network_file_passes_on_very_many_handovers() {
     let (mut history, mut last) = (history(network(), &[]), Header::default());
     for _ in 0..1_000 {
         let next = vec![address_of(&key(1))];
@@ -466,6 +516,8 @@ fn known_issue_a_network_file_passes_on_very_many_handovers() {
         take(&mut history, &handover, 1);
         last = handover.header;
     }
-    let later = ValidatorHistory::new(Arc::new(history.current_network()));
-    assert!(!later.handovers_from(0).is_empty(), "the first handover is lost");
+    let mut file = history.current_network();
+    file.add_older_handovers(|epoch| Ok::<_, ()>(history.handovers_before(epoch))).unwrap();
+    let later = ValidatorHistory::new(Arc::new(file));
+    assert_eq!(later.handovers_from(0).len(), 1_000, "the first handover is lost");
 }

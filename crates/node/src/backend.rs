@@ -47,6 +47,11 @@ pub trait Backend: Send + Sync {
         None
     }
 
+    /// The last page of the handovers that led to `epoch`, as a network file has them.
+    fn handovers_before(&self, _epoch: u64) -> Vec<Bytes> {
+        Vec::new()
+    }
+
     /// Tells it how many bytes to take from one peer before it turns to another, if any will do.
     fn set_peer_quota(&self, _quota_bytes: Option<u64>) {}
 

@@ -345,11 +345,21 @@ fn no_call_that_json_rpc_allows_goes_unanswered() {
     let node = Served::new();
     let with_id =
         |id: &str| format!(r#"{{"jsonrpc": "2.0", "id": {id}, "method": "eth_accounts"}}"#);
-    for id in ["-1", "1.5", "18446744073709551616"] {
-        for request in [with_id(id), format!("[{}, {}]", with_id("1"), with_id(id))] {
-            assert_eq!(node.post(&request)["error"]["code"], -32600, "{request}");
-        }
+    let reply = |id: &str| -> Value {
+        serde_json::from_str(&format!(r#"{{"jsonrpc": "2.0", "id": {id}, "result": []}}"#)).unwrap()
+    };
+    for id in ["-1", "1.5", "1e3", "18446744073709551616"] {
+        assert_eq!(node.post(&with_id(id)), reply(id));
+        let ids = ["1", id, &format!(r#""{id}""#), "null"];
+        let batch = format!("[{}]", ids.map(with_id).join(", "));
+        assert_eq!(node.post(&batch), json!(ids.map(reply)));
     }
+    let subscribe =
+        json!({ "jsonrpc": "2.0", "id": -1, "method": "eth_subscribe", "params": ["newHeads"] });
+    assert_eq!(
+        node.websocket().ask(&subscribe),
+        json!({ "jsonrpc": "2.0", "id": -1, "result": "0x1" })
+    );
     let call = with_id("18446744073709551615");
     assert_eq!(node.post(&format!("{}{call}", " ".repeat(200)))["result"], json!([]));
 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 
+pub(crate) use self::earlier::Earlier;
 use self::known::Known;
 pub use self::verdict::Verdict;
 use crate::{Epoch, Header, Network, SignedHeader, TrustedHeader, Untrusted};
@@ -52,13 +53,13 @@ pub struct ValidatorHistory {
     /// The histories that were known under other network files, the most recently used first.
     set_aside: Arc<Vec<Known>>,
     /// The handovers in the network file. They are only passed on.
-    earlier: Arc<Vec<TrustedHeader>>,
+    earlier: Arc<Earlier>,
 }
 
 impl ValidatorHistory {
     /// Knows only the validators in the network file.
     pub fn new(network: Arc<Network>) -> Self {
-        let earlier = Arc::new(network.earlier_handovers().unwrap_or_default());
+        let earlier = Arc::new(Earlier::of(&network).unwrap_or_default());
         Self { known: Known::new(&network), network, set_aside: Arc::default(), earlier }
     }
 
@@ -82,22 +83,23 @@ impl ValidatorHistory {
         self.known.seen_ms.max(self.network.epoch().timestamp_ms)
     }
 
-    /// A network file that names the newest validators.
+    /// A network file that names the newest validators, and has the last page of the handovers.
     pub fn current_network(&self) -> Network {
         let epoch = self.epoch();
         let validators = self.known.validators(epoch.number).map(|(_, set)| set.clone());
         let validators = validators.expect("the newest set is always known");
-        let handovers = self.handovers_to_carry();
+        let handovers = self.handovers_before(epoch.number);
         Network { validators, epoch: Some(epoch), handovers, ..(*self.network).clone() }
     }
 
-    /// A network file with which a new node can join at `head`. If that is the newest handover, the file
-    /// names its signers: their heirs have signed nothing yet, and may need a node before they can.
+    /// A network file with which a new node can join at `head`. If the newest validators have signed
+    /// nothing yet, it names those who handed over to them: the heirs may need a node before they can.
     pub fn network_to_join_at(&self, head: &TrustedHeader) -> Network {
         let mut before = self.clone();
-        let is_newest_handover =
-            self.known.handovers.last().is_some_and(|it| it.hash() == head.hash());
-        if is_newest_handover && head.epoch >= self.network.epoch().number {
+        let has_handover_since_file =
+            self.known.handovers.last().is_some_and(|it| it.epoch >= self.network.epoch().number);
+        let heirs_have_signed = head.epoch >= self.newest_epoch() || self.known.latest.is_some();
+        if has_handover_since_file && !heirs_have_signed {
             Arc::make_mut(&mut before.known.handovers).pop();
             before.known.seen_ms = Arc::make_mut(&mut before.known.retired_ms).pop().unwrap_or(0);
         }

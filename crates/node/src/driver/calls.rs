@@ -146,6 +146,10 @@ impl Backend for Node {
         (!network.validators.is_empty()).then_some(network)
     }
 
+    fn handovers_before(&self, epoch: u64) -> Vec<Bytes> {
+        self.shared.chain.validators().handovers_before(epoch)
+    }
+
     fn set_peer_quota(&self, quota_bytes: Option<u64>) {
         self.net.set_peer_quota(quota_bytes);
     }

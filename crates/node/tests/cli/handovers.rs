@@ -3,12 +3,14 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use larkspur_chain::{Epoch, Network};
-use serde_json::json;
+use alloy_primitives::Bytes;
+use larkspur_chain::{Epoch, Network, SecretKey, SignedHeader, address_of};
+use larkspur_sync::Now;
+use serde_json::{Value, json};
 
 use crate::RUN;
 use crate::harness::{Place, Running};
-use crate::validating::{KEPT, network, set_balance};
+use crate::validating::{KEPT, SUBMIT, make_block, network, set_balance};
 
 /// Has the node in `datadir` apply a block that `signers` sign, and that hands over to a new key
 /// `heir` if there is one. Keys are named by letters.
@@ -88,6 +90,43 @@ fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
 
     let status = join(&place, "joiner", "network.toml", &third).wait_for_block(6);
     assert_eq!((&status["epoch"], &status["lies"]), (&json!(3), &json!(0)));
+}
+
+#[test]
+fn the_first_network_file_joins_from_a_later_one_after_many_handovers_of_the_largest_set() {
+    const LAST: u64 = 40;
+    let (place, first) = network();
+    let key = |n: u16| SecretKey::from_secret_bytes(alloy_primitives::keccak256(n.to_be_bytes()).0);
+    let keys = Vec::from_iter((0..256).map(|n| key(n).unwrap()));
+    let set = Vec::from_iter(keys.iter().map(address_of));
+    let heirs = String::from_iter(set.iter().map(|heir| format!(" --next-validator {heir}")));
+    make_block(&place, &json!([]), &format!("--key a.key --key b.key{heirs}"));
+    place.output(SUBMIT);
+
+    let file: Value = serde_json::from_slice(&fs::read(place.path("block.json")).unwrap()).unwrap();
+    let [header, block] =
+        ["header", "block"].map(|it| file[it].as_str().unwrap().parse::<Bytes>().unwrap());
+    let mut last = alloy_rlp::decode_exact::<SignedHeader>(header).unwrap().header;
+    for number in 2..=LAST {
+        let next = if number < LAST { set.clone() } else { Vec::new() };
+        let child = last.child(Now::unix_ms().max(last.timestamp_ms + 1), last.root, &block);
+        let signed = SignedHeader::sign_handover(child, next, &keys[..171]);
+        let header = Bytes::from(alloy_rlp::encode(&signed));
+        let answer = first.call("larkspur_submitBlock", json!([header, block]));
+        assert!(answer["result"].is_string(), "{answer}");
+        last = signed.header;
+    }
+    first.wait_for_block(LAST);
+    place.output("network current --datadir data --to second.toml");
+    let text = fs::read_to_string(place.path("second.toml")).unwrap();
+    assert_eq!(Network::parse(&text).unwrap().handovers.len() as u64, LAST - 1);
+    let second = join(&place, "second", "second.toml", &first);
+    second.wait_for_block(LAST);
+    drop(first);
+
+    assert_eq!(place.output("network current --datadir second"), text);
+    let status = join(&place, "joiner", "network.toml", &second).wait_for_block(LAST);
+    assert_eq!((&status["epoch"], &status["lies"]), (&json!(LAST - 1), &json!(0)));
 }
 
 #[test]

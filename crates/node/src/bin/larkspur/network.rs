@@ -141,16 +141,22 @@ fn new(args: New) -> Result<()> {
 }
 
 fn current(Current { node, output }: &Current) -> Result<()> {
-    let answer = node.client()?.call("larkspur_networkFile", json!([]))?;
+    let node = node.client()?;
+    let answer = node.call("larkspur_networkFile", json!([]))?;
     let text =
         answer.as_str().context("the node follows a root source, and knows no validators")?;
-    let network = parse(text)?;
+    let mut network = parse(text)?;
+    network.add_older_handovers(|epoch| -> Result<_> {
+        Ok(serde_json::from_value(node.call("larkspur_handovers", json!([epoch]))?)?)
+    })?;
+    let text = network.to_toml();
+    parse(&text)?;
     if let Some(period) = network.trust_period {
         let end = Duration::from_millis(network.epoch().timestamp_ms).checked_add(period);
         let left = end.unwrap_or(Duration::MAX).saturating_sub(UNIX_EPOCH.elapsed()?);
         note!("a node can start from this file for the next {}", units::time(left));
     }
-    output.write(text)
+    output.write(&text)
 }
 
 fn restart(Restart { network, source, mut validators, output }: Restart) -> Result<()> {

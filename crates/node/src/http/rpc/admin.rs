@@ -1,6 +1,7 @@
 //! Larkspur's own calls. The one that changes something does not trust its caller for having reached
 //! the port: a block carries the validators' signatures.
 
+use alloy_primitives::U64;
 use larkspur_chain::SignedHeader;
 use serde_json::{Value, json};
 
@@ -22,4 +23,11 @@ pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Er
 pub(super) fn network_file(site: &Site, _: &mut Params) -> Result<Value, Error> {
     let (head, _) = site.node.readable().map_err(Error::Syncing)?;
     Ok(json!(site.node.network_file(&head).map(|network| network.to_toml())))
+}
+
+/// The handovers that go before those of a network file, a page at a time.
+pub(super) fn handovers(site: &Site, params: &mut Params) -> Result<Value, Error> {
+    let epoch: U64 = params.plain("the epoch must be a number")?;
+    site.node.readable().map_err(Error::Syncing)?;
+    Ok(json!(site.node.handovers_before(epoch.to())))
 }

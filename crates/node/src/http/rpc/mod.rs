@@ -7,6 +7,7 @@ mod error;
 mod fees;
 mod filters;
 mod heads;
+mod ids;
 mod metrics;
 mod node;
 mod params;
@@ -112,12 +113,13 @@ const FILTER_METHODS: [Method<Filters>; 3] = [
 ];
 
 /// The methods that need a running node.
-const NODE_METHODS: [Method<Site>; 7] = [
+const NODE_METHODS: [Method<Site>; 8] = [
     ("eth_syncing", Waits::No, node::syncing),
     ("net_listening", Waits::No, |_, _| Ok(json!(true))),
     ("net_peerCount", Waits::No, node::peer_count),
     ("admin_nodeInfo", Waits::No, node::info),
     ("admin_peers", Waits::No, node::peers),
+    ("larkspur_handovers", Waits::No, admin::handovers),
     ("larkspur_networkFile", Waits::No, admin::network_file),
     ("larkspur_submitBlock", Waits::Yes, admin::submit_block),
 ];
@@ -198,10 +200,19 @@ impl Rpc {
         if let Err(error) = screen(&body) {
             return Json(refusal(&error)).into_response();
         }
-        match self.service.oneshot(Request::from_parts(head, Body::from(body))).await {
+        let quoted = ids::quote(&body).map(Body::from);
+        let has_quoted = quoted.is_some();
+        let body = quoted.unwrap_or(Body::from(body));
+        let response = match self.service.oneshot(Request::from_parts(head, body)).await {
             Ok(response) => response.map(Body::new),
-            Err(error) => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
+            Err(error) => return (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
+        };
+        if !has_quoted {
+            return response;
         }
+        let (head, body) = response.into_parts();
+        let reply = to_bytes(body, usize::MAX).await.unwrap_or_default();
+        Response::from_parts(head, ids::unquote(&reply).map_or(Body::from(reply), Body::from))
     }
 }
 

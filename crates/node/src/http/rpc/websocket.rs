@@ -33,7 +33,7 @@ use super::error::Error;
 use super::heads::HeadCursor;
 use super::params::Params;
 use super::screen::screen;
-use super::{Rpc, refusal};
+use super::{Rpc, ids, refusal};
 use crate::http::CALL_TIMEOUT;
 use crate::http::listener::Caller;
 
@@ -130,8 +130,8 @@ impl Connection {
         if let Err(error) = screen(&message) {
             return self.send(TEXT, refusal(&error).to_string().as_bytes()).await;
         }
-        if let Some(reply) = self.manage_subscriptions(&message) {
-            return self.send(TEXT, reply.to_string().as_bytes()).await;
+        if let Some(reply) = self.answer_subscription(&message) {
+            return self.send(TEXT, reply.as_bytes()).await;
         }
         let post = Request::post("/")
             .header(header::CONTENT_TYPE, "application/json")
@@ -153,6 +153,14 @@ impl Connection {
     }
 
     /// The reply to `message`, if that is a call to `eth_subscribe` or `eth_unsubscribe`.
+    fn answer_subscription(&mut self, message: &[u8]) -> Option<String> {
+        let Some(quoted) = ids::quote(message) else {
+            return Some(self.manage_subscriptions(message)?.to_string());
+        };
+        ids::unquote(self.manage_subscriptions(quoted.as_bytes())?.to_string().as_bytes())
+    }
+
+    /// The same, for a message whose `id` jsonrpsee can read.
     fn manage_subscriptions(&mut self, message: &[u8]) -> Option<Value> {
         let call: jsonrpsee::types::Request = serde_json::from_slice(message).ok()?;
         let (started, params) = (Instant::now(), call.params());
