@@ -10,9 +10,12 @@ use secp256k1::SecretKey;
 
 use super::eth_status;
 use crate::supervisor::Folder;
-use crate::{DataDir, Settings};
+use crate::{DataDir, Settings, http};
 
-/// Data on its way to a checkpoint may take `--memory` divided by this. It is held up to three
+/// What is taken off `--memory` for the program, its threads, and what the allocator keeps for each.
+const PROCESS_BYTES: u64 = 48 << 20;
+
+/// Data on its way to a checkpoint may take the shared memory divided by this. It is held up to three
 /// times over: as a reply, as leaves, and as the store's pages.
 const BACKLOG_DIVISOR: u64 = 6;
 
@@ -20,7 +23,7 @@ const BACKLOG_DIVISOR: u64 = 6;
 /// they include the replies that it counts.
 const MESSAGES_DIVISOR: u64 = 4;
 
-/// The same for recent blocks. With the least memory allowed, that is three of the largest.
+/// The same for recent blocks. With the least memory allowed, that is two of the largest.
 const BLOCKS_DIVISOR: u64 = 10;
 
 /// The same for the history that keeps older roots readable. A node that holds roots downloads
@@ -48,6 +51,13 @@ const ETH_GOSSIP: Floor = Floor { burst_bytes: 2 * MAX_ETH_GOSSIP_BYTES, bytes_p
 /// After the disk was full, the node goes on once it has room for a whole checkpoint.
 const ROOM_BYTES: u64 = 128 << 20;
 
+/// A part of the memory that is shared out. The shares leave room for the HTTP bodies, and as much again is
+/// taken off first: calls are copied while they are parsed, and so are answers while they are built.
+fn share(settings: &Settings, divisor: u64) -> u64 {
+    let unshared_bytes = PROCESS_BYTES + http::bodies_bytes(settings.memory_bytes);
+    settings.memory_bytes.saturating_sub(unshared_bytes) / divisor
+}
+
 pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) -> Folder {
     let (fs, options) = (Arc::new(OsFileSystem), store(network, settings));
     Folder { fs, path: datadir.state(), options, room_bytes: ROOM_BYTES }
@@ -59,18 +69,17 @@ fn store(network: &Network, settings: &Settings) -> Options {
         network: network.id,
         genesis: network.signed_genesis(),
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
-        history_bytes: (settings.memory_bytes / HISTORY_DIVISOR) as usize,
-        heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_DIVISOR) as usize),
-        write_bytes: (settings.memory_bytes / WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
+        history_bytes: share(settings, HISTORY_DIVISOR) as usize,
+        heal_bytes: defaults.heal_bytes.min(share(settings, BACKLOG_DIVISOR) as usize),
+        write_bytes: share(settings, WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
         ..defaults
     }
 }
 
 pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     Config {
-        checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_DIVISOR)
-            as usize,
-        block_cache_bytes: (settings.memory_bytes / BLOCKS_DIVISOR) as usize,
+        checkpoint_bytes: settings.checkpoint_bytes.min(share(settings, BACKLOG_DIVISOR)) as usize,
+        block_cache_bytes: share(settings, BLOCKS_DIVISOR) as usize,
         fresh_intervals: settings.fresh_intervals,
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
@@ -88,7 +97,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         static_peers: [&network.static_peers[..], &settings.peers].concat(),
         download_rate: settings.download_rate,
         upload_rate: settings.serving_rate,
-        memory_bytes: (settings.memory_bytes / MESSAGES_DIVISOR) as usize,
+        memory_bytes: share(settings, MESSAGES_DIVISOR) as usize,
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
         max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
         unasked: Some(if speaks_eth { ETH_GOSSIP } else { Floor::LEAST }),

@@ -58,6 +58,11 @@ const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 /// Room for a hundred scrapes that have not been read.
 const PROBE_BUFFERED_BYTES: usize = 4 << 20;
 
+/// What request and response bodies may take of `--memory`.
+pub(crate) fn bodies_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / BODIES_DIVISOR).min(MAX_BUFFERED_BYTES)
+}
+
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,
@@ -73,7 +78,7 @@ impl Server {
         site: Site,
         probes: &Probes,
     ) -> io::Result<Self> {
-        let buffered_bytes = (site.memory_bytes / BODIES_DIVISOR).min(MAX_BUFFERED_BYTES);
+        let buffered_bytes = bodies_bytes(site.memory_bytes);
         let site = Arc::new(site);
         probes.attach(site.clone());
         Self::serve_rpc(listener, access, routes(site, probes), buffered_bytes)

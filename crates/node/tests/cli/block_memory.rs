@@ -106,6 +106,7 @@ fn peak_under_the_densest_blocks(clients: usize, peers: usize) -> u64 {
         sockets.retain_mut(|socket| next_text(socket).is_ok());
         sockets.extend((sockets.len()..clients).map(|_| connect(&node)));
     }
+    eprintln!("PEAK {clients} {peers} {}", node.peak_memory_mib());
     node.peak_memory_mib()
 }
 
@@ -122,9 +123,7 @@ fn the_densest_blocks_and_a_flood_from_peers_together_keep_a_node_within_its_mem
 }
 
 #[test]
-fn known_issue_floods_from_peers_and_clients_beside_the_densest_blocks_keep_within_the_memory() {
+fn floods_from_peers_and_clients_beside_the_densest_blocks_keep_a_node_within_its_memory() {
     let peak_mib = peak_under_the_densest_blocks(8, 32);
-    // The peak depends on timing, so a pass is no failure.
-    let outcome = if peak_mib > MEMORY_MIB { "failed, as expected" } else { "passed this time" };
-    println!("{outcome}: it took {peak_mib} MiB of {MEMORY_MIB}");
+    assert!(peak_mib <= MEMORY_MIB, "it took {peak_mib} MiB");
 }
