@@ -37,9 +37,12 @@ fn sample<'a>(log: &Log, pages: &'a [IndexedPage]) -> Vec<(&'a IndexedPage, u64)
     if pages.len() as u64 <= SAMPLED_PAGES {
         return Vec::from_iter(pages.iter().map(|page| (page, page.stored.bytes())));
     }
+    // A page's size says much about how much of it is leaves. In this order each stretch has pages of one kind.
+    let mut pages = Vec::from_iter(pages);
+    pages.sort_by_key(|page| page.stored.bytes());
     let mut ends = Vec::with_capacity(pages.len());
     let mut all_bytes = 0;
-    for page in pages {
+    for page in &pages {
         all_bytes += page.stored.bytes();
         ends.push(all_bytes);
     }
@@ -49,7 +52,7 @@ fn sample<'a>(log: &Log, pages: &'a [IndexedPage]) -> Vec<(&'a IndexedPage, u64)
         let bytes = all_bytes * (stretch + 1) / SAMPLED_PAGES - start;
         let lot = XxHash3_64::oneshot_with_seed(log.salt() ^ stretch, pages[0].node.as_slice());
         let at = start + lot % bytes;
-        sample.push((&pages[ends.partition_point(|end| *end <= at)], bytes));
+        sample.push((pages[ends.partition_point(|end| *end <= at)], bytes));
     }
     sample
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, TrustedHeader};
@@ -60,6 +61,27 @@ fn the_flat_size_stays_exact_however_long_the_store_follows() {
     world.commit(&mut store, block).unwrap();
     let flat = world.state.leaf_bytes() + code_bytes(&world, &store);
     assert!(store.stored_bytes().abs_diff(flat) < before / 100);
+}
+
+#[test]
+fn whatever_its_salt_a_store_measures_a_destroyed_tree_to_within_a_percent() {
+    for run in 0..12 {
+        let (mut world, disk) = (World::sized(4, 30, 40), SimFs::default());
+        // Each store that is made on a disk draws another salt.
+        for earlier in 0..run {
+            Store::open_on(Arc::new(disk.clone()), format!("/{earlier}"), options()).unwrap();
+        }
+        let mut store = world.import(&disk, options());
+        let first_bytes = store.stored_bytes();
+        let block = world.large_block(30_000, 0, 0);
+        let giant = block.accounts[0].key;
+        world.commit(&mut store, block).unwrap();
+        let made_bytes = store.stored_bytes() - first_bytes;
+        let block = world.set(&[(giant, None)], &[]);
+        world.commit(&mut store, block).unwrap();
+        let error_bytes = store.stored_bytes().abs_diff(first_bytes);
+        assert!(error_bytes < made_bytes / 100, "{error_bytes} of {made_bytes}");
+    }
 }
 
 #[test]
