@@ -8,6 +8,7 @@ mod choice;
 mod clean;
 mod collect;
 mod inventory;
+mod repack;
 mod reserve;
 mod schedule;
 mod snapshot;

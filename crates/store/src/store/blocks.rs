@@ -61,7 +61,7 @@ impl Store {
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
             let batch = portions.take(self.gaps(), owed);
-            let set = batch.write_set(roots);
+            let set = batch.write_set(roots).with_layout(self.layout);
             if portions.is_done() {
                 let mut written = self.write_in_pieces(&set, is_large, finish)?;
                 debts.append(&mut written.debts);
@@ -69,12 +69,6 @@ impl Store {
             }
             debts.append(&mut self.write_in_pieces(&set, is_large, |_| {})?.debts);
         }
-    }
-
-    /// Whether the disk has room to [try](Self::try_blocks) these blocks, after cleaning if need be.
-    /// That changes nothing of the state.
-    pub fn make_room_to_try(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
-        self.make_room_for(blocks)
     }
 
     /// Replays blocks on trial, over a store that [has its base](Self::has_base), and declares `header`.

@@ -4,13 +4,10 @@
 //! cannot hold both, they take the place of the base, and the store cleans between them. Pieces on trial
 //! never do that.
 
-use larkspur_chain::BlockChanges;
-
 use super::{Store, Written};
 use crate::index::Version;
 use crate::meta::Meta;
-use crate::pages::Edit;
-use crate::write::{Changes, Durability, Portions, StorageRoots, WriteSet, plan_piece};
+use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
 
 /// A write that is too large is cut into this many, and those again if need be. Each
@@ -153,43 +150,8 @@ impl Store {
         self.maintain().map(drop)
     }
 
-    /// Whether all of `blocks` fit on the disk beside what they replace. It cleans if that helps.
-    pub(super) fn make_room_for(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
-        // Only a block that may not fit is worth planning twice.
-        let most_bytes = self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?;
-        if self.fits(most_bytes) && !self.maintenance.would_pass_limit(&self.writer, most_bytes) {
-            return Ok(true);
-        }
-        let bytes = self.sum_portions(blocks, |set| self.planned_bytes(set))?;
-        self.maintenance.make_room_under_limit(&mut self.writer, bytes)?;
-        if !self.fits(bytes) {
-            self.maintenance.make_room(&mut self.writer, bytes)?;
-        }
-        Ok(self.fits(bytes))
-    }
-
-    fn sum_portions(
-        &self,
-        blocks: &[impl BlockChanges],
-        bytes_of: impl Fn(&WriteSet<'_>) -> Result<u64>,
-    ) -> Result<u64> {
-        let mut portions = Portions::new(blocks, self.writer.options());
-        let mut bytes = 0;
-        while !portions.is_done() {
-            bytes += bytes_of(&portions.take(self.gaps(), None).write_set(StorageRoots::Computed))?;
-        }
-        Ok(bytes)
-    }
-
-    /// A set writes a page for each edit at most, and little more than the whole state.
-    fn most_bytes(&self, set: &WriteSet<'_>) -> u64 {
-        let pages_bytes = set.edits.len() * 2 * self.writer.options().page_limit(usize::MAX);
-        let new_bytes: usize = set.edits.iter().map(Edit::bytes).sum();
-        let state_bytes = 2 * (self.writer.space().live_bytes() + new_bytes as u64);
-        state_bytes.min(pages_bytes as u64)
-    }
-
-    fn planned_bytes(&self, set: &WriteSet<'_>) -> Result<u64> {
+    /// What the pieces of `set` write together.
+    pub(super) fn planned_bytes(&self, set: &WriteSet<'_>) -> Result<u64> {
         let mut piece = Piece::whole(set);
         let mut bytes = 0;
         while piece.start < piece.all {

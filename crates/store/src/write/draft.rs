@@ -12,6 +12,8 @@ use twox_hash::XxHash3_64;
 
 use super::changes::{Changes, Content, PageChange};
 use super::locate::Target;
+use super::planner::Planner;
+use super::set::Layout;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
@@ -41,6 +43,8 @@ enum Origin {
     Reshaped(IndexedPage, Base),
     /// A page that gets a new base.
     Page,
+    /// The same, even if its leaves do not change.
+    Rewritten,
     /// A page that is to get a new base, with the same leaves.
     Moved,
     /// Something that is replaced outright: a branch, and all pages under it.
@@ -69,14 +73,15 @@ impl Draft {
 
     /// The page at `target`, edited. It is read into `raw`, which is kept for the next one.
     pub(super) fn edited(
-        log: &Log,
-        options: &Options,
+        planner: &Planner<'_>,
         target: &Target<'_>,
         indexed: &IndexedPage,
         raw: &mut RawPage,
     ) -> Result<Self> {
-        raw.read_another(log, indexed)?;
-        let (page, origin) = if !takes_delta(log, options, indexed, target.new_bytes()) {
+        raw.read_another(planner.log, indexed)?;
+        let (page, origin) = if planner.rewrites.contains(&(target.tree, target.path)) {
+            (std::mem::take(raw).decode()?, Origin::Rewritten)
+        } else if !takes_delta(planner, indexed, target.new_bytes()) {
             (std::mem::take(raw).decode()?, Origin::Page)
         } else if raw.is_reshaped()? {
             let (page, base) = std::mem::take(raw).decode_with_base()?;
@@ -90,7 +95,7 @@ impl Draft {
 
     /// Decides, once its accounts' inline storage has been edited too, whether it does get a delta.
     /// A page that was decoded in part is read again if it needs more than a patch.
-    pub(super) fn choose_record(&mut self, log: &Log, options: &Options) -> Result<()> {
+    pub(super) fn choose_record(&mut self, planner: &Planner<'_>) -> Result<()> {
         let (Origin::Patched(indexed, _) | Origin::Reshaped(indexed, _)) = self.origin else {
             return Ok(());
         };
@@ -100,14 +105,17 @@ impl Draft {
         if changes.is_empty() {
             return Ok(());
         }
-        let is_small = takes_delta(log, options, &indexed, changes.len());
-        let most_lost_bytes = indexed.stored.base().bytes() as usize / LOST_DIVISOR;
+        let is_small = takes_delta(planner, &indexed, changes.len());
+        let most_lost_bytes = match planner.layout {
+            Layout::Usual => indexed.stored.base().bytes() as usize / LOST_DIVISOR,
+            Layout::Sparing => usize::MAX,
+        };
         if let Origin::Patched(_, patch) = &self.origin {
             if is_small && patch.fits(&self.page) && patch.lost_bytes(&self.page) <= most_lost_bytes
             {
                 return Ok(());
             }
-            let (mut page, base) = RawPage::read(log, &indexed)?.decode_with_base()?;
+            let (mut page, base) = RawPage::read(planner.log, &indexed)?.decode_with_base()?;
             let before = page.entries().to_vec();
             page.apply(&changes)?;
             *self = Self { tree: self.tree, page, origin: Origin::Reshaped(indexed, base), before };
@@ -174,12 +182,20 @@ impl Draft {
 }
 
 /// Whether the delta of a page has room for `bytes` more.
-fn takes_delta(log: &Log, options: &Options, page: &IndexedPage, bytes: usize) -> bool {
-    let delta_bytes = page.stored.delta().map_or(0, |delta| delta.bytes());
+fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool {
+    let delta_bytes = page.stored.delta().map_or(0, |delta| delta.bytes()) + bytes as u64;
+    let page_bytes = page.stored.bytes() as usize + bytes;
     // Cleaning folds a delta into its base, and only an edit ever splits that.
-    let most_bytes = 2 * options.page_limit(page.path.depth());
-    delta_bytes + bytes as u64 <= delta_limit(log, &page.stored)
-        && page.stored.bytes() as usize + bytes <= most_bytes
+    let most_bytes = 2 * planner.options.page_limit(page.path.depth());
+    match planner.layout {
+        Layout::Usual => {
+            delta_bytes <= delta_limit(planner.log, &page.stored) && page_bytes <= most_bytes
+        }
+        // A new base would be less than three times as large as a delta that is refused here.
+        Layout::Sparing => {
+            delta_bytes <= page.stored.base().bytes() / 2 && page_bytes <= 2 * most_bytes
+        }
+    }
 }
 
 /// The size above which a delta is merged into its base.
@@ -281,6 +297,9 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
     for Draft { tree, page, origin, before } in drafts {
         let start = out.reverts.len();
         let first = pieces.len();
+        if matches!(origin, Origin::Rewritten) {
+            put_revert(page, before, out)?;
+        }
         match origin {
             Origin::Patched(..) | Origin::Reshaped(..) => continue,
             Origin::Page if put_revert(page, before, out)?.is_none() => continue,
@@ -289,7 +308,8 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
             _ => cut(Piece::whole(page), options, &mut pieces),
         }
         let in_place = pieces.get(first).is_some_and(|piece| piece.path == page.path());
-        let reverts = in_place && matches!(origin, Origin::Page | Origin::Moved);
+        let reverts =
+            in_place && matches!(origin, Origin::Page | Origin::Rewritten | Origin::Moved);
         if !reverts {
             out.reverts.truncate(start);
         }

@@ -1,36 +1,62 @@
 //! Working out a write before it is made. Nothing here changes the store.
 
-use larkspur_trie::Tree;
+use std::collections::BTreeSet;
+
+use larkspur_trie::{Path, Tree};
 
 use super::accounts::update_accounts;
 use super::changes::Changes;
 use super::locate::Target;
 use super::planner::{Planner, in_chunks};
-use super::set::{StorageRoots, WriteSet};
+use super::set::{Layout, StorageRoots, WriteSet};
 use super::top::rehash_top;
 use super::writer::Writer;
 use crate::meta::Meta;
-use crate::{Debt, DebtChange, Result};
+use crate::{Debt, DebtChange, Error, Result};
 
 /// About what an edit costs in records beside its own leaves: the delta of the page that it is in.
 const EDIT_BYTES: usize = 256;
 
 /// The changes that make `set` true of the store, and the store's state after them.
 pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
-    plan_with(writer.options().merge_limit(), usize::MAX, writer, set)
+    plan_with(writer.options().merge_limit(), usize::MAX, &BTreeSet::new(), writer, set)
 }
 
 /// The same for a set that can be cut. It fails with [`Error::TooLarge`](crate::Error::TooLarge) as soon as it
 /// has taken the memory that one write may. The least piece, a slot and its account, never does.
 pub(crate) fn plan_piece(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
+    plan_piece_with(&BTreeSet::new(), writer, set)
+}
+
+/// The changes that give new bases to the pages at `places` of a complete store, and split or merge them
+/// where that is due. `set` has a leaf of each, as it is. It fails as [`plan_piece`] does.
+pub(crate) fn plan_repacking(
+    writer: &Writer,
+    set: &WriteSet<'_>,
+    places: &BTreeSet<(Tree, Path)>,
+) -> Result<Changes> {
+    let (changes, meta) = plan_piece_with(places, writer, set)?;
+    if meta.root != writer.meta().root || !changes.debts.is_empty() {
+        return Err(Error::Damaged("its pages do not give its root".into()));
+    }
+    Ok(changes)
+}
+
+fn plan_piece_with(
+    rewrites: &BTreeSet<(Tree, Path)>,
+    writer: &Writer,
+    set: &WriteSet<'_>,
+) -> Result<(Changes, Meta)> {
     let options = writer.options();
     let limit_bytes = if set.edits.len() > 2 { options.write_bytes } else { usize::MAX };
-    plan_with(options.merge_limit(), limit_bytes, writer, set)
+    let merge_bytes = if set.layout == Layout::Sparing { 0 } else { options.merge_limit() };
+    plan_with(merge_bytes, limit_bytes, rewrites, writer, set)
 }
 
 fn plan_with(
     merge_bytes: u64,
     limit_bytes: usize,
+    rewrites: &BTreeSet<(Tree, Path)>,
     writer: &Writer,
     set: &WriteSet<'_>,
 ) -> Result<(Changes, Meta)> {
@@ -41,6 +67,8 @@ fn plan_with(
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
         merge_bytes,
         limit_bytes,
+        layout: set.layout,
+        rewrites: rewrites.clone(),
         ..Planner::new(writer, &index, set.roots)
     };
     let mut changes = loop {
@@ -129,7 +157,6 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::sync::Arc;
 
     use alloy_primitives::{U256, keccak256};
@@ -154,7 +181,8 @@ mod tests {
         }
         let set = batch.write_set(StorageRoots::Computed);
 
-        let (changes, meta) = plan_with(u64::MAX, usize::MAX, &writer, &set).unwrap();
+        let (changes, meta) =
+            plan_with(u64::MAX, usize::MAX, &BTreeSet::new(), &writer, &set).unwrap();
         assert!(changes.pages.len() >= 16);
         assert_eq!(meta.root, plan(&writer, &set).unwrap().1.root);
     }

@@ -12,7 +12,7 @@ use super::changes::Changes;
 use super::draft::{Draft, write_drafts};
 use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
-use super::set::StorageRoots;
+use super::set::{Layout, StorageRoots};
 use super::writer::Writer;
 use crate::debts::Debts;
 use crate::files::Log;
@@ -32,6 +32,9 @@ pub(super) struct Planner<'a> {
     pub debts: &'a Debts,
     pub orphans: &'a [B256],
     pub roots: StorageRoots,
+    pub layout: Layout,
+    /// The pages that get new bases, even if they do not change.
+    pub rewrites: BTreeSet<(Tree, Path)>,
     /// The code that this write adds.
     pub new_codes: B256Set,
     /// See [`Options::merge_limit`].
@@ -52,6 +55,8 @@ impl<'a> Planner<'a> {
             debts: writer.debts(),
             orphans: &writer.meta().orphans,
             roots,
+            layout: Layout::Usual,
+            rewrites: BTreeSet::new(),
             new_codes: B256Set::default(),
             merge_bytes: writer.options().merge_limit(),
             merges: BTreeSet::new(),
@@ -107,7 +112,7 @@ impl<'a> Planner<'a> {
                 Cell::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
                 Cell::Page { node, stored } => {
                     let page = IndexedPage { tree, path, node, stored };
-                    Draft::edited(self.log, self.options, target, &page, &mut raw)?
+                    Draft::edited(self, target, &page, &mut raw)?
                 }
                 Cell::Branch { .. } => self.merged(target, out)?,
             };
@@ -138,7 +143,7 @@ impl<'a> Planner<'a> {
     pub(super) fn write_drafts(&self, drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
         let before = out.bytes();
         for draft in &mut *drafts {
-            draft.choose_record(self.log, self.options)?;
+            draft.choose_record(self)?;
         }
         write_drafts(drafts, self.options, out)?;
         self.drafted_bytes.fetch_add(out.bytes() - before, Ordering::Relaxed);

@@ -21,6 +21,17 @@ pub(crate) enum StorageRoots {
     Computed,
 }
 
+/// How a write lays out the pages that it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Layout {
+    /// So that they stay compact. A few changes may then have a whole page written again.
+    #[default]
+    Usual,
+    /// So that it writes little, since what it replaces has to stay until it is complete. Pages get
+    /// deltas and are not merged. Maintenance repacks them later, if the size limit needs that.
+    Sparing,
+}
+
 /// All that one write says.
 #[derive(Debug)]
 pub(crate) struct WriteSet<'a> {
@@ -28,6 +39,7 @@ pub(crate) struct WriteSet<'a> {
     pub edits: Vec<Edit<'a>>,
     pub codes: Vec<&'a (B256, Bytes)>,
     pub roots: StorageRoots,
+    pub layout: Layout,
 }
 
 impl<'a> WriteSet<'a> {
@@ -45,7 +57,11 @@ impl<'a> WriteSet<'a> {
         }
         sort_and_merge(&mut edits);
         let codes = all.iter().flat_map(Proven::codes).collect();
-        Self { edits, codes, roots: StorageRoots::Named }
+        Self { edits, codes, roots: StorageRoots::Named, layout: Layout::Usual }
+    }
+
+    pub(crate) fn with_layout(self, layout: Layout) -> Self {
+        Self { layout, ..self }
     }
 
     /// The edits `at` these indexes. In blocks an edit of storage needs that of its account, which
@@ -60,7 +76,7 @@ impl<'a> WriteSet<'a> {
         };
         let owners = self.edits[..at.start].iter().filter(|edit| owns_chosen(edit));
         let edits = owners.chain(chosen).cloned().collect();
-        Self { edits, codes: self.codes.clone(), roots: self.roots }
+        Self { edits, codes: self.codes.clone(), roots: self.roots, layout: self.layout }
     }
 
     /// Its edits of the account tree, and its edits of storage.
@@ -122,6 +138,12 @@ impl Batch {
         }
     }
 
+    /// Adds a leaf in a span of its own.
+    pub(crate) fn push_alone(&mut self, tree: Tree, key: B256, value: &[u8]) {
+        self.open_span(tree, Span::only(key));
+        self.push(tree, key, value);
+    }
+
     /// Adds an account whose storage root is still to be computed.
     pub(crate) fn push_account(
         &mut self,
@@ -151,6 +173,6 @@ impl Batch {
             inline: None,
         };
         let edits = self.account_spans.iter().chain(&self.slot_spans).map(edit).collect();
-        WriteSet { edits, codes: self.codes.iter().collect(), roots }
+        WriteSet { edits, codes: self.codes.iter().collect(), roots, layout: Layout::Usual }
     }
 }

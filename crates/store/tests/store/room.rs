@@ -111,7 +111,7 @@ fn a_block_that_does_not_fit_beside_the_base_is_found_out_before_it_is_tried() {
     let (disk, mut store) = before();
     let (blocks, _) = large_block(&store, 1);
     let held = store.reader().held();
-    disk.set_capacity(Some(advised_bytes(&store)));
+    disk.set_capacity(Some(disk.used_bytes() + 100_000));
     assert!(!store.make_room_to_try(&blocks).unwrap());
     assert_eq!(store.reader().held(), held);
     assert!(store.head().is_some() && !store.must_reopen());
@@ -166,18 +166,99 @@ fn a_heal_past_such_a_block_is_cut_into_pieces_too() {
     store.audit(|_| {}).unwrap();
 }
 
+/// Applies `blocks` as a node does, and returns the disk as it was after each call to it.
+fn apply(disk: &SimFs, store: &mut Store, blocks: &[Block], header: TrustedHeader) -> Vec<SimFs> {
+    let apply = || match store.prepare_with_room(blocks) {
+        Ok(prepared) => store.commit(prepared, header).unwrap(),
+        Err(error) => {
+            assert_eq!(error, Error::TooLarge);
+            assert!(store.make_room_to_try(blocks).unwrap());
+            store.try_blocks(blocks, header).unwrap();
+        }
+    };
+    disk.record(apply).1
+}
+
+/// Checks the size limit at every moment of a block, in one write and in pieces.
+fn assert_stays_within_limit(
+    (disk, store): (SimFs, Store),
+    (blocks, header): ([Block; 1], TrustedHeader),
+) {
+    let base = store.base().unwrap();
+    drop(store);
+    for write_bytes in [usize::MAX, 200_000] {
+        let disk = disk.copy();
+        let mut store = disk.open_store(Options { write_bytes, ..options() }).unwrap();
+        let moments = apply(&disk, &mut store, &blocks, header.clone());
+        let most_bytes = moments.iter().map(SimFs::used_bytes).max().unwrap();
+        let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
+        assert!(most_bytes <= limit_bytes, "the folder had {most_bytes} of {limit_bytes}");
+        assert!(store.reader().at(&base.root).is_some());
+        store.audit(|_| {}).unwrap();
+    }
+}
+
 #[test]
-#[should_panic(expected = "the folder has passed its size limit")]
-fn known_issue_a_block_that_writes_every_page_again_keeps_the_folder_within_its_size_limit() {
+fn a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit() {
     let (disk, mut store) = before();
     let (blocks, header) = large_block(&store, 1);
-    let (_, moments) = disk.record(|| {
-        let prepared = store.prepare_with_room(&blocks).unwrap();
-        store.commit(prepared, header)
-    });
+    let moments = apply(&disk, &mut store, &blocks, header);
     let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
     let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
     assert!(is_within, "the folder has passed its size limit");
+
+    let (disk, store) = before();
+    let block = large_block(&store, 1);
+    assert_stays_within_limit((disk, store), block);
+}
+
+/// Accounts whose slots lie inline, and all but fill the room for that.
+fn with_inline_slots() -> (SimFs, Store) {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    for first in (0..2_000).step_by(20) {
+        let contracts = (first..first + 20).map(key);
+        commit(&mut store, contracts.map(|it| change(it, (0..15).map(key), &[1; 32])));
+    }
+    (disk, store)
+}
+
+#[test]
+fn a_block_that_deletes_an_account_from_every_page_keeps_the_folder_within_its_size_limit() {
+    let (disk, store) = with_inline_slots();
+    let gone = |at| AccountChange { key: key(at), ..AccountChange::default() };
+    let block = block_of(&store, (0..2_000).step_by(4).map(gone));
+    assert_stays_within_limit((disk, store), block);
+}
+
+#[test]
+fn a_block_with_which_every_tree_outgrows_its_account_keeps_the_folder_within_its_size_limit() {
+    let (disk, store) = with_inline_slots();
+    let block = block_of(&store, (0..2_000).map(|it| change(key(it), [key(15)], &[1; 8])));
+    assert_stays_within_limit((disk, store), block);
+}
+
+#[test]
+fn leaves_that_were_deleted_under_deltas_give_their_room_back_whenever_the_node_crashes() {
+    let (disk, mut store) = before();
+    let delete = |contract| change(key(contract), slots().take(50), &[]);
+    let (blocks, header) = block_of(&store, (0..CONTRACTS).map(delete));
+    let mut moments = apply(&disk, &mut store, &blocks, header.clone());
+    moments.extend(disk.record(|| while store.maintain().unwrap() {}).1);
+    let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+    moments.par_iter().enumerate().step_by(moments.len() / 40).for_each(|(at, disk)| {
+        let disk = crashed(disk, at % CRASHES.len(), at);
+        let mut store = disk.open_store(options()).unwrap();
+        if store.base().unwrap().number < header.number {
+            apply(&disk, &mut store, &blocks, header.clone());
+            drop(store);
+            store = disk.open_store(options()).unwrap();
+        }
+        while store.maintain().unwrap() {}
+        assert!(disk.used_bytes() <= limit_bytes, "{} of {limit_bytes}", disk.used_bytes());
+        assert_eq!(store.head().as_ref(), Some(&header));
+        store.audit(|_| {}).unwrap();
+    });
 }
 
 #[test]

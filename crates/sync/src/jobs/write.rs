@@ -140,7 +140,14 @@ impl Write {
             Change::RollForward(blocks, next_block) => {
                 Outcome::Stored(store.roll_forward(&decode(&blocks), next_block)?)
             }
-            Change::Replay(blocks, header) => replay(&decode(&blocks), header, store)?,
+            Change::Replay(blocks, header) => {
+                let blocks = decode(&blocks);
+                // Over a complete store these keep the base, whatever they write.
+                if store.head().is_some() {
+                    store.make_room_to_try(&blocks)?;
+                }
+                replay(&blocks, header, store)?
+            }
             Change::Blocks(blocks, header) => apply(&decode(&blocks), header, store)?,
             Change::Submitted(block, header) => submit(block, header, store)?,
             Change::Confirmed(block, header) => {
@@ -242,6 +249,9 @@ fn declare_if_complete(
 
 /// Applies a validator's block, and keeps it for peers if it is right.
 fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    if store.has_base() && !store.make_room_to_keep(block.len())? {
+        return refuse_for_room(store);
+    }
     let outcome = try_block(&decode(std::slice::from_ref(&block)), &header, store)?;
     if store.base().is_some_and(|base| base.hash() == header.hash()) {
         store.save_submitted(&Submitted { header, block })?;
@@ -262,12 +272,7 @@ fn try_block(
         return Ok(outcome);
     }
     if !store.make_room_to_try(blocks)? {
-        if was_complete {
-            return Ok(Outcome::NoRoom(base(store)));
-        }
-        // It may fit in the room that the heal has taken.
-        store.take_back()?;
-        return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
+        return refuse_for_room(store);
     }
     match store.try_blocks(blocks, header.clone()) {
         Ok(stored) => Ok(Outcome::Replayed { stored, declared: Some(header.clone()) }),
@@ -295,6 +300,15 @@ fn try_without_base(
     }
     let stored = store.replay_unchecked(blocks, header.clone())?;
     declare_if_complete(stored, header.clone(), store)
+}
+
+fn refuse_for_room(store: &mut Store) -> Result<Outcome> {
+    if store.head().is_some() {
+        return Ok(Outcome::NoRoom(base(store)));
+    }
+    // It may fit in the room that the heal has taken.
+    store.take_back()?;
+    Ok(Outcome::TakenBack { base: base(store), is_wrong: false })
 }
 
 /// A job that makes every finished write durable, and saves the blocks that wait for an earlier
