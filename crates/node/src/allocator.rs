@@ -1,32 +1,62 @@
 //! When the allocator gives memory back.
 
+use std::ffi::c_long;
+
 use mimalloc::sys::mi_option_purge_delay;
+use parking_lot::Mutex;
 
 /// mimalloc returns free memory to the kernel after four times this. That has to be longer than the
 /// time between roots, or each block faults in again the 3 MB that the last one used.
-const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
+const PURGE_DELAY_MS: c_long = 15_000;
 
 /// mimalloc frees an empty page only after this many collections. A forced collection would do it
 /// at once, but it also returns all the heap's free pages to the kernel, and faulting those in
 /// again costs 3 ms a root.
 const COLLECTIONS: usize = 32;
 
+/// How many [`NoSpareMemory`] there are, and the delay to go back to after the last.
+static SUSPENDED: Mutex<(usize, c_long)> = Mutex::new((0, 0));
+
 /// Lets the allocator keep its free memory from one root to the next.
 pub(crate) fn keep_memory_between_roots() {
-    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+    let (count, delay) = &mut *SUSPENDED.lock();
+    *delay = PURGE_DELAY_MS;
+    if *count == 0 {
+        mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+    }
 }
 
-/// Runs `work` while the allocator keeps no free memory. Over a large block, what it kept in sizes and
-/// threads that no longer need it would come to as much as the block's own lists.
+/// While there is one, the allocator keeps no free memory. Over a large block, call or answer, what it
+/// kept in sizes and threads that no longer need it would come to several times that.
+pub(crate) struct NoSpareMemory(());
+
+impl NoSpareMemory {
+    pub(crate) fn begin() -> Self {
+        let (count, delay) = &mut *SUSPENDED.lock();
+        if *count == 0 {
+            *delay = mimalloc::option_get(mi_option_purge_delay);
+            mimalloc::option_set(mi_option_purge_delay, 0);
+        }
+        *count += 1;
+        Self(())
+    }
+}
+
+impl Drop for NoSpareMemory {
+    fn drop(&mut self) {
+        let (count, delay) = &mut *SUSPENDED.lock();
+        *count -= 1;
+        if *count == 0 {
+            mimalloc::option_set(mi_option_purge_delay, *delay);
+        }
+    }
+}
+
+/// Gives back all free memory, and runs `work` while the allocator keeps none.
 pub(crate) fn without_spare_memory(work: impl FnOnce()) {
-    let delay = mimalloc::option_get(mi_option_purge_delay);
-    mimalloc::option_set(mi_option_purge_delay, 0);
+    let _no_spare = NoSpareMemory::begin();
     mimalloc::collect(true);
     work();
-    // The node may have become ready meanwhile.
-    if mimalloc::option_get(mi_option_purge_delay) == 0 {
-        mimalloc::option_set(mi_option_purge_delay, delay);
-    }
 }
 
 /// Call it when a thread is about to sit idle. mimalloc keeps a page of up to half a megabyte for each

@@ -106,7 +106,6 @@ fn peak_under_the_densest_blocks(clients: usize, peers: usize) -> u64 {
         sockets.retain_mut(|socket| next_text(socket).is_ok());
         sockets.extend((sockets.len()..clients).map(|_| connect(&node)));
     }
-    eprintln!("PEAK {clients} {peers} {}", node.peak_memory_mib());
     node.peak_memory_mib()
 }
 

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use larkspur_wire::Host;
 
+use crate::allocator::NoSpareMemory;
+
 /// Many times what a pool of RPC clients keeps open.
 pub(super) const MAX_CONNECTIONS: usize = 512;
 
@@ -23,6 +25,10 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 125_000;
 /// How long a connection is kept between requests. This is go-ethereum's value. Clients give up
 /// idle connections sooner, so they never send a request on one that we are closing.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A body grows by doubling and is then copied, so it leaves several times its size in free memory.
+/// The allocator keeps none of that while all bodies together have more than this.
+const LARGE_BODIES_BYTES: usize = 2 << 20;
 
 pub(super) type ConnectionId = u64;
 
@@ -74,11 +80,12 @@ pub(super) struct Table<S> {
     next_id: ConnectionId,
     /// For request and response bodies in memory, over all connections.
     max_buffered_bytes: usize,
+    no_spare_memory: Option<NoSpareMemory>,
 }
 
 impl<S> Table<S> {
     pub(super) fn new(max_buffered_bytes: usize) -> Self {
-        Self { entries: BTreeMap::new(), next_id: 0, max_buffered_bytes }
+        Self { entries: BTreeMap::new(), next_id: 0, max_buffered_bytes, no_spare_memory: None }
     }
 
     /// Adds a connection, and closes another if there is no room for it.
@@ -117,6 +124,10 @@ impl<S> Table<S> {
         }
         let has_grown = bytes > entry.buffered_bytes;
         entry.buffered_bytes = bytes;
+        if has_grown && self.no_spare_memory.is_none() && self.buffered_bytes() > LARGE_BODIES_BYTES
+        {
+            self.no_spare_memory = Some(NoSpareMemory::begin());
+        }
         while has_grown && self.buffered_bytes() > self.max_buffered_bytes {
             self.evict(|entry| entry.buffered_bytes);
         }
@@ -132,6 +143,9 @@ impl<S> Table<S> {
     /// Closes the connections that have waited too long for their clients.
     pub(super) fn expire(&mut self, now: Instant) {
         self.entries.retain(|_, entry| entry.deadline().is_none_or(|deadline| now < deadline));
+        if self.buffered_bytes() <= LARGE_BODIES_BYTES {
+            self.no_spare_memory = None;
+        }
     }
 
     fn buffered_bytes(&self) -> usize {
