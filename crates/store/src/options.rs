@@ -84,11 +84,6 @@ impl Options {
         self.page_bytes as u64 / 2
     }
 
-    /// The size below which a page's heading and its entries in the snapshots take a third as much again, or more: 1 KiB.
-    pub(crate) fn tiny_page_bytes(&self) -> u64 {
-        self.page_bytes as u64 / 32
-    }
-
     /// The records and new leaves of the pages that are changed together: 384 KiB, so that they stay
     /// in the processor's second cache.
     pub(crate) fn chunk_bytes(&self) -> usize {

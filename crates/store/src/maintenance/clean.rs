@@ -61,7 +61,7 @@ impl Cleaning {
         // A buffer that grew by doubling would leave the allocator as much again in smaller ones.
         changes.records.reserve(bytes as usize + READ_TOGETHER * writer.options().page_bytes);
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
-            let places = self.pages.split_off(self.pages.len().saturating_sub(READ_TOGETHER));
+            let places = self.next_places(READ_TOGETHER * writer.options().page_bytes);
             self.move_pages(writer, &places, &mut changes)?;
         }
         if self.pages.is_empty() {
@@ -78,6 +78,20 @@ impl Cleaning {
             writer.apply(changes, writer.meta().clone(), Durability::Now)?;
         }
         Ok(())
+    }
+
+    /// The pages to read together. They are fewer if they are so large that they have over `bytes`.
+    fn next_places(&mut self, bytes: usize) -> Vec<(Location, (Tree, Path))> {
+        let mut count = 0;
+        let mut taken_bytes = 0;
+        for (record, _) in self.pages.iter().rev().take(READ_TOGETHER) {
+            count += 1;
+            taken_bytes += record.bytes();
+            if taken_bytes > bytes as u64 {
+                break;
+            }
+        }
+        self.pages.split_off(self.pages.len() - count)
     }
 
     fn move_held(&mut self, writer: &Writer, bytes: u64, out: &mut Changes) -> Result<()> {

@@ -16,5 +16,6 @@ mod snapshot_schedule;
 
 pub use self::bound::DiskUse;
 pub(crate) use self::inventory::Inventory;
+pub(crate) use self::repack::{Repacking, join_branches};
 pub(crate) use self::schedule::Maintenance;
 pub(crate) use self::snapshot::{Loaded, Snapshot, load_snapshot};

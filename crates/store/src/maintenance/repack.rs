@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
-use crate::index::{Cell, IndexedPage, Walk};
-use crate::pages::{Entry, Page};
+use crate::index::{Cell, IndexedPage, Walk, pages_under};
+use crate::pages::{Entry, Page, RawPage};
 use crate::shared::READ_TOGETHER;
 use crate::write::{Batch, Durability, StorageRoots, Writer, plan_repacking};
 use crate::{Error, Result};
@@ -24,7 +24,7 @@ const WASTE_DIVISOR: u64 = 32;
 
 /// One pass over the store.
 #[derive(Debug)]
-pub(super) struct Repacking {
+pub(crate) struct Repacking {
     /// The files that it has not begun, last first.
     files: Vec<u32>,
     /// The pages that are left of the file that it is in, last first.
@@ -39,7 +39,7 @@ impl Repacking {
     }
 
     /// Whether the store is complete, which a repacking needs it to be.
-    pub(super) fn is_possible(writer: &Writer) -> bool {
+    pub(crate) fn is_possible(writer: &Writer) -> bool {
         let meta = writer.meta();
         meta.base.as_ref().is_some_and(|base| base.root == meta.root)
             && !meta.provisional
@@ -95,9 +95,35 @@ impl Repacking {
     }
 }
 
+/// Makes one page of each of the next few ascending `branches`, which it takes off that list.
+/// It passes over those that have too much under them.
+pub(crate) fn join_branches(writer: &mut Writer, branches: &mut &[(Tree, Path)]) -> Result<()> {
+    let mut due: Vec<Due> = Vec::new();
+    let mut all_bytes = 0;
+    while all_bytes < writer.options().file_bytes
+        && let Some(&place @ (tree, path)) = branches.split_off_first()
+    {
+        let mut pages = Vec::new();
+        let index = writer.shared().index.read();
+        let cell = index.cell(tree, &path);
+        pages_under(&index, place, cell, |page| pages.push(page));
+        let bytes: u64 = pages.iter().map(|page| page.stored.bytes()).sum();
+        let is_inside = |Due { place, .. }: &Due| place.0 == tree && place.1.leads_to(&path);
+        if matches!(cell, Cell::Branch { .. })
+            && bytes <= 2 * writer.options().largest_page_bytes() as u64
+            && !due.last().is_some_and(is_inside)
+        {
+            let first = RawPage::read(&writer.shared().log, &pages[0])?.decode()?;
+            due.push(Due { place, ..Due::of(tree, &first) });
+            all_bytes += bytes;
+        }
+    }
+    rewrite(writer, &due)
+}
+
 /// Whether a page may have to be merged, or to go back inline.
 fn is_tiny(writer: &Writer, page: &IndexedPage) -> bool {
-    page.stored.bytes() < writer.options().tiny_page_bytes()
+    writer.options().is_tiny_page(page.path.depth(), page.stored.bytes())
 }
 
 /// The pages whose bases are in `file`, and that may need it, last first.
@@ -114,7 +140,7 @@ fn places_in(writer: &Writer, file: u32) -> Vec<(Tree, Path)> {
     pages.into_iter().map(|(_, place)| place).collect()
 }
 
-/// A page that is to be written again, and one of its leaves, which leads a plan to it.
+/// A page or a branch that is to be written again, and one of its leaves, which leads a plan to it.
 struct Due {
     place: (Tree, Path),
     key: B256,

@@ -36,6 +36,11 @@ impl<'a> Piece<'a> {
         &self.page.entries()[self.at.clone()]
     }
 
+    /// The size of its leaves, with their inline storage.
+    pub(crate) fn bytes(&self) -> usize {
+        self.entries().iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes()).sum()
+    }
+
     /// Its parts under the children of its top branch. It must have two leaves or more.
     pub(crate) fn children(&self) -> impl Iterator<Item = Self> + use<'a> {
         let page = self.page;
@@ -59,6 +64,16 @@ impl<'a> Piece<'a> {
             for child in self.children() {
                 child.for_each_small(visit);
             }
+        }
+    }
+}
+
+impl Page {
+    /// For a page that may keep no hashes. A proof would hash its leaves again at each depth.
+    pub(crate) fn learn_hashes_if_it_has_none(&mut self) {
+        if self.known().len() <= 1 && self.entries().len() > SMALL_SUBTREE {
+            let subtrees = small_subtrees(&[Piece::whole(self)]).remove(0);
+            self.learn(subtrees);
         }
     }
 }

@@ -11,6 +11,8 @@
 //! its page: the subtrees that it lists take the place of those of the base that they overlap, and
 //! those that it leaves empty are gone.
 //!
+//! A base that has no room for the hashes of its small subtrees lists only itself, however large it is.
+//!
 //! Stores that come from one backup have the same salt, so a checksum does not show whose a record
 //! is. Each record that is read must therefore have the node that the index names, and the
 //! base of a delta the *tag* that the delta names, which is four bytes of its node's hash.
@@ -149,7 +151,7 @@ pub(crate) fn put_base(
 }
 
 /// Adds a base of verified `leaves`: those of `subtrees`, which are all that lie under its path.
-/// `inline` gives the inline storage of the account at an index, and is asked in ascending order.
+/// A lone one is written whatever its size. `inline` gives the inline storage of the account at an index, and is asked in ascending order.
 pub(crate) fn put_new_base<'a>(
     heading: &Heading,
     subtrees: &[ProvenSubtree],
@@ -159,7 +161,7 @@ pub(crate) fn put_new_base<'a>(
 ) -> Range<usize> {
     records.push(RecordKind::Page, |out| {
         heading.put(out);
-        for small in subtrees.iter().filter(|subtree| subtree.is_small()) {
+        for small in subtrees.iter().filter(|subtree| subtree.is_small() || subtrees.len() == 1) {
             let path = &small.subtree.path;
             put_subtree(&small.subtree, heading, out);
             put_bytes_with(out, |out| match heading.tree {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use larkspur_trie::{Malformed, Subtree};
+use larkspur_trie::{Malformed, SMALL_SUBTREE, Subtree};
 
 use super::changes::encode_changes;
 use super::entry::{Entry, count_before, lost_bytes};
@@ -36,6 +36,9 @@ impl Base {
         subtrees: &[Subtree],
         records: &mut Records,
     ) -> Result<Range<usize>, Malformed> {
+        let whole = [Subtree { path: heading.path, node: heading.node }];
+        let keeps_no_hashes = self.subtrees.len() == 1 && self.entries.len() > SMALL_SUBTREE;
+        let subtrees = if keeps_no_hashes { &whole } else { subtrees };
         let is_in_base = |subtree: &Subtree| {
             let at = self.subtrees.binary_search_by_key(&subtree.path, |it| it.path);
             at.is_ok_and(|at| self.subtrees[at] == *subtree)

@@ -42,6 +42,7 @@ impl Under {
                     }
                 }
                 Place::Page(page) => {
+                    page.learn_hashes_if_it_has_none();
                     let piece = Piece::under(page, *path);
                     if piece.at.len() <= SMALL_SUBTREE {
                         page.copy_leaves(piece.at, &mut under.leaves);

@@ -12,7 +12,7 @@ pub(super) enum Place<'a> {
     /// An empty cell, at or above the path.
     Nothing(Path),
     /// A page, at or above the path.
-    Page(&'a Page),
+    Page(&'a mut Page),
     /// A branch of the index, at exactly the path.
     Branch(&'a Children),
 }
@@ -83,7 +83,7 @@ impl<'a> Trail<'a> {
             }
             self.page = Some(page);
         }
-        Ok(Place::Page(self.page.as_ref().expect("it was read above")))
+        Ok(Place::Page(self.page.as_mut().expect("it was read above")))
     }
 
     /// The cell at or above `path`, and where that is. If it is a page, `raw` gets its newest records.

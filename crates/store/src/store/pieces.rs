@@ -150,14 +150,17 @@ impl Store {
         self.maintain().map(drop)
     }
 
-    /// What the pieces of `set` write together.
-    pub(super) fn planned_bytes(&self, set: &WriteSet<'_>) -> Result<u64> {
+    /// Shows `visit` the plan of each piece of `set`, against the store as it is.
+    pub(super) fn plan_pieces(
+        &self,
+        set: &WriteSet<'_>,
+        mut visit: impl FnMut(Changes),
+    ) -> Result<()> {
         let mut piece = Piece::whole(set);
-        let mut bytes = 0;
         while piece.start < piece.all {
-            bytes += self.plan_next(set, &mut piece)?.0.records.len() as u64;
+            visit(self.plan_next(set, &mut piece)?.0);
             piece.start = piece.end();
         }
-        Ok(bytes)
+        Ok(())
     }
 }

@@ -3,12 +3,24 @@
 //! A block is all or nothing, so the pages that it replaces outlast it. If it would take the folder past
 //! its limit, the store cleans. If that is too little, the block gets a [sparing](Layout::Sparing) layout.
 
+use std::collections::BTreeSet;
+
 use larkspur_chain::BlockChanges;
+use larkspur_trie::{Path, Tree};
 
 use super::{Prepared, Store};
 use crate::Result;
+use crate::maintenance::{Repacking, join_branches};
 use crate::pages::Edit;
 use crate::write::{Layout, Portions, StorageRoots, WriteSet};
+
+/// What blocks would write, what they would add to the flat size, and the branches that they would merge.
+#[derive(Default)]
+struct Cost {
+    bytes: u64,
+    added_bytes: i64,
+    merged: BTreeSet<(Tree, Path)>,
+}
 
 impl Store {
     /// Prepares blocks that are to be committed, so that they keep the folder within its size limit.
@@ -30,24 +42,37 @@ impl Store {
     pub fn make_room_to_try(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
         self.layout = Layout::Usual;
         // Only a block that may not fit is worth planning twice.
-        let most_bytes = self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?;
+        let mut most_bytes = 0;
+        self.for_each_portion(blocks, |set| {
+            most_bytes += self.most_bytes(set);
+            Ok(())
+        })?;
         if self.fits(most_bytes) && !self.maintenance.would_pass_limit(&self.writer, most_bytes) {
             return Ok(true);
         }
-        let bytes = self.fit_under_limit(blocks, self.bytes_to_write(blocks)?)?;
+        let bytes = self.fit_under_limit(blocks, self.cost_of(blocks)?.bytes)?;
         if !self.fits(bytes) {
             self.maintenance.make_room(&mut self.writer, bytes)?;
         }
         Ok(self.fits(bytes))
     }
 
-    /// Whether a submitted block of `bytes` can be kept beside the leaves that it brings, after cleaning if
+    /// Whether submitted `blocks`, of `bytes`, can be kept beside the leaves that they bring, after cleaning if
     /// need be. The usual slack always has room for the largest. A smaller one may not.
-    pub fn make_room_to_keep(&mut self, bytes: usize) -> Result<bool> {
+    pub fn make_room_to_keep(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        bytes: usize,
+    ) -> Result<bool> {
         if bytes <= self.writer.options().saved_blocks_bytes() {
             return Ok(true);
         }
-        let bytes = 2 * bytes as u64;
+        let cost = self.cost_of(blocks)?;
+        let flat_bytes = self.stored_bytes().saturating_add_signed(cost.added_bytes);
+        let next_limit_bytes = self.writer.options().disk_limit_bytes(flat_bytes);
+        let gained_bytes =
+            next_limit_bytes.saturating_sub(self.maintenance.disk_use(&self.writer).limit_bytes);
+        let bytes = (cost.bytes + bytes as u64).saturating_sub(gained_bytes);
         self.maintenance.make_room_under_limit(&mut self.writer, bytes)?;
         Ok(!self.maintenance.would_pass_limit(&self.writer, bytes))
     }
@@ -60,33 +85,82 @@ impl Store {
             return Ok(usual_bytes);
         }
         self.layout = Layout::Sparing;
-        let bytes = self.bytes_to_write(blocks)?;
+        let mut cost = self.cost_of(blocks)?;
+        if self.maintenance.would_pass_limit(&self.writer, cost.bytes) && !cost.merged.is_empty() {
+            self.join_ahead(cost.merged)?;
+            cost = self.cost_of(blocks)?;
+            self.maintenance.make_room_under_limit(&mut self.writer, cost.bytes)?;
+        }
         // Each new delta repeats the one before it, so this shortens the write as well.
-        self.maintenance.repack_under_limit(&mut self.writer, bytes)?;
-        Ok(bytes)
+        while self.maintenance.would_pass_limit(&self.writer, cost.bytes)
+            && self.repack(cost.bytes)?
+        {
+            self.maintenance.make_room_under_limit(&mut self.writer, cost.bytes)?;
+        }
+        Ok(cost.bytes)
     }
 
-    fn bytes_to_write(&self, blocks: &[impl BlockChanges]) -> Result<u64> {
-        self.sum_portions(blocks, |set| self.planned_bytes(set))
+    /// See [`Maintenance::repack`](crate::maintenance::Maintenance::repack).
+    pub(super) fn repack(&mut self, write_bytes: u64) -> Result<bool> {
+        let has_repacked = self.maintenance.repack(&mut self.writer, write_bytes)?;
+        if has_repacked {
+            self.let_merged_pages_go();
+        }
+        Ok(has_repacked)
     }
 
-    fn sum_portions(
+    /// A root keeps the pages that were merged after it. So the newest is held anew, as it is laid out now,
+    /// and the others as far as the size limit allows.
+    fn let_merged_pages_go(&mut self) {
+        self.publish();
+        let newest = self.reader.latest().map(|(header, _)| header);
+        if let Some(head) = self.head().filter(|head| Some(head) == newest.as_ref()) {
+            self.reader.hold(head, self.writer.options().retained_roots);
+        }
+        self.reader.drop_roots_before(self.maintenance.oldest_within_bound(&self.writer));
+    }
+
+    /// No layout can leave a branch with a lone page. So a block that empties the others has that page
+    /// written again, unless the branch has become one page before. That is done here, with cleaning in between.
+    fn join_ahead(&mut self, branches: BTreeSet<(Tree, Path)>) -> Result<()> {
+        let branches = Vec::from_iter(branches);
+        let mut rest = &branches[..];
+        while !rest.is_empty() && Repacking::is_possible(&self.writer) {
+            join_branches(&mut self.writer, &mut rest)?;
+            self.let_merged_pages_go();
+            self.maintain()?;
+        }
+        Ok(())
+    }
+
+    fn cost_of(&self, blocks: &[impl BlockChanges]) -> Result<Cost> {
+        let mut cost = Cost::default();
+        self.for_each_portion(blocks, |set| {
+            self.plan_pieces(set, |changes| {
+                cost.bytes += changes.records.len() as u64;
+                cost.added_bytes += changes.added_bytes;
+                cost.merged.extend(changes.merged);
+            })
+        })?;
+        Ok(cost)
+    }
+
+    fn for_each_portion(
         &self,
         blocks: &[impl BlockChanges],
-        bytes_of: impl Fn(&WriteSet<'_>) -> Result<u64>,
-    ) -> Result<u64> {
+        mut visit: impl FnMut(&WriteSet<'_>) -> Result<()>,
+    ) -> Result<()> {
         let mut portions = Portions::new(blocks, self.writer.options());
-        let mut bytes = 0;
         while !portions.is_done() {
             let batch = portions.take(self.gaps(), None);
-            bytes += bytes_of(&batch.write_set(StorageRoots::Computed).with_layout(self.layout))?;
+            visit(&batch.write_set(StorageRoots::Computed).with_layout(self.layout))?;
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// A set writes a page for each edit at most, and little more than the whole state.
     fn most_bytes(&self, set: &WriteSet<'_>) -> u64 {
-        let pages_bytes = set.edits.len() * 2 * self.writer.options().page_limit(usize::MAX);
+        let pages_bytes = set.edits.len() * 2 * self.writer.options().largest_page_bytes();
         let new_bytes: usize = set.edits.iter().map(Edit::bytes).sum();
         let state_bytes = 2 * (self.writer.space().live_bytes() + new_bytes as u64);
         state_bytes.min(pages_bytes as u64)

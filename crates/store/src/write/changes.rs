@@ -1,5 +1,6 @@
 //! A write that has been worked out and not yet made.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use alloy_primitives::B256;
@@ -82,6 +83,8 @@ pub(crate) struct Changes {
     /// Branches that would be left with too little under them. A plan that has any is void, and
     /// is made again with all that is under each in one page.
     pub merges: Vec<(Tree, Path)>,
+    /// The branches that it has written afresh for that reason.
+    pub merged: BTreeSet<(Tree, Path)>,
 }
 
 impl Changes {

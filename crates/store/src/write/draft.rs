@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{Path, Subtree, Tree};
 use twox_hash::XxHash3_64;
 
 use super::changes::{Changes, Content, PageChange};
@@ -17,8 +17,8 @@ use super::set::Layout;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
-    Base, Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, encode_changes,
-    page_hashes, put_base,
+    Base, Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, Weight,
+    encode_changes, keeps_hashes, page_hashes, put_base,
 };
 use crate::{Options, Result};
 
@@ -43,12 +43,14 @@ enum Origin {
     Reshaped(IndexedPage, Base),
     /// A page that gets a new base.
     Page,
-    /// The same, even if its leaves do not change.
+    /// The same, even if its leaves do not change. It is not split.
     Rewritten,
     /// A page that is to get a new base, with the same leaves.
     Moved,
     /// Something that is replaced outright: a branch, and all pages under it.
     Replaced,
+    /// The same, by a single page.
+    Joined,
 }
 
 /// A page that is being changed.
@@ -157,6 +159,11 @@ impl Draft {
         Ok(Self::new(tree, page, Origin::Replaced))
     }
 
+    /// For one that is [merged](Self::merged), and is not to be split again.
+    pub(super) fn uncut(self) -> Self {
+        Self { origin: Origin::Joined, ..self }
+    }
+
     /// Applies all its edits.
     pub(super) fn edit(mut self, edits: &[Edit<'_>]) -> Self {
         self.before = self.page.edit(edits);
@@ -185,17 +192,20 @@ impl Draft {
 fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool {
     let delta_bytes = page.stored.delta().map_or(0, |delta| delta.bytes()) + bytes as u64;
     let page_bytes = page.stored.bytes() as usize + bytes;
-    // Cleaning folds a delta into its base, and only an edit ever splits that.
-    let most_bytes = 2 * planner.options.page_limit(page.path.depth());
-    match planner.layout {
-        Layout::Usual => {
-            delta_bytes <= delta_limit(planner.log, &page.stored) && page_bytes <= most_bytes
-        }
+    let base_bytes = page.stored.base().bytes();
+    if planner.layout == Layout::Sparing {
         // A new base would be less than three times as large as a delta that is refused here.
-        Layout::Sparing => {
-            delta_bytes <= page.stored.base().bytes() / 2 && page_bytes <= 2 * most_bytes
-        }
+        return delta_bytes <= base_bytes / 2
+            && page_bytes <= 2 * planner.options.largest_page_bytes();
     }
+    // Cleaning folds a delta into its base, and does not split that.
+    let most_bytes = 2 * planner.options.page_limit(page.path.depth());
+    let limit_bytes = delta_limit(planner.log, &page.stored);
+    if base_bytes as usize > most_bytes {
+        // It was not worth splitting. Any change may have that tried again, even the first of a delta.
+        return delta_bytes + usual_delta_bytes(base_bytes) / 2 <= limit_bytes;
+    }
+    delta_bytes <= limit_bytes && page_bytes <= most_bytes
 }
 
 /// The size above which a delta is merged into its base.
@@ -207,20 +217,31 @@ fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool 
 /// nobody can fill all deltas to the brim, and then have every page written by one small block.
 fn delta_limit(log: &Log, stored: &Stored) -> u64 {
     let base = stored.base();
-    let usual = (2 * CHANGE_BYTES * base.bytes()).isqrt().min(base.bytes() / DELTA_DIVISOR);
+    let usual = usual_delta_bytes(base.bytes());
     let lot = XxHash3_64::oneshot_with_seed(log.salt(), &base.start.to_word().to_le_bytes());
     usual / 2 + lot % (usual + 1)
 }
 
-/// Cuts `piece` into pages that are small enough, and adds them to `pieces`.
+fn usual_delta_bytes(base_bytes: u64) -> u64 {
+    (2 * CHANGE_BYTES * base_bytes).isqrt().min(base_bytes / DELTA_DIVISOR)
+}
+
+/// Cuts `piece` into pages that are small enough, unless too many would be tiny, and adds them to `pieces`.
 fn cut<'a>(piece: Piece<'a>, options: &Options, pieces: &mut Vec<Piece<'a>>) {
-    let sizes = piece.entries().iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes());
-    if piece.at.len() == 1 || sizes.sum::<usize>() <= options.page_limit(piece.path.depth()) {
+    if piece.at.len() == 1 || piece.bytes() <= options.page_limit(piece.path.depth()) {
+        return pieces.push(piece);
+    }
+    let first = pieces.len();
+    for child in piece.children() {
+        cut(child, options, pieces);
+    }
+    let mut weight = Weight::default();
+    for part in &pieces[first..] {
+        weight.add_page(part.path.depth(), part.bytes() as u64, options);
+    }
+    if !weight.allows_split(options) {
+        pieces.truncate(first);
         pieces.push(piece);
-    } else {
-        for child in piece.children() {
-            cut(child, options, pieces);
-        }
     }
 }
 
@@ -303,7 +324,7 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
         match origin {
             Origin::Patched(..) | Origin::Reshaped(..) => continue,
             Origin::Page if put_revert(page, before, out)?.is_none() => continue,
-            Origin::Moved => pieces.push(Piece::whole(page)),
+            Origin::Rewritten | Origin::Moved | Origin::Joined => pieces.push(Piece::whole(page)),
             _ if page.entries().is_empty() => {}
             _ => cut(Piece::whole(page), options, &mut pieces),
         }
@@ -319,8 +340,11 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
         owners.resize(pieces.len(), (*tree, reverts.then_some(start..out.reverts.len())));
     }
     for ((piece, hashes), (tree, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
-        let PageHashes { node, subtrees } = hashes;
+        let PageHashes { node, mut subtrees } = hashes;
         let path = piece.path;
+        if !keeps_hashes(&path, piece.bytes(), subtrees.iter().map(|subtree| &subtree.path)) {
+            subtrees = vec![Subtree { path, node }];
+        }
         let heading = Heading { tree, path, node, base: None };
         let record = put_base(&heading, &subtrees, piece, &mut out.records);
         let content = Content::Page { node, base: None, record };

@@ -15,7 +15,7 @@ use super::changes::{Changes, Content, PageChange};
 use super::locate::{Target, owner};
 use super::planner::Planner;
 use crate::index::Cell;
-use crate::pages::{Edit, Heading, put_new_base};
+use crate::pages::{Edit, Heading, keeps_hashes, put_new_base};
 use crate::{Debt, DebtChange, Result};
 
 /// Adds the changes for `targets` to `out`, in order. `by_drafts` is given those that are not fresh.
@@ -41,7 +41,7 @@ struct FreshPages<'a> {
     edit: &'a Edit<'a>,
     /// The indexes of the edit's leaves that lie under the cell.
     at: Range<usize>,
-    /// The subtrees of each page, its own first.
+    /// The subtrees of each page, its own first. That is the only one if it keeps no other hashes.
     pages: Vec<&'a [ProvenSubtree]>,
     /// Those of the leaves that are accounts with storage or code.
     contracts: Vec<Contract<'a>>,
@@ -89,7 +89,10 @@ impl<'a> FreshPages<'a> {
             let bytes = self.edit.leaves.bytes_at(at.clone()) + inline_bytes;
             if bytes <= planner.options.page_limit(top.subtree.path.depth()) {
                 let count = subtrees.iter().take_while(|it| it.leaves().start < at.end).count();
-                self.pages.push(&subtrees[..count]);
+                let small = subtrees[..count].iter().filter(|it| it.is_small());
+                let keeps =
+                    keeps_hashes(&top.subtree.path, bytes, small.map(|it| &it.subtree.path));
+                self.pages.push(&subtrees[..if keeps { count } else { 1 }]);
                 next_leaf = at.end;
                 subtrees = &subtrees[count..];
                 contracts = &contracts[inside.count()..];

@@ -11,6 +11,7 @@ use super::planner::{Planner, in_chunks};
 use super::set::{Layout, StorageRoots, WriteSet};
 use super::top::rehash_top;
 use super::writer::Writer;
+use crate::index::Cell;
 use crate::meta::Meta;
 use crate::{Debt, DebtChange, Error, Result};
 
@@ -28,8 +29,8 @@ pub(crate) fn plan_piece(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes
     plan_piece_with(&BTreeSet::new(), writer, set)
 }
 
-/// The changes that give new bases to the pages at `places` of a complete store, and split or merge them
-/// where that is due. `set` has a leaf of each, as it is. It fails as [`plan_piece`] does.
+/// The changes that give new bases to the pages at `places` of a complete store, and merge them
+/// where that is due. A branch among them becomes one page. `set` has a leaf of each, as it is. It fails as [`plan_piece`] does.
 pub(crate) fn plan_repacking(
     writer: &Writer,
     set: &WriteSet<'_>,
@@ -63,12 +64,15 @@ fn plan_with(
     let index = writer.shared().index.read();
     let mut meta = writer.meta().clone();
     let new_codes = set.codes.iter().map(|(hash, _)| *hash);
+    let is_branch =
+        |(tree, path): &(Tree, Path)| matches!(index.cell(*tree, path), Cell::Branch { .. });
     let mut planner = Planner {
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
         merge_bytes,
         limit_bytes,
         layout: set.layout,
         rewrites: rewrites.clone(),
+        merges: rewrites.iter().copied().filter(is_branch).collect(),
         ..Planner::new(writer, &index, set.roots)
     };
     let mut changes = loop {
@@ -81,6 +85,7 @@ fn plan_with(
         planner.add_merges(changes.merges)?;
     };
     plan_codes(&planner, set, &mut changes)?;
+    changes.merged = planner.merges;
 
     if set.roots == StorageRoots::Named {
         for edit in set.split().0 {

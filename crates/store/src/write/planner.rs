@@ -33,7 +33,7 @@ pub(super) struct Planner<'a> {
     pub orphans: &'a [B256],
     pub roots: StorageRoots,
     pub layout: Layout,
-    /// The pages that get new bases, even if they do not change.
+    /// The pages that get new bases, even if they do not change, and the branches that become one page whatever their size.
     pub rewrites: BTreeSet<(Tree, Path)>,
     /// The code that this write adds.
     pub new_codes: B256Set,
@@ -113,6 +113,9 @@ impl<'a> Planner<'a> {
                 Cell::Page { node, stored } => {
                     let page = IndexedPage { tree, path, node, stored };
                     Draft::edited(self, target, &page, &mut raw)?
+                }
+                Cell::Branch { .. } if self.rewrites.contains(&(tree, path)) => {
+                    self.merged(target, out)?.uncut()
                 }
                 Cell::Branch { .. } => self.merged(target, out)?,
             };

@@ -10,7 +10,9 @@ use larkspur_trie::{Branches, EMPTY_ROOT, NodeRef, Path, Tree};
 
 use super::changes::{BranchChange, Changes, Content, PageChange};
 use super::planner::Planner;
+use crate::Options;
 use crate::index::{Cell, Index};
+use crate::pages::Weight;
 
 /// The branches above this many pages are loaded into the processor's cache together, and are hashed
 /// before they have left it.
@@ -50,6 +52,7 @@ struct Pending<'a> {
 
 struct Top<'a> {
     index: &'a Index,
+    options: &'a Options,
     merge_bytes: u64,
     branches: Vec<Pending<'a>>,
     /// How many of those have been hashed.
@@ -63,7 +66,7 @@ struct Top<'a> {
 /// Adds to `out` the hashes above its page changes from `first` on, those of `trees` alone, and
 /// returns the new root of each tree that changed, ascending.
 pub(super) fn rehash_top(
-    &Planner { index, merge_bytes, .. }: &Planner<'_>,
+    &Planner { index, options, merge_bytes, .. }: &Planner<'_>,
     out: &mut Changes,
     first: usize,
     trees: impl Fn(Tree) -> bool,
@@ -73,6 +76,7 @@ pub(super) fn rehash_top(
     pages.sort_by(|(_, a), (_, b)| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
     let mut top = Top {
         index,
+        options,
         merge_bytes,
         branches: Vec::with_capacity(BRANCHES_A_PAGE * pages.len()),
         hashed: 0,
@@ -127,18 +131,13 @@ impl<'a> Top<'a> {
         }
 
         let changed = &self.walked[first..];
-        let Census { children, branches, page_bytes, last } = Census::of(old, changed);
-        // A plan rewrites only what its edits reach, so an unchanged branch stays however small it is.
-        let is_small = page_bytes < self.merge_bytes && !changed.is_empty();
-        if branches == 0 && (children < 2 || is_small) {
+        let census = Census::of(old, changed);
+        let Census { children, last, .. } = census;
+        if let Some(bytes) = self.merged_bytes(path.depth(), old, changed, &census) {
             self.walked.truncate(first);
             self.merges.push((tree, path));
             let node = B256::ZERO.into();
-            return if children == 0 {
-                Outcome::Empty
-            } else {
-                Outcome::Page { node, bytes: page_bytes }
-            };
+            return if children == 0 { Outcome::Empty } else { Outcome::Page { node, bytes } };
         }
         // An extension is hashed from the branch that it leads to, even if that is unchanged.
         if children == 1 && changed.iter().all(|(nibble, _)| *nibble != last) {
@@ -159,6 +158,55 @@ impl<'a> Top<'a> {
         let page = pages.iter().map(|(number, _)| *number).max();
         self.branches.push(Pending { path, page, old, changed, extends_to, height, node });
         Outcome::Branch(self.branches.len() - 1)
+    }
+
+    /// The size of all pages under a branch at `depth`, if they are to become one.
+    fn merged_bytes(
+        &self,
+        depth: usize,
+        old: &[Cell],
+        changed: &[(usize, Outcome)],
+        census: &Census,
+    ) -> Option<u64> {
+        // A plan rewrites only what its edits reach, so an unchanged branch stays however small it is.
+        let may_merge = self.merge_bytes > 0 && !changed.is_empty();
+        let is_small = may_merge && census.page_bytes < self.merge_bytes;
+        if census.branches == 0 && (census.children < 2 || is_small) {
+            return Some(census.page_bytes);
+        }
+        let is_tiny = |bytes| self.options.is_tiny_page(depth + 1, bytes);
+        if !may_merge || !census.least_page_bytes.is_some_and(is_tiny) {
+            return None;
+        }
+        let mut weight = Weight::default();
+        self.weigh(depth, old, changed, &mut weight);
+        weight.must_merge(self.options).then_some(weight.bytes)
+    }
+
+    /// Adds the pages that a branch at `depth` has under it after the write, until they are heavy.
+    fn weigh(&self, depth: usize, old: &[Cell], changed: &[(usize, Outcome)], weight: &mut Weight) {
+        for (nibble, cell) in old.iter().enumerate() {
+            if weight.is_heavy(self.options) {
+                return;
+            }
+            let outcome = changed.iter().find(|(at, _)| *at == nibble).map(|(_, outcome)| outcome);
+            match (outcome, cell) {
+                (Some(Outcome::Empty), _) | (None, Cell::Empty) => {}
+                (Some(Outcome::Page { bytes, .. }), _) => {
+                    weight.add_page(depth + 1, *bytes, self.options)
+                }
+                (None, Cell::Page { stored, .. }) => {
+                    weight.add_page(depth + 1, stored.bytes(), self.options)
+                }
+                (Some(Outcome::Branch(at)), _) => {
+                    let Pending { old, changed, .. } = &self.branches[*at];
+                    self.weigh(depth + 1, old, &self.changed[changed.clone()], weight);
+                }
+                (None, Cell::Branch { id, .. }) => {
+                    self.weigh(depth + 1, self.index.cells(*id), &[], weight)
+                }
+            }
+        }
     }
 
     fn node<'s>(&'s self, outcome: &'s Outcome) -> Option<&'s NodeRef> {
@@ -210,7 +258,9 @@ fn outcome_of(content: &Content) -> Outcome {
 struct Census {
     children: usize,
     branches: usize,
+    /// The size of the children that are pages, and of the smallest.
     page_bytes: u64,
+    least_page_bytes: Option<u64>,
     /// The nibble of its last child.
     last: usize,
 }
@@ -223,12 +273,17 @@ impl Census {
             match (changed.next_if(|(at, _)| *at == nibble).map(|(_, outcome)| outcome), cell) {
                 (Some(Outcome::Empty), _) | (None, Cell::Empty) => continue,
                 (Some(Outcome::Branch(_)), _) | (None, Cell::Branch { .. }) => census.branches += 1,
-                (Some(Outcome::Page { bytes, .. }), _) => census.page_bytes += bytes,
-                (None, Cell::Page { stored, .. }) => census.page_bytes += stored.bytes(),
+                (Some(Outcome::Page { bytes, .. }), _) => census.add_page(*bytes),
+                (None, Cell::Page { stored, .. }) => census.add_page(stored.bytes()),
             }
             census.children += 1;
             census.last = nibble;
         }
         census
+    }
+
+    fn add_page(&mut self, bytes: u64) {
+        self.page_bytes += bytes;
+        self.least_page_bytes = Some(self.least_page_bytes.unwrap_or(bytes).min(bytes));
     }
 }

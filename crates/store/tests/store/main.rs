@@ -1,6 +1,7 @@
 //! The store, on a simulated file system unless the real one is what is tested.
 
 mod audit;
+mod chosen_keys;
 mod codes;
 mod crashes;
 mod downloads;

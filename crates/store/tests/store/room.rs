@@ -239,6 +239,22 @@ fn a_block_with_which_every_tree_outgrows_its_account_keeps_the_folder_within_it
 }
 
 #[test]
+fn a_block_that_leaves_every_branch_with_a_lone_page_keeps_the_folder_within_its_size_limit() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    let under = |nibble| (0..).map(key).filter(move |key| key[0] >> 4 == nibble);
+    for contract in (0..CONTRACTS).map(key) {
+        commit(
+            &mut store,
+            [change(contract, under(0).take(125).chain(under(1).take(1)), &[1; 32])],
+        );
+    }
+    let (blocks, header) =
+        block_of(&store, (0..CONTRACTS).map(|it| change(key(it), under(1).take(1), &[])));
+    assert_stays_within_limit((disk, store), (blocks, header));
+}
+
+#[test]
 fn leaves_that_were_deleted_under_deltas_give_their_room_back_whenever_the_node_crashes() {
     let (disk, mut store) = before();
     let delete = |contract| change(key(contract), slots().take(50), &[]);
@@ -411,8 +427,7 @@ fn trees_that_have_lost_nearly_all_their_slots_fit_the_size_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the folder has passed its size limit")]
-fn known_issue_trees_whose_keys_share_long_prefixes_fit_the_size_limit() {
+fn trees_whose_keys_share_long_prefixes_fit_the_size_limit() {
     let disk = SimFs::default();
     let mut store = disk.open_store(options()).unwrap();
     // At each of five depths, fifteen lone slots lie beside the path to all the others.

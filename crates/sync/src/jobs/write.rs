@@ -249,10 +249,12 @@ fn declare_if_complete(
 
 /// Applies a validator's block, and keeps it for peers if it is right.
 fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    if store.has_base() && !store.make_room_to_keep(block.len())? {
+    let blocks = decode(std::slice::from_ref(&block));
+    if store.has_base() && !store.make_room_to_keep(&blocks, block.len())? {
         return refuse_for_room(store);
     }
-    let outcome = try_block(&decode(std::slice::from_ref(&block)), &header, store)?;
+    let outcome = try_block(&blocks, &header, store)?;
+    drop(blocks);
     if store.base().is_some_and(|base| base.hash() == header.hash()) {
         store.save_submitted(&Submitted { header, block })?;
     }

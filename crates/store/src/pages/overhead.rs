@@ -1,0 +1,72 @@
+//! What pages may take beside their leaves, so that no choice of keys takes a store past its size limit.
+//!
+//! Keys that share long prefixes can put fifteen lone leaves beside each nibble of a path. As pages, and
+//! even as small subtrees, those would take several times their size. So a branch with too many tiny pages
+//! is one page instead, and a page with too many small subtrees keeps none of their hashes.
+
+use larkspur_trie::Path;
+
+use crate::Options;
+
+/// What any page takes: its heading, and its part of the snapshot, the inventories and the reserve.
+const PAGE_BYTES: usize = 300;
+
+/// What a small subtree takes beside its path: its hash, and three lengths.
+const SUBTREE_BYTES: usize = 36;
+
+/// Hashed keys give no page a longer path than this. Below it a path can have hundreds of tiny pages
+/// beside it, so less is allowed for all else.
+const HASHED_DEPTH: usize = 8;
+
+/// Whether the page at `path`, with leaves of `leaf_bytes`, has room for the hashes of `subtrees`.
+/// Hashed keys come to a third of the leaves at most, unless the page is small and quickly hashed whole.
+pub(crate) fn keeps_hashes<'a>(
+    path: &Path,
+    leaf_bytes: usize,
+    subtrees: impl Iterator<Item = &'a Path>,
+) -> bool {
+    let bytes = |subtree: &Path| SUBTREE_BYTES + subtree.depth().div_ceil(2) - path.depth() / 2;
+    let eighths = if path.depth() > HASHED_DEPTH { 1 } else { 3 };
+    PAGE_BYTES + subtrees.map(bytes).sum::<usize>() <= leaf_bytes * eighths / 8
+}
+
+/// The pages under a branch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weight {
+    pub bytes: u64,
+    tiny_pages: u64,
+}
+
+impl Weight {
+    pub(crate) fn add_page(&mut self, depth: usize, bytes: u64, options: &Options) {
+        self.bytes += bytes;
+        self.tiny_pages += u64::from(options.is_tiny_page(depth, bytes));
+    }
+
+    /// Whether they are too much for one page, however many of them are tiny: 1 MiB.
+    pub(crate) fn is_heavy(&self, options: &Options) -> bool {
+        self.bytes >= options.page_bytes as u64 * 32
+    }
+
+    /// Whether they are to become one page, as they are with less than 4 KiB for each that is tiny.
+    pub(crate) fn must_merge(&self, options: &Options) -> bool {
+        !self.is_heavy(options) && self.bytes < self.tiny_pages * options.page_bytes as u64 / 8
+    }
+
+    /// Whether one page may become these. It takes twice as much, so that none goes back and forth.
+    pub(crate) fn allows_split(&self, options: &Options) -> bool {
+        !Self { bytes: self.bytes / 2, ..*self }.must_merge(options)
+    }
+}
+
+impl Options {
+    /// Whether a page is so small that others have to make up for it: under 1 KiB, or 4 KiB far down.
+    pub(crate) fn is_tiny_page(&self, depth: usize, bytes: u64) -> bool {
+        bytes < self.page_bytes as u64 / if depth > HASHED_DEPTH { 8 } else { 32 }
+    }
+
+    /// The size above which a page is split whatever that gives: 2 MiB.
+    pub(crate) fn largest_page_bytes(&self) -> usize {
+        self.page_bytes * 64
+    }
+}

@@ -1,0 +1,113 @@
+//! States whose keys were chosen to take the most room, in pages of the real size.
+
+use alloy_primitives::B256;
+use larkspur_simfs::SimFs;
+use larkspur_store::{Options, Store};
+use larkspur_trie::{Span, Tree, verify_range};
+
+use crate::layout::{change, commit, key};
+
+/// About the flat size of each state.
+const FLAT_BYTES: usize = 6 << 20;
+
+/// The slack is so small that it hides next to nothing.
+fn options() -> Options {
+    Options { retained_roots: 2, file_bytes: 64_000, slack_bytes: 400_000, ..Options::default() }
+}
+
+/// The key of `number`, with its first nibbles replaced by `path`.
+fn under(path: &[u8], number: u64) -> B256 {
+    let mut key = key(number);
+    for (depth, nibble) in path.iter().enumerate() {
+        let shift = if depth % 2 == 0 { 4 } else { 0 };
+        key[depth / 2] = key[depth / 2] & !(0xf << shift) | nibble << shift;
+    }
+    key
+}
+
+/// Fifteen lone keys beside each of the last `depths` nibbles of `path`, which are zeros.
+fn beside(path: &[u8], depths: usize) -> Vec<B256> {
+    let lone = |(depth, nibble)| under(&[&path[..depth], &[nibble]].concat(), 0);
+    let depths = path.len() - depths..path.len();
+    depths.flat_map(|depth| (1..16).map(move |nibble| (depth, nibble))).map(lone).collect()
+}
+
+/// `count` keys under `path`, evenly spread.
+fn spread(path: &[u8], count: u64) -> Vec<B256> {
+    let nibbles = |at: u64| (0..4).map(move |place| (at >> (4 * place) & 0xf) as u8);
+    (0..count)
+        .map(|at| under(&Vec::from_iter(path.iter().copied().chain(nibbles(at))), at))
+        .collect()
+}
+
+/// Makes contracts that get each of `steps` in a block of its own, and checks the size of that store
+/// and of one that downloads it.
+fn assert_fits(steps: &[Vec<B256>]) {
+    let disk = SimFs::default();
+    let mut source = disk.open_store(options()).unwrap();
+    let slots: usize = steps.iter().map(Vec::len).sum();
+    let contracts = Vec::from_iter((0..(FLAT_BYTES / 33 / slots) as u64).map(key));
+    for step in steps {
+        for contracts in contracts.chunks(1 + 5_000 / step.len()) {
+            commit(&mut source, contracts.iter().map(|it| change(*it, step.clone(), &[1])));
+        }
+    }
+    assert_is_within_limit(&disk, &mut source);
+
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    let view = source.reader().working();
+    for tree in [Tree::Accounts].into_iter().chain(contracts.into_iter().map(Tree::Storage)) {
+        let root = tree
+            .account()
+            .map_or(source.root(), |it| view.account(&it).unwrap().unwrap().storage_root);
+        let mut leaves = larkspur_trie::Leaves::default();
+        view.cursor()
+            .scan_span(tree, Span::ALL, |key, value| {
+                leaves.push(*key, value);
+                true
+            })
+            .unwrap();
+        store.write(&verify_range(tree, root, Span::ALL, leaves, &[]).unwrap()).unwrap();
+    }
+    store.declare(source.head().unwrap()).unwrap();
+    assert_is_within_limit(&disk, &mut store);
+}
+
+fn assert_is_within_limit(disk: &SimFs, store: &mut Store) {
+    while store.maintain().unwrap() {}
+    let (bytes, flat_bytes) = (disk.used_bytes(), store.stored_bytes());
+    assert!(bytes <= options().disk_limit_bytes(flat_bytes), "{bytes} for {flat_bytes}");
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn lone_slots_that_come_to_lie_beside_the_path_to_full_pages_fit_the_size_limit() {
+    for (depth, full) in [(4, 1_100), (20, 4_100), (58, 4_100), (58, 33_000)] {
+        let path = vec![0; depth];
+        assert_fits(&[spread(&path, full), beside(&path, depth)]);
+    }
+}
+
+#[test]
+fn a_page_of_lone_slots_fits_the_size_limit() {
+    for depth in [10, 58] {
+        let path = vec![0; depth];
+        assert_fits(&[[spread(&path, 33), beside(&path, 10)].concat()]);
+    }
+}
+
+#[test]
+fn pages_that_have_just_too_many_slots_for_one_small_subtree_fit_the_size_limit() {
+    for count in [33 * 16, 33 * 256] {
+        assert_fits(&[spread(&[], count)]);
+    }
+}
+
+#[test]
+fn lone_slots_beside_pages_with_as_many_hashes_as_they_may_keep_fit_the_size_limit() {
+    for (depth, depths, full) in [(2, 1, 2_400), (5, 4, 12_000), (58, 58, 60_000)] {
+        let path = vec![0; depth];
+        assert_fits(&[spread(&path, full), beside(&path, depths)]);
+    }
+}
