@@ -74,7 +74,8 @@ impl Store {
             next_limit_bytes.saturating_sub(self.maintenance.disk_use(&self.writer).limit_bytes);
         let bytes = (cost.bytes + bytes as u64).saturating_sub(gained_bytes);
         self.maintenance.make_room_under_limit(&mut self.writer, bytes)?;
-        Ok(!self.maintenance.would_pass_limit(&self.writer, bytes))
+        let disk_use = self.maintenance.disk_use(&self.writer);
+        Ok(disk_use.bytes + bytes <= disk_use.limit_bytes)
     }
 
     /// Cleans, and chooses the layout for `blocks`, which write `usual_bytes` in the usual one.

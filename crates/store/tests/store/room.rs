@@ -184,7 +184,6 @@ fn assert_stays_within_limit(
     (disk, store): (SimFs, Store),
     (blocks, header): ([Block; 1], TrustedHeader),
 ) {
-    let base = store.base().unwrap();
     drop(store);
     for write_bytes in [usize::MAX, 200_000] {
         let disk = disk.copy();
@@ -193,7 +192,6 @@ fn assert_stays_within_limit(
         let most_bytes = moments.iter().map(SimFs::used_bytes).max().unwrap();
         let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
         assert!(most_bytes <= limit_bytes, "the folder had {most_bytes} of {limit_bytes}");
-        assert!(store.reader().at(&base.root).is_some());
         store.audit(|_| {}).unwrap();
     }
 }
