@@ -28,7 +28,7 @@ impl Store {
         self.layout = Layout::Usual;
         let prepared = self.prepare(blocks)?;
         let bytes = prepared.changes.records.len() as u64;
-        if !self.maintenance.would_pass_limit(&self.writer, bytes) {
+        if !self.may_pass_limit(bytes) {
             return Ok(prepared);
         }
         // Cleaning moves pages, and the plan is then void.
@@ -47,7 +47,7 @@ impl Store {
             most_bytes += self.most_bytes(set);
             Ok(())
         })?;
-        if self.fits(most_bytes) && !self.maintenance.would_pass_limit(&self.writer, most_bytes) {
+        if self.fits(most_bytes) && !self.may_pass_limit(most_bytes) {
             return Ok(true);
         }
         let bytes = self.fit_under_limit(blocks, self.cost_of(blocks)?.bytes)?;
@@ -73,7 +73,7 @@ impl Store {
         let gained_bytes =
             next_limit_bytes.saturating_sub(self.maintenance.disk_use(&self.writer).limit_bytes);
         let bytes = (cost.bytes + bytes as u64).saturating_sub(gained_bytes);
-        self.maintenance.make_room_under_limit(&mut self.writer, bytes)?;
+        self.clean_for(bytes)?;
         let disk_use = self.maintenance.disk_use(&self.writer);
         Ok(disk_use.bytes + bytes <= disk_use.limit_bytes)
     }
@@ -81,24 +81,30 @@ impl Store {
     /// Cleans, and chooses the layout for `blocks`, which write `usual_bytes` in the usual one.
     /// Returns about what they write then.
     fn fit_under_limit(&mut self, blocks: &[impl BlockChanges], usual_bytes: u64) -> Result<u64> {
-        self.maintenance.make_room_under_limit(&mut self.writer, usual_bytes)?;
-        if !self.maintenance.would_pass_limit(&self.writer, usual_bytes) {
+        self.clean_for(usual_bytes)?;
+        if !self.may_pass_limit(usual_bytes) {
             return Ok(usual_bytes);
         }
         self.layout = Layout::Sparing;
         let mut cost = self.cost_of(blocks)?;
-        if self.maintenance.would_pass_limit(&self.writer, cost.bytes) && !cost.merged.is_empty() {
+        if self.may_pass_limit(cost.bytes) && !cost.merged.is_empty() {
             self.join_ahead(cost.merged)?;
             cost = self.cost_of(blocks)?;
-            self.maintenance.make_room_under_limit(&mut self.writer, cost.bytes)?;
+            self.clean_for(cost.bytes)?;
         }
         // Each new delta repeats the one before it, so this shortens the write as well.
-        while self.maintenance.would_pass_limit(&self.writer, cost.bytes)
-            && self.repack(cost.bytes)?
-        {
-            self.maintenance.make_room_under_limit(&mut self.writer, cost.bytes)?;
+        while self.may_pass_limit(cost.bytes) && self.repack(with_margin(cost.bytes))? {
+            self.clean_for(cost.bytes)?;
         }
         Ok(cost.bytes)
+    }
+
+    fn may_pass_limit(&self, planned_bytes: u64) -> bool {
+        self.maintenance.would_pass_limit(&self.writer, with_margin(planned_bytes))
+    }
+
+    fn clean_for(&mut self, planned_bytes: u64) -> Result<()> {
+        self.maintenance.make_room_under_limit(&mut self.writer, with_margin(planned_bytes))
     }
 
     /// See [`Maintenance::repack`](crate::maintenance::Maintenance::repack).
@@ -166,4 +172,10 @@ impl Store {
         let state_bytes = 2 * (self.writer.space().live_bytes() + new_bytes as u64);
         state_bytes.min(pages_bytes as u64)
     }
+}
+
+/// A plan leaves out its commit and the copies of its clear records. Nor does the plan of a piece
+/// know what the pieces before it will have done to its pages.
+fn with_margin(planned_bytes: u64) -> u64 {
+    planned_bytes + planned_bytes / 4
 }
