@@ -71,6 +71,12 @@ impl Options {
         self.slack_bytes / 2
     }
 
+    /// The records and reverts above which a write is cut into pieces. That is never less than a page of
+    /// accounts and one of slots: pieces of a page take no less memory, and each writes its delta again.
+    pub(crate) fn piece_bytes(&self) -> usize {
+        self.write_bytes.max(2 * self.page_bytes)
+    }
+
     /// How many accounts, slots and codes of blocks are planned at a time. The lists for each take up
     /// to 1.5 KiB, and may take as much in all as the pages. The least is room for an account and its code, with some slots.
     pub(crate) fn portion_items(&self) -> usize {

@@ -49,7 +49,7 @@ fn plan_piece_with(
     set: &WriteSet<'_>,
 ) -> Result<(Changes, Meta)> {
     let options = writer.options();
-    let limit_bytes = if set.edits.len() > 2 { options.write_bytes } else { usize::MAX };
+    let limit_bytes = if set.edits.len() > 2 { options.piece_bytes() } else { usize::MAX };
     let merge_bytes = if set.layout == Layout::Sparing { 0 } else { options.merge_limit() };
     plan_with(merge_bytes, limit_bytes, rewrites, writer, set)
 }
