@@ -1,32 +1,33 @@
 # The densest blocks and a flood together pass `--memory`
 
-Open, if peers and clients flood at once. Fixed for a flood from peers.
+Fixed.
 
 ## How it showed
 
 Under `--memory 256MiB` a node was handed the densest blocks, while 32 peers left messages of 2 MB unfinished and 8 clients asked for the largest answers.
 
-| beside the blocks | peak before | peak now |
-|---|--:|--:|
-| peers | 268 MiB | 223 and 224 MiB |
-| clients | 246 to 255 MiB | not measured |
-| both | 309 MiB | 283 MiB |
+| beside the blocks | at first | half the held roots during a trial | smaller shares | and no spare memory |
+|---|--:|--:|--:|--:|
+| nothing | | 209 MiB | 159 MiB | |
+| peers | 268 MiB | 223 MiB | | |
+| peers and clients | 309 MiB | 283 MiB | 269 MiB | 206 MiB |
 
 ## Cause
 
-Each part keeps to its share, but the shares come to all of the setting: a third for the held roots, a quarter for messages, an eighth for HTTP bodies, and three tenths for blocks and their writes.
-The process itself, a submitted block's JSON and the answers that are being built come on top, which counts with the least memory allowed.
+Each part kept to its share, but the shares came to all of the setting. The process itself came on top, and so did the copies of a submitted block's JSON and of the answers that were being built.
+Those buffers grow by doubling, and the allocator kept each size that they had outgrown.
 
 ## Fix
 
-While a block is on trial, as every dense one is, the held roots get only half of their share. That makes room for all that peers can send. To make room for a flood of calls too
-would take the rest of the held roots, and whoever can reach `--http` is trusted not to flood it. Smaller shares at all times were not tried: they would cost roots under usual blocks.
+- While a block is on trial, as every dense one is, the held roots get only half of their share.
+- 48 MiB for the process, and as much as the HTTP bodies may take for their copies, come off `--memory` before it is shared out.
+- While the bodies have over 2 MiB together, the allocator gives free memory back at once, as it does during a large block. Smaller shares alone were too little.
 
 ## Cost
 
-A block in pieces, or a batch of blocks as large, makes a node give up its oldest roots if they take more than a sixth of `--memory`.
+The shares of the held roots, messages, recent blocks, the backlog and one write are of 176 MiB at the least setting, and of 848 by default. So large blocks cost held roots sooner, and are cut into pieces sooner.
+At the least setting a node keeps two of the largest blocks for its peers, not three. Memory is faulted in again more often while large calls come, and for up to a second after them.
 
 ## Test
 
-`the_densest_blocks_and_a_flood_from_peers_together_keep_a_node_within_its_memory` in `crates/node/tests/cli/block_memory.rs`, and after it
-`known_issue_floods_from_peers_and_clients_beside_the_densest_blocks_keep_within_the_memory`, which prints its outcome.
+`floods_from_peers_and_clients_beside_the_densest_blocks_keep_a_node_within_its_memory` in `crates/node/tests/cli/block_memory.rs`, and the two before it.

@@ -16,7 +16,7 @@ could have them all fall due.
 A delta can reshape its page: the subtrees that it lists replace those that they overlap (`crates/store/src/pages/reshape.rs`). Each page draws its delta's limit with the store's salt.
 
 A page is now written again only for changes that have filled its delta, or that have deleted a sixteenth of it. Earlier blocks have paid for what is deleted, so the writes are in proportion to the blocks over time. One block
-that deletes can still [write far more than its size](bug-folder-passes-its-limit.md).
+that deletes can still write far more than its size, [if the size limit has room for that](bug-folder-passes-its-limit.md).
 
 ## Cost
 

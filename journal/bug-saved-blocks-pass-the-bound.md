@@ -14,7 +14,7 @@ The engine limited the blocks that it fetches ahead by its checkpoint limit, and
 
 The engine fetches at most a sixteenth of the slack ahead, and the store counts both files.
 
-A store still keeps the newest submitted block whatever its size. The simulator can make one that is nearly as large as its slack, as seed 2000030014282 did with 224 kB. A real block has at most a sixteenth of the slack.
+A submitted block that is too large for the slack [is refused](bug-block-larger-than-the-slack.md).
 
 ## Cost
 
