@@ -77,8 +77,6 @@ type knownIssue struct {
 
 // Each of these has a line under "Known issues" in the README.
 var knownIssues = []knownIssue{
-	{"shape-thinned", "", []string{"bounded"}, "a block that deletes from most pages takes the folder past its limit"},
-	{"shape-combed", "", []string{"bounded"}, "keys that share long prefixes keep the folder past its limit"},
 	{"shape-codes", "", []string{"memory"}, "the index of many small codes takes more than 60 bytes for each"},
 }
 
