@@ -97,7 +97,7 @@ impl Store {
         if self.has_unchecked_block() {
             self.make_final()?;
         }
-        if !self.make_room_for(blocks)? {
+        if !self.make_room_to_try(blocks)? {
             return self.replay(blocks, header);
         }
         // No crash may leave a part of it, which the next block would make final.
