@@ -64,7 +64,9 @@ impl Store {
         blocks: &[impl BlockChanges],
         bytes: usize,
     ) -> Result<bool> {
-        if bytes <= self.writer.options().saved_blocks_bytes() {
+        let options = self.writer.options();
+        // With less slack than a file takes, no refusal would keep the limit.
+        if bytes <= options.saved_blocks_bytes() || options.slack_bytes < options.file_bytes {
             return Ok(true);
         }
         let cost = self.cost_of(blocks)?;

@@ -72,8 +72,7 @@ fn a_disk_that_fills_during_the_pieces_leaves_the_state_before_them() {
 #[test]
 fn a_block_that_does_not_fit_on_the_disk_is_refused_and_is_taken_once_there_is_room() {
     let (mut joiner, chain) = left_behind();
-    // The block fits under the size limit, and writes more than half of the slack.
-    joiner.options = Options { slack_bytes: 210_000, ..options() };
+    joiner.options = Options { slack_bytes: 10_000, ..options() };
     joiner.crash();
     joiner.disk.set_capacity(Some(joiner.disk.used_bytes() + 20_000));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::NoRoom));
@@ -85,7 +84,7 @@ fn a_block_that_does_not_fit_on_the_disk_is_refused_and_is_taken_once_there_is_r
 #[test]
 fn a_submitted_block_that_is_too_large_for_the_slack_is_refused_before_it_is_written() {
     let (mut joiner, chain) = left_behind();
-    joiner.options = Options { slack_bytes: 10_000, ..options() };
+    joiner.options = Options { file_bytes: 4_000, slack_bytes: 60_000, ..options() };
     joiner.crash();
     assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::NoRoom));
     assert_is_at(&joiner, &chain.headers[0]);
