@@ -64,8 +64,14 @@ impl Convergence {
         self.followed_roots.fill(0);
     }
 
-    /// Checks that the followers have kept up, just before each block.
-    pub(crate) fn check_followers(&mut self, joiners: &[Joiner], env: &mut Env<'_>) -> Verdict {
+    /// Checks that the followers have kept up, just before each block. One that has no peer at all is not
+    /// blamed while it `may_be_dialling` an honest peer that was still down when that dial began.
+    pub(crate) fn check_followers(
+        &mut self,
+        joiners: &[Joiner],
+        may_be_dialling: bool,
+        env: &mut Env<'_>,
+    ) -> Verdict {
         let (now, setup) = (env.time.now(), env.setup);
         let bad = setup.peers.iter().filter(|peer| peer.behaviour != Behaviour::Honest).count();
         let allowed = if bad * 3 <= setup.peers.len() { FOLLOWER_LAG_ROOTS } else { u64::MAX - 1 };
@@ -76,7 +82,9 @@ impl Convergence {
         for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
             let lag = joiner.synced(now).map(|header| env.chain.age(&header));
             let has_good = good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
+            let is_cut_off = may_be_dialling && env.links.of(End::Joiner(index)).is_empty();
             if !self.by_blocks
+                || is_cut_off
                 || !(has_good || must_find_good)
                 || joiner.troubled_until() + setup.root_interval * 2 >= now
             {

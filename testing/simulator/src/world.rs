@@ -197,7 +197,13 @@ impl World {
             convergence.on_disturbance();
         }
         if setup.timed.is_none() {
-            convergence.check_followers(joiners, &mut Env { setup, chain, time, links })?;
+            let back_at = self.peers.reachable_from(0);
+            let may_be_dialling = !back_at.is_zero() && time.now() < back_at + DIAL_TIMEOUT;
+            convergence.check_followers(
+                joiners,
+                may_be_dialling,
+                &mut Env { setup, chain, time, links },
+            )?;
         }
         let number = chain.head().number;
         chain.advance(time.now_ms(), time.now() >= setup.calm);
