@@ -49,6 +49,7 @@ struct Candidate {
     sponsor: Host,
     is_hearsay: bool,
     is_bootnode: bool,
+    turned_away_at: Option<Duration>,
     failures: u32,
     /// When its back-off ended.
     due: Duration,
@@ -86,7 +87,7 @@ impl DialScheduler {
         let (mut candidates, mut chosen) = (candidates(&round), Vec::new());
         self.promote_passed_over(&round, &mut candidates);
         while under_way + chosen.len() < MAX_DIALS + RESERVED_DIALS
-            && let Some(Candidate { contact, newcomer, turn, .. }) =
+            && let Some(Candidate { contact, newcomer, turn, turned_away_at, .. }) =
                 self.pick(demand, &mut candidates)
         {
             let is_paced = has_servers && !newcomer.holds_state;
@@ -100,7 +101,10 @@ impl DialScheduler {
             if is_paced {
                 self.next_stranger = now + STRANGER_INTERVAL;
             }
-            self.dials += 1;
+            // It is the same turn as its last dial.
+            if turned_away_at.is_none() {
+                self.dials += 1;
+            }
             chosen.push(contact);
             self.promote_passed_over(&round, &mut candidates);
         }
@@ -125,6 +129,14 @@ impl DialScheduler {
     }
 
     fn pick(&self, demand: Demand, candidates: &mut Vec<Candidate>) -> Option<Candidate> {
+        // Where all dials are slow, each swap has a second that comes too late, and that can be the
+        // same turn every time.
+        let owed = (0..candidates.len()).filter(|&at| candidates[at].turned_away_at.is_some());
+        if demand.is_behind()
+            && let Some(first) = owed.min_by_key(|&at| candidates[at].turned_away_at)
+        {
+            return Some(candidates.remove(first));
+        }
         if demand.needs_peers && self.dials % FAIR_TURN == FAIR_TURN - 1 {
             let tried = (0..candidates.len()).filter(|&at| candidates[at].failures > 0);
             if let Some(longest) = tried.min_by_key(|&at| candidates[at].due) {
@@ -152,6 +164,7 @@ fn candidates(round: &Round) -> Vec<Candidate> {
                 sponsor: node.sponsor()?,
                 is_hearsay: node.relay().is_some(),
                 is_bootnode: node.is_bootnode(),
+                turned_away_at: node.turned_away_at(),
                 failures: node.failures(),
                 due,
                 ticket: round.draw.ticket(id),

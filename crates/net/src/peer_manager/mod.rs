@@ -191,7 +191,13 @@ impl PeerManager {
                 self.disconnect(now, old.peer, DisconnectReason::ALREADY_CONNECTED);
                 self.make_room(now, newcomer, inbound, dialled_at)?
             }
-            None => self.make_room(now, newcomer, inbound, dialled_at)?,
+            None => {
+                let room = self.make_room(now, newcomer, inbound, dialled_at);
+                if room.is_err() && !inbound && self.demand.is_behind() {
+                    self.table.entry(now, id).turn_away(now);
+                }
+                room?
+            }
         };
         let mut connection = Connection::new(peer, host, inbound, now);
         if inbound {

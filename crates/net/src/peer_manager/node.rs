@@ -129,6 +129,8 @@ pub(super) struct Node {
     is_bootnode: bool,
     /// Treated as static for one dial and the connection that comes of it.
     is_invited: bool,
+    /// When it answered our last dial, if another had taken the slot by then.
+    turned_away_at: Option<Duration>,
     /// The last report on any of its connections.
     reputation: Reputation,
     /// The last connection on which it lied, and the host that was made to wait for that, if one was.
@@ -311,12 +313,22 @@ impl Node {
     pub(super) fn start_dial(&mut self, now: Duration) {
         assert!(self.is_idle());
         self.dialling_since = Some(now);
+        self.turned_away_at = None;
     }
 
-    /// Ends a dial. It has failed unless the node has connected meanwhile.
+    /// Notes that it has answered our dial, and that we had no slot for it.
+    pub(super) fn turn_away(&mut self, now: Duration) {
+        self.turned_away_at = Some(now);
+    }
+
+    pub(super) fn turned_away_at(&self) -> Option<Duration> {
+        self.turned_away_at
+    }
+
+    /// Ends a dial. It has failed unless the node has connected meanwhile, or was turned away.
     pub(super) fn end_dial(&mut self, now: Duration) {
         self.dialling_since = None;
-        if self.connection.is_none() {
+        if self.connection.is_none() && self.turned_away_at.is_none() {
             self.fail(now);
         }
     }
@@ -324,6 +336,7 @@ impl Node {
     pub(super) fn connect(&mut self, connection: Connection) {
         (self.connection, self.proven_host) = (Some(connection), Some(connection.host));
         self.last_peer = Some(connection.peer);
+        self.turned_away_at = None;
         if !connection.inbound {
             self.relay = None;
         }

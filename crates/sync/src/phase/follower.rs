@@ -11,6 +11,7 @@ use larkspur_chain::TrustedHeader;
 
 use super::Context;
 use crate::chain::{Blocks, Chain, Headers, MERGED_BYTES};
+use crate::peers::Peers;
 
 /// A complete store waits this many root intervals for its next block before it heals instead. It
 /// is half of what stays fresh by default, which leaves the other half for the heal.
@@ -201,6 +202,7 @@ impl Follower {
             || self.bad_block_after == Some(head)
             || next < headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)
+            || (not_gaining_for > SHORT_PATIENCE && blocks_fall_short(head, newest.number, peers))
             || waited.max(not_gaining_for) > patience
     }
 
@@ -239,4 +241,17 @@ impl Follower {
     pub(super) fn on_syncing(&mut self) {
         self.caught_up = false;
     }
+}
+
+/// Whether the peers that have blocks from our `head` on are all far behind one that has none. To wait for their
+/// blocks would gain nothing, even in a jam, and that one may lose its slot meanwhile. A root counts only up to
+/// the `newest` header.
+fn blocks_fall_short(head: u64, newest: u64, peers: &Peers) -> bool {
+    let holdings = || peers.all().map(|peer| peer.holdings());
+    let with_blocks = holdings().filter(|it| it.newest_block() >= Some(head));
+    // Blocks that a peer has applied are offered when it is our turn.
+    let by_blocks = with_blocks.filter_map(|it| it.newest_root().max(it.newest_block())).max();
+    let by_healing = holdings().filter_map(|it| it.newest_root()).max();
+    let (Some(by_blocks), Some(by_healing)) = (by_blocks, by_healing) else { return false };
+    by_healing.min(newest).saturating_sub(by_blocks) > PATIENCE_ROOTS.into()
 }
