@@ -16,9 +16,10 @@ Blocks were replayed over such a heal for good.
 A submitted block is now provisional there, until the next one is built on it. If the next is built on another, it is taken back first. That needs room for one block only. A complete node refuses a wrong root at once, so
 the validators build nothing on such a block. It is on trial until its last write, so that no crash leaves a part of it.
 
-Two things are left to a peer's heal:
+Three things are left to a peer's heal:
 
 - A block that does not fit on the disk is replayed for good, and so is one that a later heal or a full disk needs the room of. To refuse it would stop a network whose nodes are all in such a heal.
+- So are blocks that come from a peer. A block with a wrong root is not passed on, so that takes a peer that got it elsewhere and means harm.
 - So is a block that the validators have built on, though the network went on with another. They have then signed two histories. No node can undo every such branch: its blocks may replace all of the state, and
   the state before them does not fit beside that.
 
