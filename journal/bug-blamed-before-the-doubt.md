@@ -1,6 +1,6 @@
 # The first two peers that contradicted a node's own mistake stayed blamed
 
-Fixed, where the mistake can be proven. Where it cannot, it is [open](bug-blamed-without-a-proof.md).
+Fixed. A flipped bit [now gets nobody blamed at all](bug-blamed-without-a-proof.md), so this is for a hash that is wholly wrong.
 
 ## How it showed
 
@@ -24,5 +24,5 @@ The peers are still disconnected until the proof, and the count of lies keeps th
 
 ## Test
 
-`no_peer_stays_blamed_for_a_true_answer_to_a_hash_that_was_wrong_in_our_memory` in `crates/sync/tests/traps/healing.rs` flips a bit. The earlier test had its peers lie instead, and is now
+`no_peer_stays_blamed_for_a_true_answer_to_a_hash_that_was_wrong_in_our_memory` in `crates/sync/tests/traps/healing.rs` flips every bit of a hash. The earlier test had its peers lie instead, and is now
 `liars_who_agree_can_make_a_node_doubt_itself_but_stay_blamed`. `a_peer_that_is_pardoned_gets_a_slot_again_at_once_and_other_liars_still_wait` is the peer manager's.

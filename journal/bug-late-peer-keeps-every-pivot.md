@@ -1,6 +1,6 @@
 # One peer that served each pivot late kept a node from ever being synced
 
-Fixed.
+Fixed. The late peer's share of the pivots [has grown since](bug-turns-starve-a-slow-peer.md).
 
 ## How it showed
 

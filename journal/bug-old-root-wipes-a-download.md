@@ -1,6 +1,6 @@
 # After a restart, one very old root wiped a download
 
-Fixed.
+Fixed. With `--roll-forward never` that [took a second fix](bug-no-floor-without-rolling.md).
 
 ## How it showed
 
@@ -23,8 +23,7 @@ and it fetches again only what those blocks changed.
 
 ## Cost
 
-While the chain stands still, a restarted download waits: under a root source until the chain goes on, and with `--roll-forward never` for a window.
-In that last case it is still lost if for all that time its only peers show a very old root.
+While the chain stands still, a restarted download waits under a root source, until the chain goes on.
 
 ## Test
 

@@ -360,6 +360,10 @@ impl Engine {
     fn accept(&mut self, reply: &Reply, verdict: Verdict) {
         let (Some(syncer), assignment) = (&mut self.syncer, reply.assignment()) else { return };
         match (verdict, &assignment.task) {
+            (Verdict::OwnFault, _) => {
+                tracing::warn!("a hash was damaged in our own memory; healing again from the root");
+                syncer.start_afresh();
+            }
             (Verdict::Lie(_), _) if self.pardons.was_mistaken(assignment) => {}
             (Verdict::Lie(forgery), task) => {
                 let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);

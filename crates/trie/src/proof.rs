@@ -8,7 +8,11 @@ use alloy_primitives::{B256, Bytes};
 
 use crate::{EMPTY_ROOT, Kind, Malformed, Node, NodeRef, Path, Span, Subtree, keccak_all};
 
-/// Why a reply proves nothing. Against a root that the peer was asked for, each is a lie.
+/// A hash is a near miss of another if they differ in no more bytes than this, which is a word of memory.
+/// To find data whose hash is that near to a given one takes about 2^168 tries.
+const NEAR_BYTES: usize = 8;
+
+/// Why a reply proves nothing. Against a root that the peer was asked for, each but the last is a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Forgery {
     /// Keys are out of order, repeated, or before the origin.
@@ -26,6 +30,15 @@ pub enum Forgery {
     /// The data does not hash to the trusted root.
     #[error("the data does not match the root")]
     Mismatch,
+    /// The data hashes to nearly the trusted hash. No peer can bring that about, so our copy of that hash is damaged.
+    #[error("the hash that the data was checked against is damaged")]
+    NearMiss,
+}
+
+/// Fails if `found`, which has been hashed from a peer's data, is a near miss of the `trusted` hash.
+pub(crate) fn check_near_miss(found: &B256, trusted: &B256) -> Result<(), Forgery> {
+    let differing = found.iter().zip(trusted).filter(|(a, b)| a != b).count();
+    if (1..=NEAR_BYTES).contains(&differing) { Err(Forgery::NearMiss) } else { Ok(()) }
 }
 
 impl From<Malformed> for Forgery {
@@ -98,6 +111,7 @@ impl<'a> Proof<'a> {
     pub(crate) fn outside(&self, root: B256, span: &Span) -> Result<Outside, Forgery> {
         let mut outside = Outside::default();
         if !self.nodes.is_empty() && root != EMPTY_ROOT {
+            self.hashes.iter().try_for_each(|hash| check_near_miss(hash, &root))?;
             self.walk(Path::ROOT, root.into(), span, &mut outside)?;
         }
         Ok(outside)

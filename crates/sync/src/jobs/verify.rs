@@ -1,12 +1,12 @@
 //! Verifying a reply against its request. This is where hashing happens, off the engine's thread.
 //!
-//! A peer that lied ([`Verdict::Lie`]) stays apart from one that lacks the data
-//! ([`Verdict::Refusal`]). The store is not read, so nothing here can fail by our own fault.
+//! A peer that lied ([`Verdict::Lie`]) stays apart from one that lacks the data ([`Verdict::Refusal`]),
+//! and from a fault in our own memory ([`Verdict::OwnFault`]). The store is not read.
 
 use std::sync::Arc;
 
 use alloy_primitives::map::B256Set;
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::{Forgery, Proven, keccak_all, verify_accounts, verify_storage};
@@ -27,7 +27,7 @@ pub struct Verify {
     id: u64,
     assignment: Arc<Assignment>,
     /// The nodes that the request said we have, and that the reply's proof may therefore lack.
-    known: Vec<Bytes>,
+    known: Vec<(B256, Bytes)>,
     reply: Raw,
     chain: ChainReader,
 }
@@ -45,6 +45,8 @@ pub struct Verified {
 #[derive(Debug)]
 pub(crate) enum Verdict {
     Lie(Forgery),
+    /// A hash or a node that it was checked against has been damaged in our memory.
+    OwnFault,
     /// The peer says that it lacks the root, the code or the blocks.
     Refusal,
     /// Ranges or code.
@@ -61,7 +63,7 @@ impl Verify {
     pub(crate) fn new(
         id: u64,
         assignment: Arc<Assignment>,
-        known: Vec<Bytes>,
+        known: Vec<(B256, Bytes)>,
         reply: Raw,
         chain: ChainReader,
     ) -> Self {
@@ -82,8 +84,18 @@ impl Verify {
             let proof = self.complete_proof(&mut reply);
             Ok((self.verify(reply)?, proof))
         };
-        let (verdict, proof) = verified().unwrap_or_else(|lie| (Verdict::Lie(lie), Vec::new()));
+        let (verdict, proof) = verified().unwrap_or_else(|why| (self.judge(why), Vec::new()));
         Verified { id: self.id, verdict, proof }
+    }
+
+    /// Whose fault it is that the reply does not verify.
+    fn judge(&self, why: Forgery) -> Verdict {
+        let is_damaged = |(hash, node): &(B256, Bytes)| keccak256(node) != *hash;
+        if why == Forgery::NearMiss || self.known.iter().any(is_damaged) {
+            Verdict::OwnFault
+        } else {
+            Verdict::Lie(why)
+        }
     }
 
     /// Puts back the nodes that a range's proof has left out, and returns all of its nodes with their
@@ -93,7 +105,7 @@ impl Verify {
         else {
             return Vec::new();
         };
-        for node in &self.known {
+        for (_, node) in &self.known {
             if !proof.is_empty() && !proof.contains(node) {
                 proof.push(node.clone());
             }
@@ -166,7 +178,7 @@ impl Verdict {
     /// The size of what it proves.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Lie(_) | Self::Refusal | Self::Guessed(_) => 0,
+            Self::Lie(_) | Self::OwnFault | Self::Refusal | Self::Guessed(_) => 0,
             Self::Proven(proven) => proven.bytes(),
             Self::Healed(reply) => reply.bytes,
             Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
@@ -203,8 +215,6 @@ impl Verdict {
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::keccak256;
-
     use super::*;
 
     #[test]

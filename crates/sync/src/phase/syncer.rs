@@ -82,8 +82,7 @@ pub(crate) struct Syncer {
     mode: Mode,
     snap: SnapSync,
     pivot: PivotSelector,
-    /// Present unless rolling forward is switched off.
-    roller: Option<Roller>,
+    roller: Roller,
     /// The number of the last write of blocks that roll the store forward.
     last_roll_write: u64,
     fetcher: Fetcher,
@@ -116,8 +115,7 @@ impl Syncer {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config.max_debts),
             pivot,
-            roller: rolls
-                .then(|| Roller::resume(&config.network, held.next_block.map(|it| it.number))),
+            roller: Roller::resume(&config.network, held.next_block.map(|it| it.number), rolls),
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions,
@@ -273,6 +271,11 @@ impl Syncer {
         connected: &BTreeSet<Subnet>,
     ) -> bool {
         self.snap.on_forgery(task, subnet, connected)
+    }
+
+    /// See [`SnapSync::start_afresh`].
+    pub(crate) fn start_afresh(&mut self) {
+        self.snap.start_afresh();
     }
 
     /// Writes what is still needed of verified ranges or code. Returns whether any was.
@@ -482,8 +485,8 @@ impl Syncer {
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
         let root = self.snap.settled_root(&self.backlog)?;
         // Blocks can leave a root as it was. Under an earlier header they would be fetched again.
-        let roller = self.roller.as_ref().filter(|_| self.follower.tip().is_none());
-        let lowest = lowest.max(roller.map_or(0, Roller::applied_to));
+        let has_tip = self.follower.tip().is_some();
+        let lowest = if has_tip { lowest } else { lowest.max(self.roller.applied_to()) };
         // A tip from the disk may be of a chain that was given up, and the base is then still needed.
         let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
         let mut headers = chain.headers().with_root(root).into_iter().chain(tip);
@@ -521,7 +524,7 @@ impl Syncer {
         if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
             self.write(write, now);
         }
-        self.reset_roller();
+        self.roller.reset();
         self.follower.on_replaying(last);
         self.write(NewWrite { change, bytes: 0, pivot: None }, now);
         self.mode = Mode::Replaying;
@@ -534,7 +537,7 @@ impl Syncer {
         let pivot = self.pivot.select(PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
-            rolled_to: self.roller.as_ref().map_or(0, Roller::applied_to),
+            rolled_to: self.roller.applied_to(),
             healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
@@ -571,18 +574,18 @@ impl Syncer {
     /// The number of the pivot, if a store that rolls forward has only healing left. The blocks after it
     /// are needed next, and a heal seldom fills the link.
     fn healing_pivot(&self) -> Option<u64> {
-        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_some())?;
+        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_on())?;
         Some(pivot.number)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
     fn may_advance_pivot(&self, lead_bytes: f64, context: Context<'_>) -> bool {
-        let (Some(roller), Some(pivot)) = (&self.roller, self.snap.pivot()) else { return false };
+        let Some(pivot) = self.snap.pivot().filter(|_| self.roller.is_on()) else { return false };
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
-        let roll_bytes = context.peers.total_rate() * roller.last_time().as_secs_f64();
+        let roll_bytes = context.peers.total_rate() * self.roller.last_time().as_secs_f64();
         let is_old = context.chain.headers().is_old(pivot.number);
-        roller.has_reached(pivot.number)
+        self.roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
             && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
             && first_block_offered(next, context) == Some(next)
@@ -591,7 +594,7 @@ impl Syncer {
     /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.
     fn roll_forward(&mut self, lead_bytes: f64, context: Context<'_>) -> Option<Range<u64>> {
         let Context { chain, requests, now, .. } = context;
-        let (roller, pivot) = (self.roller.as_mut()?, self.snap.pivot()?.number);
+        let pivot = self.snap.pivot()?.number;
         // Blocks that arrive meanwhile are applied together, and no more are fetched than can be.
         if !self.backlog.is_written(self.last_roll_write) {
             return Some(self.fetcher.wanted());
@@ -600,7 +603,7 @@ impl Syncer {
             matches!(assignment.task, Task::AccountRange(_) | Task::StorageRanges { .. })
                 && assignment.pivot.number < pivot
         };
-        let roll = roller.advance(RollInputs {
+        let roll = self.roller.advance(RollInputs {
             pivot,
             blocks: chain.blocks(),
             oldest_block: chain.headers().oldest_number(),
@@ -628,12 +631,6 @@ impl Syncer {
         }
     }
 
-    fn reset_roller(&mut self) {
-        if let Some(roller) = &mut self.roller {
-            roller.reset();
-        }
-    }
-
     fn declare(&mut self, header: TrustedHeader, context: Context<'_>) {
         let age = Duration::from_millis(context.unix_ms.saturating_sub(header.timestamp_ms));
         self.snap.on_healed_at(age.div_duration_f64(self.freshness.0));
@@ -644,7 +641,7 @@ impl Syncer {
     fn commit(&mut self, change: Change, now: Duration) {
         assert!(!self.backlog.is_writing(), "a commit must see every earlier write");
         self.snap.cancel();
-        self.reset_roller();
+        self.roller.reset();
         let was_complete = matches!(self.mode, Mode::Complete(_));
         self.write(NewWrite { change, bytes: 0, pivot: None }, now);
         self.mode = Mode::Committing { was_complete };

@@ -18,8 +18,9 @@ const FIRST_PIVOTS: u32 = 16;
 /// A late peer that connects afterwards is waited for again within this many.
 const MAX_PIVOTS: u32 = 256;
 
-/// The plain vote gets a turn after this many pivots that were served and brought no fresh root. Heals from a
-/// slow and honest peer get shorter one by one, and need a few in a row.
+/// The plain vote gets its first turn after this many pivots that were served and brought no fresh root, and each
+/// later one after as many more again. Heals from a slow and honest peer get shorter one by one, and the longer
+/// a turn has put them back, the more of them it takes in a row.
 const FRUITLESS_PER_TURN: u32 = 4;
 
 /// The current wait, and what the earlier ones have shown.
@@ -30,7 +31,9 @@ pub(super) struct Waits {
     /// For how many pivots waiting was last given up, and how many of those are left.
     given_up_for: u32,
     pivots_left: u32,
-    /// How many pivots have been served without bringing a fresh root, since the last that did.
+    /// How many turns the plain vote has had since a heal last ended at a fresh root, and how many pivots
+    /// have been served without bringing one since then, or since the last turn began.
+    turns: u32,
     fruitless: u32,
     /// For how many more pivots the plain vote has its turn.
     turn_left: u32,
@@ -73,17 +76,50 @@ impl Waits {
     /// Notes that a heal has ended, and whether its root `is_fresh`.
     pub(super) fn on_healed(&mut self, is_fresh: bool) {
         if is_fresh {
+            self.turns = 0;
             self.fruitless = 0;
+        } else if self.is_votes_turn() {
+            self.turn_left -= 1;
         } else {
             self.on_fruitless();
         }
     }
 
     fn on_fruitless(&mut self) {
-        self.fruitless = self.fruitless.saturating_add(1);
-        if self.fruitless.is_multiple_of(FRUITLESS_PER_TURN) {
-            let turns = self.fruitless / FRUITLESS_PER_TURN;
-            self.turn_left = turns.saturating_mul(FIRST_PIVOTS).min(MAX_PIVOTS);
+        self.fruitless += 1;
+        if self.fruitless / FRUITLESS_PER_TURN > self.turns {
+            self.turns += 1;
+            self.fruitless = 0;
+            self.turn_left = (self.turns * FIRST_PIVOTS).min(MAX_PIVOTS);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_peer_whose_heals_need_ten_in_a_row_to_become_fresh_gets_them() {
+        let (mut waits, peers) = (Waits::default(), Peers::new(usize::MAX));
+        let mut heals_in_a_row = || {
+            let mut heals = 0;
+            while !waits.is_votes_turn() {
+                waits.on_healed(false);
+                heals += 1;
+            }
+            while waits.is_votes_turn() {
+                waits.on_left(Pivot::default(), &peers);
+            }
+            heals
+        };
+        assert_eq!([(); 3].map(|()| heals_in_a_row()), [4, 8, 12]);
+    }
+
+    #[test]
+    fn a_turn_of_the_vote_ends_even_if_each_of_its_heals_gets_to_a_stale_root() {
+        let mut waits = Waits::default();
+        (0..FRUITLESS_PER_TURN + FIRST_PIVOTS).for_each(|_| waits.on_healed(false));
+        assert!(!waits.is_votes_turn());
     }
 }

@@ -36,9 +36,9 @@ impl ProofCache {
         }
     }
 
-    /// The nodes that the proof for `assignment` starts with, as far as they are here. There are none
-    /// for a batch of trees, since any of them may be the one that has the proof.
-    pub(super) fn known(&self, assignment: &Assignment) -> Vec<Bytes> {
+    /// The nodes that the proof for `assignment` starts with, as far as they are here, each with
+    /// its hash. There are none for a batch of trees, since any of them may be the one that has the proof.
+    pub(super) fn known(&self, assignment: &Assignment) -> Vec<(B256, Bytes)> {
         match &assignment.task {
             Task::AccountRange(span) => {
                 self.path(Kind::Account, assignment.pivot.root, &span.first)
@@ -51,12 +51,12 @@ impl ProofCache {
     }
 
     /// The nodes from `root` towards `key`, up to the first that is missing or embedded.
-    fn path(&self, kind: Kind, root: B256, key: &B256) -> Vec<Bytes> {
+    fn path(&self, kind: Kind, root: B256, key: &B256) -> Vec<(B256, Bytes)> {
         let (mut nodes, mut next) = (Vec::new(), Some((Path::ROOT, root)));
         while let Some((path, hash)) = next.take()
             && let Some(node) = self.newer.get(&hash).or_else(|| self.older.get(&hash))
         {
-            nodes.push(node.clone());
+            nodes.push((hash, node.clone()));
             if let Ok(Node::Inner(children)) = Node::decode(kind, path, node) {
                 let child = children.into_iter().find(|(at, _)| at.covers(key));
                 next = child.and_then(|(at, child)| Some((at, child.as_slice().try_into().ok()?)));

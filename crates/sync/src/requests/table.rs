@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use larkspur_wire::{PeerId, Raw};
 
 use super::attempts::AttemptId;
@@ -22,7 +22,7 @@ pub(super) struct Request {
     pub attempt: AttemptId,
     pub assignment: Arc<Assignment>,
     /// The nodes that the peer may leave out of its proof.
-    pub known: Vec<Bytes>,
+    pub known: Vec<(B256, Bytes)>,
     /// A larger reply is a lie.
     pub max_reply_bytes: usize,
     pub sent: Duration,

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Network, ValidatorHistory};
+use larkspur_trie::{Leaves, Span};
 use larkspur_wire::{Class, Encoding, PeerId, Response, Subnet};
 
 use super::{REPLY_TIMEOUT, Scheduler};
@@ -17,18 +18,22 @@ use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 
 const CODE_BYTES: usize = 50_000;
 
-/// One code that is wanted for ever.
-struct OneCode {
+/// One task that is wanted for ever.
+struct OneTask {
+    task: fn() -> Task,
     is_free: bool,
 }
 
-impl TaskSource for OneCode {
+impl TaskSource for OneTask {
     fn is_hurried(&self) -> bool {
-        false
+        matches!((self.task)(), Task::Guesses { .. })
     }
 
     fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let task = Task::ByteCodes(vec![B256::ZERO]);
+        if self.is_hurried() && !peer.takes_guesses {
+            return None;
+        }
+        let task = (self.task)();
         let assignment = Assignment::new(task, Pivot::default(), CODE_BYTES, CODE_BYTES);
         (peer.roots.is_some() && std::mem::take(&mut self.is_free)).then_some(assignment)
     }
@@ -52,7 +57,7 @@ type Sent = (PeerId, u64);
 struct Bench {
     scheduler: Scheduler,
     peers: Peers,
-    work: OneCode,
+    work: OneTask,
     now: Duration,
     stalls: Vec<PeerId>,
 }
@@ -70,7 +75,7 @@ impl Bench {
         let config = Config { seed, ..Config::new(network) };
         let chain = Chain::new(&config, ValidatorHistory::new(config.network.clone()));
         let scheduler = Scheduler::new(&config, chain.reader().clone());
-        let work = OneCode { is_free: true };
+        let work = OneTask { task: || Task::ByteCodes(vec![B256::ZERO]), is_free: true };
         Self { scheduler, peers, work, now: Duration::ZERO, stalls: Vec::new() }
     }
 
@@ -204,4 +209,47 @@ fn a_reply_waits_unverified_while_the_backlog_has_no_room_for_it() {
     let empty = Backlog::new(2 * CODE_BYTES, TICK).usage();
     assert!(bench.scheduler.next_to_verify(empty.plus(CODE_BYTES + 1)).is_none());
     assert!(bench.scheduler.next_to_verify(empty.plus(CODE_BYTES / 2)).is_some());
+}
+
+#[test]
+fn a_peer_that_was_late_with_guesses_does_not_get_the_next_ones_by_being_quick_with_all_else() {
+    let mut bench = Bench::with_peers(2);
+    bench.work.task = || Task::Guesses { pass: 1, places: Vec::new() };
+    for (peer, rate) in [(0, 1e6), (1, 1e5)] {
+        bench.measure(peer, rate);
+        bench.peers[peer].on_answer(CODE_BYTES, 0, bench.now);
+    }
+    bench.now = Duration::from_secs(1);
+    let [late @ (0, _)] = bench.next_round()[..] else { panic!("rank has no say") };
+    let [prompt] = bench.next_round()[..] else { panic!() };
+    bench.refuse(late);
+    bench.refuse(prompt);
+    for _ in 0..50 {
+        bench.peers[0].pace_mut().on_reply(bench.now, bench.now);
+    }
+    assert_eq!(bench.next_round()[0].0, 1);
+}
+
+#[test]
+fn a_node_that_is_damaged_in_the_cache_of_proofs_gets_no_peer_blamed_and_is_dropped() {
+    let mut bench = Bench::with_peers(1);
+    bench.work.task = || Task::AccountRange(Span::ALL);
+    bench.scheduler.remember_proof(vec![(Pivot::default().root, Bytes::from([0xc0]))]);
+    let mut verdict_of_a_proof_without_its_top = || {
+        let (peer, id) = bench.next_round()[0];
+        let response = Response::AccountRange {
+            accounts: Leaves::default(),
+            inline: Vec::new(),
+            slots: Leaves::default(),
+            proof: vec![Bytes::from([0xc2, 0x20, 0x01])],
+        };
+        let raw = response.encode(id, Encoding::Snap);
+        bench.scheduler.on_reply((peer, &mut bench.peers[peer]), id, raw, bench.now).unwrap();
+        let job = bench.scheduler.next_to_verify(Backlog::new(1, TICK).usage()).unwrap();
+        let verdict = job.run().verdict;
+        bench.scheduler.on_verified(id, &verdict, &mut bench.peers, bench.now).unwrap();
+        verdict
+    };
+    assert!(matches!(verdict_of_a_proof_without_its_top(), Verdict::OwnFault));
+    assert!(matches!(verdict_of_a_proof_without_its_top(), Verdict::Lie(_)));
 }

@@ -369,17 +369,23 @@ impl SnapSync {
     }
 
     /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
-    /// likely ours. Nothing that was learnt below the pivot's root is then relied on again, except
-    /// what is in the store, which the next pass compares anyway.
+    /// likely ours, in which case it starts afresh.
     pub(crate) fn on_forgery(
         &mut self,
         task: &Task,
         subnet: Subnet,
         connected: &BTreeSet<Subnet>,
     ) -> bool {
-        if !self.doubt.on_forgery(task, subnet, connected) {
-            return false;
+        let is_ours = self.doubt.on_forgery(task, subnet, connected);
+        if is_ours {
+            self.start_afresh();
         }
+        is_ours
+    }
+
+    /// Stops relying on anything that was learnt below the pivot's root, except what is in the store,
+    /// which the next pass compares anyway.
+    pub(crate) fn start_afresh(&mut self) {
         // The leaves that wait for their write are as much in doubt, and are dropped with the pass.
         self.heal.stop(&mut self.debts);
         self.heal.forget();
@@ -387,7 +393,6 @@ impl SnapSync {
         self.doubts_debts = true;
         self.has_unconfirmed = true;
         self.has_stale = self.stored_bytes > 0;
-        true
     }
 
     /// Starts, continues or ends a heal pass, and returns the write of the leaves that it has

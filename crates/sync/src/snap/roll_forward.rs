@@ -24,6 +24,9 @@ const STALL: Duration = Duration::from_secs(3);
 /// How far a partial download has been rolled forward.
 #[derive(Debug)]
 pub(crate) struct Roller {
+    /// Whether blocks are applied. If not, it only has the first pivot noted in the store, as the
+    /// floor of a download that is resumed.
+    is_on: bool,
     /// The longest that a heal waits for a roll: half of the window, which leaves it the other half.
     patience: Duration,
     /// The first block that the stored leaves may lack, once there has been a pivot.
@@ -73,8 +76,9 @@ pub(crate) enum Roll {
 
 impl Roller {
     /// Carries on from the `next_block` that the store has noted.
-    pub(crate) fn resume(network: &Network, next_block: Option<u64>) -> Self {
+    pub(crate) fn resume(network: &Network, next_block: Option<u64>, is_on: bool) -> Self {
         Self {
+            is_on,
             patience: network.root_interval * network.retained_roots / 2,
             next_block,
             applied_to: next_block.map_or(0, |next| next.saturating_sub(1)),
@@ -83,6 +87,10 @@ impl Roller {
             began_at: None,
             last_time: Duration::ZERO,
         }
+    }
+
+    pub(crate) fn is_on(&self) -> bool {
+        self.is_on
     }
 
     /// Forgets how far it had come, once the store is complete.
@@ -129,7 +137,7 @@ impl Roller {
         // After a long outage most blocks have expired. A heal must then visit nearly all that the
         // others change anyway.
         let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block);
-        if next >= end || are_most_gone {
+        if !self.is_on || next >= end || are_most_gone {
             return self.finish(end, now);
         }
         self.began_at.get_or_insert(now);
@@ -200,7 +208,7 @@ mod tests {
         fn new() -> Self {
             let network = Network::parse("id = 1\nroot_interval = '1s'\nretained_roots = 128");
             Self {
-                roller: Roller::resume(&network.unwrap(), Some(111)),
+                roller: Roller::resume(&network.unwrap(), Some(111), true),
                 blocks: Blocks::default(),
                 oldest_block: 10,
                 is_old: false,

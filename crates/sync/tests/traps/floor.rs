@@ -299,8 +299,12 @@ fn a_download_without_blocks_that_restarts_beside_a_peer_with_a_very_old_root_is
     joiner.disconnect(0);
     joiner.crash();
     meet_peer_at(&mut joiner, &mut chain, 0);
+    let window = chain.network.root_interval * chain.network.retained_roots;
+    joiner.run_for(&chain, window * 2, |_| true);
     assert!(joiner.has_all_leaves(&chain));
-    meet_peer_at(&mut joiner, &mut chain, 1);
+    chain.unix_ms = joiner.unix_ms;
+    chain.change(|_| {});
+    meet_peer_at(&mut joiner, &mut chain, 2);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
 
@@ -316,10 +320,6 @@ fn a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next
         joiner.run_for(&chain, A_WHILE, Exchange::without_code);
 
         joiner.crash();
-        if joiner.store().next_block().is_none() {
-            let window = chain.network.root_interval * chain.network.retained_roots;
-            joiner.run_for(&chain, window, |_| true);
-        }
         joiner.finish(&chain);
         chain.unix_ms = joiner.unix_ms;
         chain.change_every(2);

@@ -310,8 +310,8 @@ fn liars_who_agree_can_make_a_node_doubt_itself_but_stay_blamed() {
     assert_eq!(liars(&joiner), 2);
 }
 
-/// Flips a bit in the hash of the first node at `depth` that a heal asks for.
-fn flip_a_bit(joiner: &mut Joiner, chain: &Chain, depth: usize) {
+/// Flips these `bits` in the hash of the first node at `depth` that a heal asks for.
+fn flip(joiner: &mut Joiner, chain: &Chain, depth: usize, bits: B256) {
     let mut is_flipped = false;
     while !is_flipped {
         joiner.held_sketches = Some(Vec::new());
@@ -321,7 +321,7 @@ fn flip_a_bit(joiner: &mut Joiner, chain: &Chain, depth: usize) {
             let mut sketches = sketch.run(&joiner.store().reader()).unwrap();
             let target = &mut sketches.targets[0];
             if target.path.depth() == depth && !is_flipped {
-                target.node = (target.node.hash() ^ B256::with_last_byte(1)).into();
+                target.node = (target.node.hash() ^ bits).into();
                 is_flipped = true;
             }
             joiner.handle(Event::Sketched(sketches));
@@ -336,25 +336,27 @@ fn no_peer_stays_blamed_for_a_true_answer_to_a_hash_that_was_wrong_in_our_memory
         let mut joiner = Joiner::with(&chain, peers, |config| config.packed = false);
         joiner.finish(&chain);
         chain.change_every(10);
-        flip_a_bit(&mut joiner, &chain, depth);
+        flip(&mut joiner, &chain, depth, B256::repeat_byte(0xff));
         joiner.finish_with(&chain, |_| true);
-        assert!(joiner.has_judged(Reputation::Liar), "the flipped bit did no harm");
+        assert!(joiner.has_judged(Reputation::Liar), "the wrong hash did no harm");
         assert_eq!(liars(&joiner), 0, "peers stay blamed");
     }
 }
 
-/// Another root may have another hash in that place, so the proof cannot be had any more.
 #[test]
-#[should_panic(expected = "stays blamed")]
-fn known_issue_no_peer_stays_blamed_for_our_wrong_hash_if_the_pivot_moves_before_the_doubt() {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::with(&chain, 3, |config| config.packed = false);
-    joiner.finish(&chain);
-    chain.change_every(10);
-    flip_a_bit(&mut joiner, &chain, 0);
-    joiner.run(&chain, |_| true, |joiner| liars(joiner) > 0);
-    chain.change_every(10);
-    chain.window = 2..=2;
-    joiner.finish_with(&chain, |_| true);
-    assert_eq!(liars(&joiner), 0, "a peer stays blamed");
+fn no_peer_is_blamed_for_a_flipped_bit_of_ours_even_if_the_pivot_moves_at_once() {
+    let passes = |joiner: &Joiner| joiner.engine.report().progress.heal_passes;
+    for (packed, peers, depth) in [(false, 3, 0), (false, 1, 1), (true, 3, 0), (true, 8, 1)] {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, peers, |config| config.packed = packed);
+        joiner.finish(&chain);
+        chain.change_every(10);
+        flip(&mut joiner, &chain, depth, B256::with_last_byte(1));
+        let before = passes(&joiner);
+        joiner.run(&chain, |_| true, |joiner| liars(joiner) > 0 || passes(joiner) > before);
+        chain.change_every(10);
+        chain.window = 2..=2;
+        joiner.finish_with(&chain, |_| true);
+        assert!(!joiner.has_judged(Reputation::Liar), "a peer was blamed");
+    }
 }

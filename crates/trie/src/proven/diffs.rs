@@ -3,6 +3,7 @@
 use super::{ProvenDiff, ProvenNode, Target};
 use crate::diff::{fingerprint, inner_paths, top_node, under};
 use crate::path::precedes;
+use crate::proof::check_near_miss;
 use crate::{
     Diff, Entry, Fingerprints, Forgery, Hasher, Kind, Leaves, NodeRef, Parts, Path, Subtree,
 };
@@ -68,6 +69,9 @@ impl<'a> DiffVerifier<'a> {
         let mut tops = (0..).map(|tree| hashed.top(tree));
         let verify = |PendingDiff { target, contents, replaced, says_same }| {
             let top = tops.next().flatten();
+            if let Some(top) = top {
+                check_near_miss(&top.hash(), &target.node.hash())?;
+            }
             if replaced.into_iter().any(|ours| tops.next().flatten() == Some(ours)) {
                 Err(Forgery::Surplus)
             } else if top.is_some_and(|top| top.hash() == target.node.hash()) {

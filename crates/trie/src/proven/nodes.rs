@@ -4,6 +4,7 @@ use alloy_primitives::Bytes;
 use alloy_primitives::map::B256Map;
 
 use super::{ProvenDiff, ProvenNode, Target};
+use crate::proof::check_near_miss;
 use crate::{Forgery, Kind, Node, NodeRef, Path, keccak_all};
 
 /// The nodes of a `TrieNodes` reply. They are found by hash, since servers differ in how they leave
@@ -44,6 +45,8 @@ impl Target {
         nodes: &mut NodeSet<'_>,
     ) -> Result<Option<ProvenDiff>, Forgery> {
         let Some(top) = nodes.open(self.tree.kind(), self.path, &self.node)? else {
+            let trusted = self.node.hash();
+            nodes.by_hash.keys().try_for_each(|hash| check_near_miss(hash, &trusted))?;
             return Ok(None);
         };
         let mut proven = ProvenNode::default();

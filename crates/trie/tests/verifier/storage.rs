@@ -57,6 +57,23 @@ fn whole_trees_need_no_proof_and_only_the_last_may_be_partial() {
 }
 
 #[test]
+fn a_true_tree_is_no_lie_if_up_to_a_word_of_our_copy_of_its_root_is_damaged() {
+    let [a, b, _] = contracts();
+    let part = b.reply(Span::ALL, 150);
+    let verify = |damaged_bytes: usize, mut root: B256, trees: &[&[Leaf]], proof: &[Bytes]| {
+        root[..damaged_bytes].iter_mut().for_each(|byte| *byte ^= 1);
+        let asked = [(account_key(1), root), (account_key(2), b.root)];
+        let (slots, counts) = joined(trees);
+        verify_storage(&asked, Span::ALL, slots, &counts, proof).unwrap_err() == Forgery::NearMiss
+    };
+    for (bytes, is_ours) in [(1, true), (8, true), (9, false)] {
+        assert_eq!(verify(bytes, a.root, &[&a.leaves], &[]), is_ours);
+        assert_eq!(verify(bytes, a.root, &[&a.leaves, &b.leaves], &[]), is_ours);
+        assert_eq!(verify(bytes, b.root, &[&part.leaves], &part.proof), is_ours);
+    }
+}
+
+#[test]
 fn a_tree_in_the_place_of_another_or_claimed_to_be_empty_is_not_accepted() {
     let [a, _, c] = contracts();
     assert_eq!(batch(Span::ALL, &[&c.leaves], &[]), Err(Forgery::Mismatch));
