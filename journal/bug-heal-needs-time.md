@@ -1,6 +1,6 @@
 # A node that gets no blocks stayed syncing if its heals were slow beside the chain
 
-Fixed. What is left, where the link is the limit as well, is [open](bug-heal-through-a-thin-link.md).
+Fixed. A hurry [has since come to do more](bug-heal-outlasts-freshness-among-many-peers.md). What is left, where the link is the limit as well, is [open](bug-heal-through-a-thin-link.md).
 
 ## How it showed
 

@@ -1,36 +1,44 @@
-# A node that gets no blocks stays syncing if a heal takes longer than a root is fresh
+# A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh
 
 Open.
 
 ## How it showed
 
-In seed 1000000001074 two nodes heal by snap/1's trie nodes. One peer is of use: it sends 32.2 kB a second, is 213 ms away, and has each root 786 ms late.
-Roots are 504 ms apart, and fresh for eight intervals. The nodes do not stay synced. No wrong answer is given. Seed 1000030013144 is like it, with one node and a link of 31 kB a second.
+In seed 1000000001074 two nodes heal by snap/1's trie nodes. One peer is of use: it sends each of them 32.2 kB a second, is 213 ms away, and has each root 786 ms late.
+Roots are 504 ms apart, and fresh for eight intervals. The simulator asks that both be synced at three roots in a row, and they are not. No wrong answer is given.
+
+Seed 1000030013144 was like it, and passes now.
 
 ## Cause
 
-These are the trie nodes that change in that chain, without code and without new storage trees. Each is the mean of 295 samples.
+For three roots in a row, a heal must end within six intervals of its root. The peer's lag takes 1.6 of those, which leaves 2.2 s: ten round trips and no bytes, or 72 kB and no round trip.
+In the traces a pass receives 35 to 70 kB. Its longest chain has about twelve nodes, each of which only its parent names: down a clump of accounts, and then down a clump of slots.
 
-| roots | bytes | for two nodes, as a share of what the link sends meanwhile |
-|--:|--:|--:|
-| 1 | 11,963 | 147% |
-| 2 | 19,645 | 121% |
-| 4 | 32,422 | 100% |
-| 6 | 43,308 | 89% |
-| 8 | 53,320 | 82% |
+**What no protocol can do.** A root cannot be complete sooner than the peer's lag, half a round trip, and the time that the link takes for the leaves that have changed. Where that is longer than a root is fresh,
+or the chain changes leaves faster than all links together carry them, no node can be synced. This seed is not of that kind. The trie nodes that change in one root are 11,963 bytes, which puts that bound under 2.6 intervals.
+To get near it a node would have to know what has changed without asking, which is what a block tells it.
 
-To be synced at three roots in a row, as the simulator asks, a heal must end within six intervals of its root. The peer's lag takes 1.6 of those. Heals of about four roots
-each would need the whole link without a pause, and no byte wasted. But a pass also has about twelve round trips, of 0.42 intervals each, and in most of them little can be asked for.
-
-That shows it to be out of reach at the chain's mean pace, not in every quiet stretch of it.
+**A second cause** is the limit on what a heal may write while the last root stays readable (`Options::heal_bytes`). That is 64 MiB in a real node, and down to 2 kB in the simulator. A node whose heals pass it is
+syncing for the rest of each, however fresh the root at which it ends. In seed 1000060022357 they end at 5.3 intervals on average, and the node is never synced three times in a row.
 
 ## Fix
 
-None. With [fewer round trips](bug-heal-needs-time.md), a root is still 9 to 22 intervals old when it has been healed. With four times the link, both nodes become synced; with twice, or for one node alone, not.
-So the bytes are not the only cause, and the seed is not proven to be impossible.
+None. These are the mean ages of a root when it had been healed, in intervals, in the first two or three minutes of the seed. Two runs of nearly the same code differ by up to one.
 
-Part of the time goes to a slow peer that holds a level up, and to lagging snap/1 peers that refuse the pivot again and again. It was tried to give those no work while a faster peer serves the pivot, and to make guesses again that
-came too early. That took the age to 7 to 13 intervals, which is not enough, and was not kept: a fast bad peer would get a say in who is asked after it.
+| | age | |
+|---|--:|---|
+| before | 12.7 | |
+| [smaller requests, and small trees whole](bug-heal-outlasts-freshness-among-many-peers.md) | 10.6 | Kept. Some heals now end at a fresh root. |
+| and no new work for slow or failing peers while a quick one has some | 8.9 | It leaves honest peers idle, and gained nothing on the links below. |
+| or else 64 requests for a peer whose replies queue | 7.8 | It passed one of four runs. Requests then go out nearly empty, and beside a server that limits their number a join took four times as long, or did not end. |
+| with that, a copy for a prompt peer of what any other holds | 7.4 to 7.8 | It passed three of four runs, after 260 to 340 s, but has the same fault. |
+| or, with that, every node that may differ in storage and deep places | 7.1 | No other of some thirty variants did much better. |
+| or, with that, every node that may differ anywhere | 20.2 | The link is full. |
+
+So round trips can be bought only with bytes that this link does not have, and no variant ended its heals within six intervals more than now and then.
+
+A little room does not make it certain. With twice the rate one run settled after 86 s, and with seven tenths of the round trip after 21 s. But three runs with two thirds of the round trip
+had not settled after a minute, at ages of 7.7 to 8.1. Between the bound and such links, whether a node stays synced depends on how much the next few blocks change.
 
 ## Cost
 

@@ -119,8 +119,12 @@ pub(crate) struct Capacity {
     pub bytes: usize,
     /// A smaller size, for a request that others wait on, such as one level of a heal.
     pub urgent_bytes: usize,
+    /// A smaller one still, for a heal that is in a hurry.
+    pub hurried_bytes: usize,
     /// How much it may be asked for that may not be needed. None, if its link or ours is the limit.
     pub spare_bytes: usize,
+    /// Whether it is asked for diffs in a heal, and not for plain trie nodes.
+    pub sends_diffs: bool,
     /// Whether it is among those to whom guesses are entrusted.
     pub takes_guesses: bool,
 }
@@ -131,6 +135,7 @@ impl Capacity {
         Self {
             bytes: self.bytes.min(bytes),
             urgent_bytes: self.urgent_bytes.min(bytes),
+            hurried_bytes: self.hurried_bytes.min(bytes),
             ..self.clone()
         }
     }

@@ -42,6 +42,9 @@ const MAX_REQUESTS: usize = 12;
 /// measured in narrow levels shows only the round trip, and would have a wide level take several.
 const HURRIED_REQUESTS: usize = 64;
 
+/// The least that a peer is asked for at once in such a heal: a few branches.
+pub(crate) const MIN_HURRIED_BYTES: usize = 2000;
+
 /// Replies that take this many times the round trip have waited behind others.
 const QUEUEING_FACTOR: f64 = 1.5;
 
@@ -123,6 +126,13 @@ impl Pace {
     /// How many bytes of a heal to ask of it at once.
     pub(super) fn heal_bytes(&self) -> usize {
         self.urgent_bytes().min(self.heal_limit_bytes.map_or(usize::MAX, |bytes| bytes as usize))
+    }
+
+    /// The same in a hurry: what it sends in a round trip. Nothing below a node can be asked for
+    /// until the whole reply is in, and the rest of a level may be quicker from others.
+    pub(super) fn hurried_bytes(&self) -> usize {
+        let bytes = self.rate() * self.round_trip.unwrap_or(FIRST_ROUND_TRIP).as_secs_f64();
+        (bytes as usize).max(MIN_HURRIED_BYTES).min(self.heal_bytes())
     }
 
     /// Notes that its answer to a heal had only `bytes`, far fewer than were asked for.

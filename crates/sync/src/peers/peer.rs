@@ -277,7 +277,9 @@ impl Peer {
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.heal_bytes(),
+            hurried_bytes: self.pace.hurried_bytes(),
             spare_bytes: self.spare_bytes(now),
+            sends_diffs: false,
             takes_guesses: false,
         }
     }

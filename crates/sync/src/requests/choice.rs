@@ -8,7 +8,7 @@ use larkspur_wire::PeerId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::peers::{GANG_SHARE, Peer, Peers, quantile};
+use crate::peers::{GANG_SHARE, MIN_HURRIED_BYTES, Peer, Peers, quantile};
 use crate::task::{Assignment, SMALL_REPLY_BYTES, Task};
 
 /// A peer that has not been measured is taken to be an ordinary one, across an ocean on a home
@@ -21,9 +21,10 @@ const ROUND_SECONDS: f64 = 0.5;
 
 /// A peer's place in the queue for new work: the least goes first. It is when the peer would deliver an
 /// urgent request, so that both its round trip and its rate count. Only verified replies improve it.
-pub(super) fn rank(peer: &Peer, now: Duration) -> (bool, Duration) {
+pub(super) fn rank(peer: &Peer, is_hurried: bool, now: Duration) -> (bool, Duration) {
     let proven = peer.has_delivered() && peer.conduct().is_good();
-    (!proven, peer.pace().due(peer.pace().urgent_bytes(), now))
+    let bytes = if is_hurried { MIN_HURRIED_BYTES } else { peer.pace().urgent_bytes() };
+    (!proven, peer.pace().due(bytes, now))
 }
 
 /// Draws one of `candidates` at random, giving each subnet the same chance. Rank plays no part,

@@ -109,7 +109,9 @@ mod tests {
             handovers_from: None,
             bytes: 1,
             urgent_bytes: 1,
+            hurried_bytes: 1,
             spare_bytes: 0,
+            sends_diffs: false,
             takes_guesses: false,
         };
         snap.set_pivot(Some(Pivot { number: 1, root }), &backlog);

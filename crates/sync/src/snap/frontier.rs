@@ -27,6 +27,12 @@ const MAX_SKETCHED: usize = 16_384;
 /// trie is spread over the cores.
 const NODES_PER_JOB: usize = 128;
 
+/// Where every pass starts.
+pub(super) const ROOT: Place = (Tree::Accounts, Path::ROOT);
+
+/// The places of storage sort from this one on, after those of accounts.
+const FIRST_STORAGE: Place = (Tree::Storage(B256::ZERO), Path::ROOT);
+
 /// The open nodes of one heal pass.
 #[derive(Debug, Default)]
 pub(super) struct Frontier {
@@ -57,8 +63,7 @@ impl Frontier {
 
     /// Whether the pass has yet to sketch its first node.
     pub(super) fn is_starting(&self) -> bool {
-        let root = self.open.get(&(Tree::Accounts, Path::ROOT));
-        matches!(root, Some(Open::Unsketched(_)))
+        matches!(self.open.get(&ROOT), Some(Open::Unsketched(_)))
     }
 
     /// The paths of the open nodes of the account tree, in order.
@@ -144,6 +149,18 @@ impl Frontier {
         pop_first(set, most, awaited).into_iter().map(sketched).collect()
     }
 
+    /// Closes the free roots of the storage trees of which we have only a few leaves, and returns their accounts.
+    pub(super) fn close_small_trees(&mut self) -> Vec<B256> {
+        let is_small = |place: &&Place| {
+            place.1 == Path::ROOT && self.sketched(place).is_some_and(|it| it.local.is_of_leaves())
+        };
+        let roots = Vec::from_iter(self.free.range(FIRST_STORAGE..).filter(is_small).copied());
+        for root in &roots {
+            self.close(*root);
+        }
+        roots.into_iter().filter_map(|(tree, _)| tree.account()).collect()
+    }
+
     /// Frees a node that was asked for, unless it has been closed or disputed since.
     pub(super) fn release(&mut self, asked: &HealNode) {
         let place = asked.place();
@@ -173,8 +190,7 @@ impl Frontier {
 /// Removes the first `most` places that are not to be `kept`, counting storage before accounts.
 fn pop_first(places: &mut BTreeSet<Place>, most: usize, kept: &BTreeSet<Place>) -> Vec<Place> {
     let is_taken = |place: &Place| !kept.contains(place);
-    let storage = (Tree::Storage(B256::ZERO), Path::ROOT);
-    let mut first: Vec<_> = places.extract_if(storage.., is_taken).take(most).collect();
-    first.extend(places.extract_if(..storage, is_taken).take(most - first.len()));
+    let mut first: Vec<_> = places.extract_if(FIRST_STORAGE.., is_taken).take(most).collect();
+    first.extend(places.extract_if(..FIRST_STORAGE, is_taken).take(most - first.len()));
     first
 }

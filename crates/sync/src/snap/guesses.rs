@@ -33,6 +33,8 @@ pub(super) struct Guesses {
     differing: BTreeSet<Place>,
     /// The guesses that have not been asked for, parents first.
     waiting: VecDeque<Place>,
+    /// Those that were refused before anyone had served the pass's root.
+    too_early: Vec<Place>,
     /// Those whose answers are awaited. The pass does not ask for these places meanwhile.
     asked: BTreeSet<Place>,
     /// The answers by their hashes, each with who sent it. Nothing else is known of them.
@@ -94,11 +96,23 @@ impl Guesses {
         &self.asked
     }
 
-    /// Stops waiting for `places`. A guess is made only once.
+    /// Stops waiting for `places`. They are not asked for again, unless they were too early.
     pub(super) fn release(&mut self, places: &[Place]) {
         for place in places {
             self.asked.remove(place);
         }
+    }
+
+    /// Notes that `places` were refused while the root was still open. A snap/1 peer cannot say that it
+    /// lacks the newest root, and is often asked a moment before it has that.
+    pub(super) fn on_too_early(&mut self, places: &[Place]) {
+        self.too_early.extend(places);
+    }
+
+    /// Has those guesses made a second time.
+    pub(super) fn on_root_served(&mut self) {
+        self.waiting.extend(self.too_early.drain(..));
+        self.waiting.make_contiguous().sort_by_key(|(_, path)| path.depth());
     }
 
     /// Keeps what `from` has sent for `places`, each with its hash.

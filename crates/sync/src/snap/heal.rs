@@ -17,7 +17,7 @@ use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
 use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
-use super::frontier::Frontier;
+use super::frontier::{Frontier, ROOT};
 use super::guesses::{GuessResults, Guesses};
 use super::known::KnownNodes;
 use crate::ewma::Ewma;
@@ -113,6 +113,11 @@ impl Heal {
     /// How many nodes are open.
     pub(crate) fn pending(&self) -> usize {
         self.pass.as_ref().map_or(0, |pass| pass.frontier.len())
+    }
+
+    /// Whether so few are that round trips count for more than bytes.
+    pub(super) fn is_narrow(&self) -> bool {
+        self.pending() <= MAX_HURRIED_NODES
     }
 
     /// The share of the account keys that the pass has been through.
@@ -244,6 +249,9 @@ impl Heal {
         let Some(pass) = self.pass.as_ref().filter(|_| pass == self.last_id) else {
             return Vec::new();
         };
+        if nodes.is_empty() && pass.frontier.sketched(&ROOT).is_some() {
+            self.guesses.on_too_early(places);
+        }
         self.guesses.insert(places, nodes, from);
         let mut answers = Vec::new();
         for place in places {
@@ -256,17 +264,27 @@ impl Heal {
         answers
     }
 
-    /// Nodes for `peer`. A pass that `is_hurried` spends what the peer has to spare on saving round trips.
+    /// Leaves the small storage trees to be downloaded whole. That takes one round trip and no proof,
+    /// where trie nodes take one for each level that is new.
+    pub(super) fn give_up_small_trees(&mut self, debts: &mut DebtQueue) {
+        let Some(pass) = &mut self.pass else { return };
+        for account in pass.frontier.close_small_trees() {
+            debts.add_range(account, Span::ALL);
+        }
+    }
+
+    /// Nodes for `peer`. A pass that `is_hurried` hands them out in small pieces, and spends
+    /// what the peer has to spare on saving round trips.
     pub(super) fn take(&mut self, peer: &Capacity, is_hurried: bool) -> Option<Assignment> {
         let (pass, size) = (self.pass.as_mut()?, peer.urgent_bytes);
-        let is_hurried =
-            is_hurried && peer.spare_bytes > 0 && pass.frontier.len() <= MAX_HURRIED_NODES;
-        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
+        let piece = if is_hurried { peer.hurried_bytes } else { size };
+        let may_waste = is_hurried && peer.spare_bytes > 0;
+        let (count, each) = self.node_bytes.fit(piece, NODE_BYTES, MAX_NODES);
         let mut nodes = pass.frontier.take(count, self.guesses.asked());
         if nodes.is_empty() {
-            return if is_hurried && peer.takes_guesses { self.take_guesses(peer) } else { None };
+            return if may_waste && peer.takes_guesses { self.take_guesses(peer) } else { None };
         }
-        if is_hurried {
+        if may_waste {
             hurry(&mut nodes);
         }
         let expected = nodes.len() * each;
@@ -277,7 +295,7 @@ impl Heal {
     fn take_guesses(&mut self, peer: &Capacity) -> Option<Assignment> {
         // They must not get to a peer before the root does, which is still being sketched.
         let pass = self.pass.as_ref().filter(|pass| !pass.frontier.is_starting())?;
-        let size = peer.urgent_bytes.min(peer.spare_bytes);
+        let size = peer.hurried_bytes.min(peer.spare_bytes);
         let places = self.guesses.take(size.div_ceil(NODE_BYTES as usize));
         if places.is_empty() {
             return None;
@@ -321,6 +339,9 @@ impl Heal {
         else {
             return self.known.insert(diff.known);
         };
+        if place == ROOT {
+            self.guesses.on_root_served();
+        }
         if let Some((peer, disputed)) = node.disputed_diff()
             && node.target.refutes(&disputed, pass.salt, &diff)
         {

@@ -139,9 +139,10 @@ impl SnapSync {
         self.passes_lost >= HURRIED_AFTER_PASSES
     }
 
-    /// Whether a pass is under way for which round trips count for more than bytes.
+    /// Whether round trips count for more than bytes: in a pass, or for the debts that one has left.
     pub(crate) fn is_hurried(&self) -> bool {
-        self.are_heals_late() && self.heal.scope().is_some()
+        let is_ending = self.pivot.is_some() && self.accounts.open().is_empty();
+        self.are_heals_late() && self.heal.is_narrow() && (self.heal.scope().is_some() || is_ending)
     }
 
     /// Notes that a heal has ended when its root had been fresh for this `share` of the time that it is.
@@ -469,6 +470,9 @@ impl SnapSync {
         let is_heals_turn = self.is_heals_turn && !self.debt_limit.is_reached(self.debts.payable());
         let is_hurried = self.is_hurried();
         let (heal, debts) = (&mut self.heal, &mut self.debts);
+        if is_hurried && !peer.sends_diffs {
+            heal.give_up_small_trees(debts);
+        }
         let assignment = match is_heals_turn {
             true => heal.take(peer, is_hurried).or_else(|| debts.take(peer)),
             false => debts.take(peer).or_else(|| heal.take(peer, is_hurried)),

@@ -80,6 +80,11 @@ impl Sketch {
         self.parts.is_empty()
     }
 
+    /// Whether there are so few local leaves that each is a part.
+    pub fn is_of_leaves(&self) -> bool {
+        self.is_of_leaves
+    }
+
     /// What is sent of the sketch that was read at `path`.
     pub fn fingerprints(&self, path: Path, salt: u8) -> Fingerprints {
         let below = self.parts.iter().filter(|(at, _)| *at != path);
