@@ -76,9 +76,7 @@ type knownIssue struct {
 }
 
 // Each of these has a line under "Known issues" in the README.
-var knownIssues = []knownIssue{
-	{"shape-codes", "", []string{"memory"}, "the index of many small codes takes more than 60 bytes for each"},
-}
+var knownIssues = []knownIssue{}
 
 func knownIssueOf(node, claim, what string) *knownIssue {
 	for i, issue := range knownIssues {

@@ -1,6 +1,6 @@
 //! The index itself: its branches, and the ways in which they change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
 use std::mem;
 
@@ -59,7 +59,8 @@ pub(crate) struct Index {
     branches: Vec<Branch>,
     free: Vec<BranchId>,
     history: History,
-    codes: B256Map<Location>,
+    /// A hash table would take three times as much for a moment, whenever it doubles.
+    codes: BTreeMap<B256, Location>,
     /// See [`Self::codes_digest`].
     codes_digest: u64,
     /// See [`Meta::orphans`](crate::meta::Meta::orphans). Each has the first version whose readers
@@ -342,7 +343,7 @@ impl Index {
     }
 
     /// Where each code is.
-    pub(crate) fn codes(&self) -> &B256Map<Location> {
+    pub(crate) fn codes(&self) -> &BTreeMap<B256, Location> {
         &self.codes
     }
 

@@ -9,11 +9,12 @@
 //! Blocks carry the code that they newly name. If a heal brings back an account whose code has been
 //! dropped, that is a debt like any other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 use larkspur_trie::{Account, EMPTY_CODE};
+use twox_hash::XxHash3_64;
 
 use crate::Result;
 use crate::code::code_bytes;
@@ -50,7 +51,29 @@ struct Marking {
     /// The flat size when it began, with the code that it will find to be unnamed.
     flat_bytes: u64,
     walk: Walk,
-    named: B256Set,
+    named: Named,
+}
+
+/// The code that has been found to be named, which may be millions. So only eight bytes are kept of each,
+/// drawn with the store's salt. Should two ever agree, an unnamed code would merely stay.
+#[derive(Debug)]
+struct Named {
+    salt: u64,
+    marks: BTreeSet<u64>,
+}
+
+impl Named {
+    fn mark_of(&self, code: &B256) -> u64 {
+        XxHash3_64::oneshot_with_seed(self.salt, code.as_slice())
+    }
+
+    fn insert(&mut self, code: B256) {
+        self.marks.insert(self.mark_of(&code));
+    }
+
+    fn contains(&self, code: &B256) -> bool {
+        self.marks.contains(&self.mark_of(code))
+    }
 }
 
 /// One collection.
@@ -189,7 +212,7 @@ impl Collector {
             },
             flat_bytes: self.most_flat_bytes(writer.meta()),
             walk: Walk::accounts(B256::ZERO),
-            named: B256Set::default(),
+            named: Named { salt: writer.shared().log.salt(), marks: BTreeSet::new() },
         });
     }
 
@@ -260,7 +283,7 @@ impl Marking {
             for raw in writer.shared().read_pages(&pages) {
                 let page = raw?.decode()?;
                 let codes = page.entries().iter().map(|entry| Account::links(page.value(entry)).1);
-                self.named.extend(codes.filter(|code| *code != EMPTY_CODE));
+                codes.filter(|code| *code != EMPTY_CODE).for_each(|code| self.named.insert(code));
             }
         }
         Ok(())
