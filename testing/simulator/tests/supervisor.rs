@@ -136,6 +136,19 @@ fn a_power_cut_during_a_save_leaves_the_old_handovers_or_the_new_even_beside_a_d
     }
 }
 
+#[test]
+fn a_read_error_between_two_writes_that_fail_does_not_cost_both_copies_of_the_handovers() {
+    for read in 0..10 {
+        let disk = SimFs::default();
+        save_handovers(&disk, 1).unwrap();
+        disk.set_full(true);
+        save_handovers(&disk, 2).unwrap_err();
+        disk.fail_reads(read..read + 1);
+        save_handovers(&disk, 2).unwrap_err();
+        assert_eq!(saved_epoch(&disk), 1, "read {read}");
+    }
+}
+
 /// The room that a full disk must have again in the tests below.
 const ROOM_BYTES: u64 = 150_000;
 
