@@ -493,7 +493,9 @@ impl PeerManager {
     /// Drops half of the dialled peers that a synced node has too many of, now and then. When the
     /// chain stalls every node fills its slots, and joiners find no room until this is done.
     fn drop_surplus(&mut self, now: Duration) {
-        if now < self.next_rotation {
+        // A peer that has just been swapped in may be the one with new blocks, and needs time to show it.
+        let is_unproven = self.draw.has_swapped_since(now.saturating_sub(FEW_ROUND_TRIPS));
+        if now < self.next_rotation || is_unproven {
             return;
         }
         let surplus = self.slots(now).surplus();
