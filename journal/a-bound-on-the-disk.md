@@ -128,4 +128,7 @@ Working out a block in pieces would close this, and [now does](bug-block-passes-
 
 At commit `461cd64`, on a Xeon whose other work slowed the chain to 29,781 roots, it passed: 121 backups, 38 power cuts, 343,762 reads checked, and a largest folder of 128 MiB and 1.31 times the flat size.
 No honest peer had over 209 MB of memory. A run at `2062ea2` ended after 33 minutes, when other work filled the machine's disk. Until then nothing was wrong, and the untouched server had had
-at most 200 MB in the first twenty minutes and 198 after them. It has not been run whole since blocks are applied in pieces.
+at most 200 MB in the first twenty minutes and 198 after them.
+
+At `f90de9f` it passed on six cores of its own, of which it used 5.2: 33,557 roots, 121 backups, 38 power cuts, 339,196 reads checked, and a largest folder of 128 MiB and 1.30 times the flat size.
+A run shortly before had got only 2.9 cores, and failed: a joiner was stale for 37 s while it applied blocks. The chain itself then made only six roots a second, and not ten.
