@@ -66,6 +66,11 @@ impl Options {
         (self.slack_bytes / 16) as usize
     }
 
+    /// The memory that it may take to keep the newest root readable under a heal.
+    pub(crate) fn undo_bytes(&self) -> usize {
+        self.history_bytes.saturating_add(self.heal_bytes)
+    }
+
     /// The room that is kept for the next write, which may be far larger than any before: 64 MiB.
     pub(crate) fn usual_write_bytes(&self) -> u64 {
         self.slack_bytes / 2

@@ -140,6 +140,10 @@ impl Collector {
         if memory_bytes <= writer.options().history_bytes as u64 / 2 || writer.meta().on_trial {
             return Ok(false);
         }
+        // An opening could not hold the base again, so this waits until it is held no more.
+        if writer.expire() < writer.version() {
+            return Ok(false);
+        }
         self.step(writer, bytes)
     }
 

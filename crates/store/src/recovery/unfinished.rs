@@ -123,12 +123,16 @@ impl Unfinished {
 /// Makes one write again, whose records are named by their places in the file with this number.
 fn adopt(mut changes: Changes, file: u32, commit: Commit, writer: &mut Writer, reader: &Reader) {
     changes.dropped_codes.clone_from(&commit.dropped_codes);
-    writer.adopt(&changes, Position { file, offset: 0 }, commit);
-    // Code has no versions, so the held root may have named what is now gone.
-    let is_too_far = reader.latest().is_some_and(|(_, held)| !writer.can_undo_to(held.version()));
+    // A root that was held before the stop must be held now. So this too is asked before the write, and
+    // allows for whole cells, which take up to half as much again as the changes that undid them then.
+    let bytes = writer.options().undo_bytes();
+    let oldest = writer.shared().index.read().oldest_within(bytes.saturating_add(bytes / 2));
+    let is_too_far = reader.latest().is_some_and(|(_, held)| held.version() < oldest);
+    // Code has no versions, so the held root may name what is about to go.
     if is_too_far || !changes.dropped_codes.is_empty() {
         reader.drop_held_roots();
     }
+    writer.adopt(&changes, Position { file, offset: 0 }, commit);
     reader.publish(writer.view());
     writer.expire();
 }

@@ -147,12 +147,6 @@ impl Writer {
         *self.versions[0]
     }
 
-    /// Whether the memory for history and for a heal is enough to keep `version` readable.
-    pub(crate) fn can_undo_to(&self, version: Version) -> bool {
-        let bytes = self.options.history_bytes.saturating_add(self.options.heal_bytes);
-        version >= self.shared.index.read().oldest_within(bytes)
-    }
-
     /// While this is set, every write adds to it the code that its accounts name or named.
     pub(crate) fn named_codes(&mut self) -> &mut Option<B256Set> {
         &mut self.named_codes

@@ -149,6 +149,17 @@ fn a_heal_leaves_the_last_root_on_the_disk_though_no_opening_has_the_memory_to_h
 }
 
 #[test]
+fn a_root_that_is_held_under_a_heal_is_held_after_a_restart_too() {
+    let (disk, _, _, writes) = before_a_heal();
+    let options = Options { history_bytes: 0, heal_bytes: 4_000, ..options() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    heal(&mut store, &writes[..1]);
+    assert!(store.reader().latest().is_some());
+    drop(store);
+    assert!(disk.open_store(options).unwrap().reader().latest().is_some());
+}
+
+#[test]
 fn code_that_a_long_heal_leaves_unnamed_goes_from_the_memory_and_the_last_root_keeps_its_own() {
     let (mut before, disk) = (World::sized(0, 20, 0), SimFs::default());
     let contract = |world: &mut World, number: u32| {
