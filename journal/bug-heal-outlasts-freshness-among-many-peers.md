@@ -22,6 +22,7 @@ All of it applies only to a heal that is [in a hurry](bug-heal-needs-time.md).
 - The hurry lasts until the debts that its pass has left are paid. It is off while a pass has over 1,024 open nodes.
 
 In the first minutes of the seed, a root was 8.4 intervals old on average when it had been healed. It is now 5.9.
+Each heal of this seed is also [too large to keep the last root readable](bug-heal-through-a-thin-link.md), so chance still has a part in when it settles. Without the fix, one of three builds passed it too.
 
 [The bound](../docs/design/bound.md) rests on the same four rules. New work still goes by a rank that only verified replies improve, and a smaller request has an earlier deadline.
 
@@ -33,5 +34,5 @@ More and smaller requests in a hurry, and up to 15 slots of a tree of which one 
 
 ## Test
 
-`a_node_that_heals_from_many_far_peers_on_thin_links_becomes_synced` and `a_node_with_room_for_its_heals_spreads_them_over_many_thin_links_and_becomes_synced` in `testing/simulator/src/tests.rs`.
+`a_node_that_heals_from_many_far_peers_on_thin_links_becomes_synced` in `testing/simulator/src/tests.rs`.
 `a_heal_in_a_hurry_downloads_a_small_tree_whole_unless_it_can_have_diffs` and `guesses_that_came_before_the_peer_had_their_root_are_made_again` in `crates/sync/tests/traps/live_chain.rs`.

@@ -38,7 +38,7 @@ None. These are the mean ages of a root when it had been healed, in intervals, i
 So round trips can be bought only with bytes that this link does not have, and no variant ended its heals within six intervals more than now and then.
 
 A little room does not make it certain. With twice the rate one run settled after 86 s, and with seven tenths of the round trip after 21 s. But three runs with two thirds of the round trip
-had not settled after a minute, at ages of 7.7 to 8.1. Between the bound and such links, whether a node stays synced depends on how much the next few blocks change.
+had not settled after a minute, at ages of 7.7 to 8.1, and of two that ran for the whole ten minutes, one failed. Between the bound and such links, whether a node stays synced depends on how much the next few blocks change.
 
 ## Cost
 
