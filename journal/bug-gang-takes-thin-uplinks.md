@@ -1,31 +1,52 @@
-# A gang that asks for blocks can keep followers on thin uplinks behind
+# A gang that asked for blocks kept followers on thin uplinks behind
 
-Open.
+Fixed, for a gang that asks for what it is offered or fakes its receipts. [One that fetches without a turn](bug-fetching-without-a-turn.md) can still do it.
 
 ## How it showed
 
 24 followers have uplinks of which the blocks need a third. Each has ten more peers, four of which it dialled, that pose as followers and ask for every block that they are offered.
-The followers fall behind, and become stale. Peers that pose and do not ask only slow them.
-
-Six peers that ask, and say at once that the block has come, do it too. They [make the uplink seem quick](bug-thin-uplinks-misjudged.md).
+The followers fell behind, and became stale. Six peers that asked, and said at once that the block had come, did it too. They [made the uplink seem quick](bug-thin-uplinks-misjudged.md).
 
 ## Cause
 
-Such an uplink carries three blocks in a root interval. [Its turns](bug-jam-on-thin-uplinks.md) go by chance, and the gang gets over half of them. That leaves the honest peers less than
-the chain needs. A gang that really fetched the blocks would take as much under any fair sharing, and the sender cannot tell whether it does.
+Such an uplink carries three blocks in a root interval. [Its turns](bug-jam-on-thin-uplinks.md) went by chance. A follower is in line only while it lacks a block, and the gang always is, so it got over half of them.
+And a receipt was a `Holding`, which a peer can send whenever it likes.
 
 ## Fix
 
-None has worked. Shorter turns jam a network that has no gang. Fewer runs, tried at a lighter load, made little difference. Preferring peers that have passed blocks on to us was not tried, since the nodes
-that matter most get all theirs from the validators.
+- **A probe follows each block:** a request for no blocks, with a random id. Only its answer ends the timing and the turn. An answer without the block's bytes is not timed.
+- **The draw goes by merit.** A peer's chance is the inverse of the time for which it has lately held the uplink. It is four times that while we owe it a turn, and we owe two to a peer that has sent us a block that we lacked.
+- **There is one run at a time,** of eight blocks. Unless its peer is owed a turn, it gives way to one that is, and waits while most of the line is further ahead.
+- **A turn is longer while earlier blocks are on their way,** up to a root interval. Before, each turn added to a jam nearly as fast as it cleared.
 
-A sender cannot tell a faked receipt from a true one. Believing only dialled peers, and each only once, did not stop the jam. Distrusting receipts sooner let a gang keep quick uplinks thin.
+The last follower's greatest lag in each ten roots, with 24 real engines in virtual time and ten such peers that really read each block:
+
+| the blocks need | the gang comes | lags |
+|---|---|---|
+| a third of the uplinks | at a cold start | 5, 5, 5, 4; under another seed 7, 8, 6, 4 |
+| a third | after ten roots | 2, 4, 3, 3; and 3, 3, 3, 4 |
+| 22%, 15%, 10% and 5% | after five roots | 2, 1, 2; 5, 6, 1; 4, 5, 6; 2, 4, 3 |
+
+The nodes that get all their blocks from the validators are passed none, and so cannot tell a gang from followers that are last. No rule gives it less than its share of their turns.
+
+**What failed.**
+
+- *The least served goes first.* It kept the lag at 2 or 3 for 50 roots after the gang had come. Then it rose to 8 and to 13, as the whole gang came due at once.
+- *Probes with the old draw.* A gang that really read the blocks still jammed the uplinks, and ones that suddenly became thin left a follower 20 behind.
+- *The nearest goes first, within a fair share.* The lag grew to between 10 and 38 in 40 roots.
+- In a simpler model, *peers that have passed us a block go first.* A gang that passed on one block in six then kept followers over 100 roots behind. Hence a draw, and a debt of two turns only.
+- In that model, *a run of 32 blocks.* It cleared a jam twice as fast, and a gang that claimed to lack many blocks put followers 30 behind.
 
 ## Cost
 
-None.
+No message has changed its form. Each block costs one more request and answer, of some tens of bytes.
+
+The lab's `thin-uplinks` has no gang. Alone on two cores its greatest lag was 4 and 5, as before. With other runs on those cores it was 7, 7, 7, 9 and 15, and one run never began;
+before it was 7, 8 and 5. The load was uneven, so that may or may not be a loss.
+
+Where turns make blocks quick, the uplink is taken for quick again, and the gang crowds it again. With blocks that needed a tenth, and a gang that also answered each probe 3 s late, the lag reached 8.
 
 ## Test
 
-`known_issue_a_gang_that_asks_for_every_block_does_not_jam_thin_uplinks` and `known_issue_a_gang_that_fakes_its_receipts_does_not_jam_thin_uplinks`,
-in `crates/sync/tests/traps/thin_uplinks.rs`, which are expected to fail.
+In `crates/sync/tests/traps/thin_uplinks.rs`: `a_gang_that_asks_for_every_block…`, `a_gang_that_fakes_its_receipts…` and `a_gang_that_really_fetches_every_block…`.
+`a_probe_does_not_overtake_the_replies_before_it` is in `crates/net/tests/sockets/messages.rs`.

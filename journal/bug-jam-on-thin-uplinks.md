@@ -1,6 +1,6 @@
 # Followers on thin uplinks fell behind without end
 
-Fixed. [A gang that asks for the blocks](bug-gang-takes-thin-uplinks.md) can still do it. [Four flaws in the fix](bug-thin-uplinks-misjudged.md) were mended later.
+Fixed. The receipts and the draw described here [were replaced](bug-gang-takes-thin-uplinks.md), since a gang could abuse them. [Four flaws in the fix](bug-thin-uplinks-misjudged.md) were mended later.
 
 ## How it showed
 

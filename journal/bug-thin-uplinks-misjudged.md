@@ -25,7 +25,7 @@ All but the first are with 24 real engines in virtual time.
 2. A quick block counts for nothing if two of the newest eight are over twice its size. That replaces the size of the last slow block, which any peer could set.
 3. A restarted node with a whole state says so, by the size in its `Holding`, and is treated as a follower. In a jam, a node waits again if its lag is three roots below its worst.
 4. Once most dialled peers have been slow, in three subnets or more, it takes quick receipts from three subnets to refute them. Taking none at all left quick uplinks a root behind
-   under a gang. [A gang can still fake enough](bug-gang-takes-thin-uplinks.md).
+   under a gang. A gang could still fake enough, [until receipts became probes](bug-gang-takes-thin-uplinks.md).
 
 The last follower was then at most 2 roots behind with small blocks. It was back at 2 within 61 roots of the outage, and within 34 with the faked receipts, from a worst lag of 10.
 

@@ -105,7 +105,10 @@ impl Engine {
         self.writer_load.on_time_passed(passed, was_applying);
         self.chain.set_time(&self.clock);
         for (peer, number) in self.chain.reader().take_sent_blocks() {
-            self.announcer.on_block_sent(peer, number, self.chain.headers(), self.clock.now());
+            let (headers, now) = (self.chain.headers(), self.clock.now());
+            if let Some(probe) = self.announcer.on_block_sent(peer, number, headers, now) {
+                self.actions.push(Action::Send(peer, probe));
+            }
         }
         for event in events {
             self.handle(event);
@@ -241,6 +244,10 @@ impl Engine {
     fn on_message(&mut self, from: PeerId, raw: Raw) {
         let now = self.clock.now();
         match (raw.class(), self.peers.get_mut(from)) {
+            (Ok(Class::Response { id }), Some(peer)) if self.announcer.is_probe(from, id) => {
+                peer.on_answer(0, raw.payload.len(), now);
+                self.announcer.on_block_arrived(from, now);
+            }
             (Ok(Class::Response { id }), Some(peer)) => {
                 if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
                     self.on_lie(from, &lie);
@@ -249,7 +256,7 @@ impl Engine {
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
-                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes }, now);
+                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
@@ -480,8 +487,6 @@ impl Engine {
         let state_bytes = self.syncer.as_ref().and_then(Syncer::state_bytes);
         let offer = Offer { roots, blocks: self.chain.blocks().numbers(), state_bytes };
         let (headers, now) = (self.chain.headers(), self.clock.now());
-        let since = now.saturating_sub(self.config.network.root_interval);
-        self.announcer.set_senders(&self.requests.asked_for_blocks_since(since));
         let mut messages =
             self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
         for equivocation in self.chain.take_equivocations() {

@@ -105,6 +105,9 @@ pub enum Request {
 }
 
 impl Request {
+    /// A request for nothing. Its answer shows that all that was sent before it has arrived.
+    pub const PROBE: Self = Self::GetBlocks { first: 0, count: 0, bytes: 0 };
+
     /// The state that it reads, if it names one.
     pub fn root(&self) -> Option<B256> {
         match self {

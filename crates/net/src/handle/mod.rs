@@ -39,14 +39,16 @@ impl ConnectionHandle {
     /// Queues `raw`, unless the peer does not speak its protocol.
     pub(crate) fn send(&self, raw: Raw) {
         let class = raw.class();
+        let mut is_bulk = matches!(class, Ok(Class::Response { .. }));
         if class == Ok(Class::Request) && self.layout.id(&raw).is_some() {
-            let allowed = Request::decode(&raw)
-                .map(|(_, encoding, request)| request.max_accepted_bytes(encoding));
+            let request = Request::decode(&raw);
+            // A probe must not overtake the block that it follows.
+            is_bulk = request.as_ref().is_ok_and(|(_, _, it)| *it == Request::PROBE);
+            let allowed = request.map(|(_, encoding, it)| it.max_accepted_bytes(encoding));
             self.budget.expect_reply(allowed.unwrap_or(0));
         }
         let Some(frame) = self.frame(raw) else { return };
-        let is_reply = matches!(class, Ok(Class::Response { .. }));
-        self.outbox.push(if is_reply { Priority::Bulk } else { Priority::Urgent }, frame);
+        self.outbox.push(if is_bulk { Priority::Bulk } else { Priority::Urgent }, frame);
     }
 
     /// Queues a message of the base protocol.

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Error, NetworkHandle, random_key};
-use larkspur_wire::{Floor, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, eth};
+use larkspur_wire::{
+    Encoding, Floor, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Request, eth,
+};
 
 use crate::support::{Client, Node, config, pair, reply, until};
 
@@ -100,6 +102,16 @@ fn a_pong_overtakes_the_replies_that_are_queued() {
     client.send(PING, &[0xc0]).unwrap();
     while client.frame().id != PONG {}
     assert!(node.network.unsent(peer) > 0);
+}
+
+#[test]
+fn a_probe_does_not_overtake_the_replies_before_it() {
+    let [(sender, peer), (receiver, _)] =
+        pair(Config { upload_rate: Some(1 << 20), ..config() }, config());
+    let mut messages = Vec::from_iter((0..4).map(|id| reply(id, 64 << 10)));
+    messages.push(Request::PROBE.encode(9, Encoding::Packed));
+    messages.iter().for_each(|raw| sender.network.send(peer, raw.clone()));
+    messages.iter().for_each(|raw| assert!(receiver.message().0 == *raw));
 }
 
 #[test]

@@ -52,6 +52,7 @@ struct Waiting {
     messages: Queue<(Raw, Permit)>,
     /// Peers that have disconnected, and whose last messages wait.
     leaving: BTreeSet<PeerId>,
+    is_woken: bool,
     is_closed: bool,
 }
 
@@ -68,6 +69,7 @@ impl Inbox {
             own: VecDeque::new(),
             messages: Queue::unbounded(),
             leaving: BTreeSet::new(),
+            is_woken: false,
             is_closed: false,
         };
         Self { waiting: Mutex::new(waiting), filled: Condvar::new() }
@@ -75,6 +77,12 @@ impl Inbox {
 
     pub(super) fn send(&self, input: Input) {
         self.waiting.lock().own.push_back(input);
+        self.filled.notify_one();
+    }
+
+    /// Ends the engine's wait for input once.
+    pub(super) fn wake(&self) {
+        self.waiting.lock().is_woken = true;
         self.filled.notify_one();
     }
 
@@ -113,7 +121,8 @@ impl Inbox {
     /// the next is taken, because the time in between is what its sender is charged.
     pub(super) fn batch(&self, timeout: Duration) -> Batch<'_> {
         let is_empty = |waiting: &mut Waiting| {
-            waiting.own.is_empty() && waiting.messages.is_empty() && !waiting.is_closed
+            let is_woken = std::mem::take(&mut waiting.is_woken) || waiting.is_closed;
+            waiting.own.is_empty() && waiting.messages.is_empty() && !is_woken
         };
         self.filled.wait_while_for(&mut self.waiting.lock(), is_empty, timeout);
         Batch { inbox: self, deadline: None, current: None }

@@ -144,9 +144,11 @@ impl Server {
                     let began = Instant::now();
                     let response = self.answer(peer, &request, encoding);
                     charge = cost(&request, &response, began.elapsed());
-                    self.shared.chain.on_answered(peer, &response);
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
+                    if self.shared.chain.on_answered(peer, &response) {
+                        self.shared.inbox.wake();
+                    }
                 }
                 Err(_) => net.report_peer(peer, Reputation::Liar),
             }

@@ -17,9 +17,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_chain::Equivocation;
-use larkspur_wire::{Gossip, MAX_HEADERS, PeerId, Raw};
-use rand::SeedableRng;
+use larkspur_wire::{Encoding, Gossip, MAX_HEADERS, PeerId, Raw, Request};
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::headers::Headers;
@@ -80,7 +80,7 @@ impl Offer {
     }
 
     /// Whether its sender has no more need of block `number`.
-    pub(super) fn covers(&self, number: u64) -> bool {
+    fn covers(&self, number: u64) -> bool {
         self.newest_root() >= Some(number)
             || self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }
@@ -128,9 +128,6 @@ struct Listener {
     lacks_header_since: Option<Duration>,
     outdated_since: Option<Duration>,
     in_line_since: Option<Duration>,
-    /// Whether it is sending us a block. If another's copy comes first we keep that from it, or it would
-    /// take its own to have been quick.
-    is_sending: bool,
     /// Whether it has sent us a block, and has not been told that it came.
     awaits_receipt: bool,
 }
@@ -177,9 +174,6 @@ impl Listener {
             self.newest_header = newest;
             self.lacks_header_since = None;
         }
-        if self.is_sending && self.told.as_ref().is_some_and(Offer::has_state) {
-            return;
-        }
         self.awaits_receipt = false;
         if self.told.as_ref() != Some(&offer) {
             send(offer.encode());
@@ -210,11 +204,13 @@ impl Announcer {
         self.listeners
             .insert(peer, Listener { dialled: connection.dialled, ..Listener::default() });
         self.uplink.add_peer(peer, connection);
+        self.turns.add_peer(peer, connection.dialled);
     }
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
         self.listeners.remove(&peer);
         self.uplink.remove_peer(peer);
+        self.turns.remove_peer(peer);
     }
 
     /// Notes that `peer` has the header `number`, and so need not be sent those up to it. That holds
@@ -231,28 +227,41 @@ impl Announcer {
         }
     }
 
-    pub(crate) fn on_offer(&mut self, peer: PeerId, offer: Offer, now: Duration) {
-        self.uplink.on_offer(peer, &offer, now);
+    pub(crate) fn on_offer(&mut self, peer: PeerId, offer: Offer) {
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.theirs = offer;
         }
     }
 
-    /// Notes that `peer` is being sent the block `number`.
+    /// Notes that `peer` is being sent the block `number`. Returns the probe that must follow it, if one must.
     pub(crate) fn on_block_sent(
         &mut self,
         peer: PeerId,
         number: u64,
         headers: &Headers,
         now: Duration,
-    ) {
-        // A joiner's own link is full, so it shows nothing about ours.
-        let theirs = self.listeners.get(&peer).map(|listener| &listener.theirs);
-        if theirs.is_some_and(|it| it.has_state() && !it.covers(number)) {
-            let bytes = headers.get(number).map(|header| header.block_bytes);
-            let is_small = bytes.is_some_and(|bytes| is_small(bytes, headers));
-            self.uplink.on_sending(peer, Sending { number, is_small, since: now });
+    ) -> Option<Raw> {
+        // A joiner's own link is full, so it shows nothing about ours. But its turn must last as long as its block.
+        let theirs = &self.listeners.get(&peer)?.theirs;
+        let is_timed = theirs.has_state() && !theirs.covers(number);
+        if self.uplink.is_sending_to(peer) || !(is_timed || self.uplink.is_thin()) {
+            return None;
         }
+        let bytes = headers.get(number).map(|header| header.block_bytes);
+        let is_small = bytes.is_some_and(|bytes| is_small(bytes, headers));
+        let probe = self.rng.random();
+        self.uplink.on_sending(peer, Sending { probe, is_timed, is_small, since: now });
+        Some(Request::PROBE.encode(probe, Encoding::Packed))
+    }
+
+    /// Whether a reply of `peer` with this `id` answers our probe.
+    pub(crate) fn is_probe(&self, peer: PeerId, id: u64) -> bool {
+        self.uplink.is_probe(peer, id)
+    }
+
+    /// Notes that `peer` has answered our probe, and so has the block before it.
+    pub(crate) fn on_block_arrived(&mut self, peer: PeerId, now: Duration) {
+        self.uplink.on_arrived(peer, now);
     }
 
     /// Notes that `peer` has sent us blocks, how long each `took` and how many `bytes` it had, and how far
@@ -266,16 +275,12 @@ impl Announcer {
         headers: &Headers,
         now: Duration,
     ) {
+        if behind > 0 {
+            self.turns.on_passed_on(peer);
+        }
         self.uplink.on_fetched(peer, took, is_small(bytes, headers), behind, now);
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.awaits_receipt = true;
-        }
-    }
-
-    /// Notes which peers are sending us blocks.
-    pub(crate) fn set_senders(&mut self, senders: &BTreeSet<PeerId>) {
-        for (peer, listener) in &mut self.listeners {
-            listener.is_sending = senders.contains(peer);
         }
     }
 
@@ -325,11 +330,8 @@ impl Announcer {
         block_time: Duration,
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
-        let waiting = |(&peer, it): (&PeerId, &Listener)| Waiting {
-            peer,
-            dialled: it.dialled,
-            next: it.next_block(blocks),
-        };
+        let waiting =
+            |(&peer, it): (&PeerId, &Listener)| Waiting { peer, next: it.next_block(blocks) };
         let mut line: Vec<_> = self.listeners.iter().map(waiting).collect();
         line.retain(|it| blocks.contains(&it.next));
         self.has_line = !line.is_empty();
@@ -514,9 +516,9 @@ mod tests {
         fn new(peers: u64) -> Self {
             let mut node = Self::untimed(peers);
             node.announcer.add_peer(peers, dialled(peers));
-            node.announcer.on_offer(peers, offer(9, 9), Duration::ZERO);
+            node.announcer.on_offer(peers, offer(9, 9));
             node.announcer.on_block_sent(peers, 10, &node.headers, Duration::ZERO);
-            node.announcer.on_offer(peers, offer(10, 10), Duration::ZERO);
+            node.announcer.on_block_arrived(peers, Duration::ZERO);
             node.announcer.remove_peer(peers);
             node
         }
@@ -530,7 +532,7 @@ mod tests {
             headers.insert_vouched(TrustedHeader::vouched(header, B256::ZERO));
             for peer in 0..peers {
                 announcer.add_peer(peer, dialled(peer));
-                announcer.on_offer(peer, offer(10, 10), Duration::ZERO);
+                announcer.on_offer(peer, offer(10, 10));
             }
             let mut node = Self { announcer, headers };
             assert_eq!(node.told(&offer(10, 10), 0).len() as u64, peers);
@@ -572,8 +574,8 @@ mod tests {
     #[test]
     fn a_follower_that_has_the_block_is_told_later_and_a_joiner_as_soon_as_the_root_is_held() {
         let mut node = Node::new(3);
-        node.announcer.on_offer(0, offer(10, 11), Duration::ZERO);
-        node.announcer.on_offer(1, Offer::default(), Duration::ZERO);
+        node.announcer.on_offer(0, offer(10, 11));
+        node.announcer.on_offer(1, Offer::default());
         assert_eq!(node.told(&offer(10, 11), 0), [2]);
         assert_eq!(node.told(&offer(11, 11), 60), [1]);
         assert_eq!(node.told(&offer(11, 11), 100), [1]);

@@ -59,13 +59,16 @@ impl ChainReader {
         }
     }
 
-    /// Notes that `peer` is being sent `response`. New blocks are offered no faster than they arrive.
-    pub fn on_answered(&self, peer: PeerId, response: &Response) {
-        if let Response::Blocks(blocks) = response
-            && let Some((signed, _)) = blocks.first()
-        {
-            self.sent_blocks.lock().entry(peer).or_insert(signed.header.number);
-        }
+    /// Notes that `response` has been queued for `peer`. New blocks are offered no faster than they arrive.
+    /// Returns whether the engine should step now, to time a block.
+    pub fn on_answered(&self, peer: PeerId, response: &Response) -> bool {
+        let Response::Blocks(blocks) = response else { return false };
+        // A header that comes without its block is quick on any uplink.
+        let Some((signed, _)) = blocks.iter().find(|(_, block)| !block.is_empty()) else {
+            return false;
+        };
+        self.sent_blocks.lock().entry(peer).or_insert(signed.header.number);
+        true
     }
 
     pub(crate) fn take_sent_blocks(&self) -> BTreeMap<PeerId, u64> {

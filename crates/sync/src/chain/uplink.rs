@@ -1,19 +1,18 @@
 //! Whether our uplink is *thin*: too slow for all the followers that would ask us for a new block.
 //!
-//! The kernel takes a whole block at once, so we learn that one has arrived only when its receiver says
-//! that it has it. The blocks that we fetch count too, so that we know of a jam before we add to it.
+//! The kernel takes a whole block at once, so only its receiver can tell us that it has arrived. A *probe*
+//! follows each block: a request with a random id, which nobody can answer before the block has come. The
+//! blocks that we fetch count too, so that we know of a jam before we add to it.
 //!
 //! A gang can be as slow as it likes. So only peers that we dialled count, nearly two thirds of those must
-//! have been slow, and any peer to which a block gets quickly refutes them all. But a peer can also say that
-//! a block has come when it has not. So if most of those that we dialled have been slow, it takes a few
-//! to refute them.
+//! have been slow, and any peer to which a block gets quickly refutes them all. But one block can be quick
+//! by luck. So if most of those that we dialled have been slow, it takes a few to refute them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_wire::{PeerId, Subnet};
 
-use super::Offer;
 use super::fetcher::CROWDED_RATE;
 use crate::engine::QUIET_ROOTS;
 use crate::peers::{Connection, GANG_SHARE, quantile};
@@ -63,10 +62,13 @@ struct Link {
     took: Option<Duration>,
 }
 
-/// A block that a peer has asked for, and does not have yet.
+/// A block that a peer has asked for, and is not known to have yet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sending {
-    pub number: u64,
+    /// The id of the probe that follows it.
+    pub probe: u64,
+    /// Whether its time shows anything about our uplink.
+    pub is_timed: bool,
     /// Whether it is far smaller than other recent blocks. It then shows nothing by being quick.
     pub is_small: bool,
     pub since: Duration,
@@ -93,19 +95,24 @@ impl Uplink {
         self.links.remove(&peer);
     }
 
-    /// Notes that `peer` is being sent a block that it lacks.
+    /// Notes that `peer` is being sent a block.
     pub(super) fn on_sending(&mut self, peer: PeerId, sending: Sending) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.sending.get_or_insert(sending);
         }
     }
 
-    /// Notes what `peer` says that it has.
-    pub(super) fn on_offer(&mut self, peer: PeerId, offer: &Offer, now: Duration) {
+    /// Whether a reply of `peer` with this `id` answers our probe.
+    pub(super) fn is_probe(&self, peer: PeerId, id: u64) -> bool {
+        self.links.get(&peer).and_then(|link| link.sending).is_some_and(|it| it.probe == id)
+    }
+
+    /// Notes that `peer` has answered our probe.
+    pub(super) fn on_arrived(&mut self, peer: PeerId, now: Duration) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        let Some(sent) = link.sending.take_if(|it| offer.covers(it.number)) else { return };
+        let Some(sent) = link.sending.take() else { return };
         let took = now - sent.since;
-        if sent.is_small && took <= self.root_interval / SLOW_PARTS {
+        if !sent.is_timed || (sent.is_small && took <= self.root_interval / SLOW_PARTS) {
             return;
         }
         link.took = Some(took);
@@ -155,6 +162,16 @@ impl Uplink {
         self.links.get(&peer).is_some_and(|link| link.sending.is_some())
     }
 
+    /// How long the blocks that are on their way should take, at `block_time` each. If turns were shorter, each
+    /// would add to a jam nearly as fast as it cleared. But a gang may not be reading its own, so this
+    /// makes no turn longer than a root interval, and a block that has taken very long does not count.
+    pub(super) fn time_to_clear(&self, block_time: Duration, now: Duration) -> Duration {
+        let very_long = self.root_interval.mul_f64(MAX_SWAMPED_TURN_SHARE);
+        let sending = self.links.values().filter_map(|link| link.sending);
+        let count = sending.filter(|it| now < it.since + very_long).count();
+        (block_time * count as u32).min(self.root_interval).max(block_time)
+    }
+
     /// The least time between two offers of a block of `bytes`. It takes many seconds to clear a jam, so
     /// offers are slow until one block has been quick.
     pub(super) fn least_turn(&self, bytes: u64) -> Duration {
@@ -173,7 +190,8 @@ impl Uplink {
     pub(super) fn review(&mut self, now: Duration) -> Option<Duration> {
         let limit = self.root_interval / if self.is_thin { QUICK_PARTS } else { SLOW_PARTS };
         let time = |link: &Link| {
-            let waited = link.sending.map(|it| now - it.since).filter(|waited| *waited > limit);
+            let timed = link.sending.filter(|it| it.is_timed);
+            let waited = timed.map(|it| now - it.since).filter(|waited| *waited > limit);
             (link.connection.subnet, link.took.max(waited))
         };
         let times = || self.links.values().filter(|link| link.connection.dialled).map(time);

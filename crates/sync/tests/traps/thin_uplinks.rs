@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use larkspur_sync::{Connection, Event, PeerId, Subnet};
-use larkspur_wire::{Class, Gossip, Raw, Request, Response};
+use larkspur_wire::{Class, Encoding, Gossip, Raw, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -49,6 +49,10 @@ struct Network {
     posers_ask: bool,
     /// Whether they then say at once that it has come.
     posers_fake_receipts: bool,
+    /// Whether they read it after all, one block at a time, and how long they then take to answer a request.
+    posers_answer_after: Option<Duration>,
+    /// Whether they also ask without being offered anything, as soon as they have read the last block.
+    posers_ask_unoffered: bool,
     /// Of so many blocks only one is large.
     large_block_every: usize,
     /// When each message arrives, its sender and its recipient.
@@ -85,6 +89,8 @@ impl Network {
             posers: Vec::new(),
             posers_ask: false,
             posers_fake_receipts: false,
+            posers_answer_after: None,
+            posers_ask_unoffered: false,
             large_block_every: 1,
             on_the_way: VecDeque::new(),
             now: Duration::ZERO,
@@ -137,7 +143,13 @@ impl Network {
     }
 
     fn send(&mut self, from: PeerId, to: PeerId, raw: Raw) {
-        self.on_the_way.push_back((self.now + ONE_WAY, from, to, raw));
+        self.send_after(Duration::ZERO, from, to, raw);
+    }
+
+    fn send_after(&mut self, delay: Duration, from: PeerId, to: PeerId, raw: Raw) {
+        let arrives = self.now + delay + ONE_WAY;
+        let at = self.on_the_way.partition_point(|it| it.0 <= arrives);
+        self.on_the_way.insert(at, (arrives, from, to, raw));
     }
 
     fn make_block(&mut self) {
@@ -180,14 +192,28 @@ impl Network {
     }
 
     fn tell_poser(&mut self, follower: PeerId, poser: PeerId, raw: &Raw) {
-        let Follower { node, reached, .. } = &self.followers[follower as usize];
-        if self.posers_ask
-            && let Ok(Gossip::Holding { blocks: Some(blocks), .. }) = Gossip::decode(raw)
-            && blocks.contains(reached)
+        if let Some(delay) = self.posers_answer_after
+            && let Ok((id, encoding, request)) = Request::decode(raw)
         {
+            let refusal = Response::refusal(&request).encode(id, encoding);
+            self.send_after(delay, poser, follower, refusal);
+        }
+        let Follower { node, reached, queues, .. } = &mut self.followers[follower as usize];
+        let is_offered = match Gossip::decode(raw) {
+            Ok(Gossip::Holding { blocks: Some(blocks), .. }) => blocks.contains(reached),
+            _ => false,
+        };
+        let (reads, queue) = (self.posers_answer_after.is_some(), queues.get_mut(&poser).unwrap());
+        let is_reading = reads && !queue.is_empty();
+        if self.posers_ask && (is_offered || self.posers_ask_unoffered) && !is_reading {
             let request = Request::GetBlocks { first: *reached, count: 1, bytes: u64::MAX };
             let chain = node.engine.chain();
-            chain.on_answered(poser, &chain.answer(&request).unwrap());
+            let response = chain.answer(&request).unwrap();
+            chain.on_answered(poser, &response);
+            if reads {
+                let raw = response.encode(0, Encoding::Packed);
+                queue.push_back((raw.payload.len(), raw));
+            }
             if self.posers_fake_receipts {
                 let (roots, blocks) = (Some(0..=*reached), Some(0..=*reached));
                 let receipt = Gossip::Holding { roots, blocks, state_bytes: None };
@@ -367,8 +393,7 @@ fn one_peer_that_is_slow_with_blocks_does_not_keep_a_node_from_healing_while_it_
 }
 
 #[test]
-#[should_panic(expected = "a follower was")]
-fn known_issue_a_gang_that_asks_for_every_block_does_not_jam_thin_uplinks() {
+fn a_gang_that_asks_for_every_block_does_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
     network.add_posers(10);
     network.posers_ask = true;
@@ -376,11 +401,28 @@ fn known_issue_a_gang_that_asks_for_every_block_does_not_jam_thin_uplinks() {
 }
 
 #[test]
-#[should_panic(expected = "a follower was")]
-fn known_issue_a_gang_that_fakes_its_receipts_does_not_jam_thin_uplinks() {
+fn a_gang_that_fakes_its_receipts_does_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
     network.add_posers(6);
     (network.posers_ask, network.posers_fake_receipts) = (true, true);
+    network.assert_lag(20, 7);
+}
+
+#[test]
+fn a_gang_that_really_fetches_every_block_from_every_follower_does_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(10);
+    (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
+    network.assert_lag(30, 7);
+}
+
+#[test]
+#[should_panic(expected = "a follower was")]
+fn known_issue_peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(3);
+    (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
+    network.posers_ask_unoffered = true;
     network.assert_lag(20, 7);
 }
 
