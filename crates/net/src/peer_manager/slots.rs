@@ -16,7 +16,7 @@
 //! - We dialled it before discovery had seen much of the network, and all such slots are drawn again.
 //!   So is that of a peer that has delivered its quota. Peers that share a subnet are left to the first rule.
 //! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
-//!   connected longest stay, since they were there before any attack.
+//!   connected longest stay, since they were there before any attack. So does one that delivered last.
 
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
@@ -72,7 +72,7 @@ pub(super) struct PeerSlot {
     pub(super) initial_rank: Rank,
     /// Whether it has stayed long enough to be dropped for being useless.
     is_settled: bool,
-    /// Whether it is static, or one of the peers that we dialled and can least do without.
+    /// Whether it is static, or one of the peers that we can least do without.
     is_protected: bool,
     /// Whether it is waiting to be swapped in a redraw.
     is_provisional: bool,
@@ -166,6 +166,7 @@ impl PeerSlots {
             slots.protect_the_fastest();
         } else {
             slots.protect_the_last_to_deliver();
+            slots.protect_the_inbound_source();
         }
         slots.recount();
         slots.occupied.sort_by_key(|slot| {
@@ -349,6 +350,7 @@ impl PeerSlots {
         let seniors = self.seniors();
         let may_go = |slot: &&PeerSlot| {
             slot.rank < kept
+                && !(slot.connection.inbound && slot.is_protected)
                 && (slot.connection.inbound || !has_all_inbound)
                 && slot.is_as_crowded_as(newcomer.host, share)
                 && (self.has_had_turn(slot) || slot.is_outranked_by(newcomer))
@@ -438,6 +440,20 @@ impl PeerSlots {
         let delivered_at = last.connection.delivered_at;
         if dialled.last().is_none_or(|other| other.connection.delivered_at < delivered_at) {
             last.is_protected = true;
+        }
+    }
+
+    /// Protects a useful inbound peer that has delivered since any other peer did. It may be our only source of
+    /// blocks, and we cannot dial it back. That would shut out all others if there were only one inbound slot.
+    fn protect_the_inbound_source(&mut self) {
+        let last = self.occupied.iter_mut().max_by_key(|slot| slot.connection.delivered_at);
+        if let Some(slot) = last
+            && slot.connection.inbound
+            && slot.connection.delivered_at.is_some()
+            && slot.rank == Rank::Useful
+            && self.demand.max_inbound() > 1
+        {
+            slot.is_protected = true;
         }
     }
 

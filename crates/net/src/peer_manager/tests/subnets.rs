@@ -286,6 +286,22 @@ fn a_joiner_gets_in_and_stays_although_sybils_with_more_subnets_than_slots_keep_
 }
 
 #[test]
+fn sybils_that_queue_do_not_rotate_out_the_inbound_peer_that_brings_a_follower_its_blocks() {
+    let mut world = world(30, false, |n| n << 8);
+    world.rate = |n| (n == 0).then_some(1000);
+    // It comes too late to be one of the seniors.
+    (1000..1010).for_each(|n| _ = world.inbound(n));
+    world.inbound(0).unwrap();
+    for second in 0..300 {
+        world.peers.keys().for_each(|peer| world.manager.on_request(world.now, *peer));
+        world.run(1, |n| Some(if n == 0 { Useful } else { Unknown }));
+        let connected = world.connected();
+        assert!(connected.contains(&0), "it is gone after {second} s");
+        (1000..1060).filter(|n| !connected.contains(n)).for_each(|n| _ = world.inbound(n));
+    }
+}
+
+#[test]
 fn a_joiner_does_not_wait_for_subnets_that_have_left_the_queue() {
     let mut world = world(30, false, |n| n << 8);
     let second = |world: &mut World| {
