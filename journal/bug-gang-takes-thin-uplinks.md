@@ -19,6 +19,8 @@ And a receipt was a `Holding`, which a peer can send whenever it likes.
 - **There is one run at a time,** of eight blocks. Unless its peer is owed a turn, it gives way to one that is, and waits while most of the line is further ahead.
 - **A turn is longer while earlier blocks are on their way,** up to a root interval. Before, each turn added to a jam nearly as fast as it cleared.
 
+A peer's offer trails our head until it hears of that. So one whose blocks end a few roots before our head now counts as having blocks. Without that, followers in a jam turned to healing, and stayed 16 behind.
+
 The last follower's greatest lag in each ten roots, with 24 real engines in virtual time and ten such peers that really read each block:
 
 | the blocks need | the gang comes | lags |
@@ -32,7 +34,7 @@ The nodes that get all their blocks from the validators are passed none, and so 
 **What failed.**
 
 - *The least served goes first.* It kept the lag at 2 or 3 for 50 roots after the gang had come. Then it rose to 8 and to 13, as the whole gang came due at once.
-- *Probes with the old draw.* A gang that really read the blocks still jammed the uplinks, and ones that suddenly became thin left a follower 20 behind.
+- *Probes with the old draw.* A gang that really read the blocks still jammed the uplinks.
 - *The nearest goes first, within a fair share.* The lag grew to between 10 and 38 in 40 roots.
 - In a simpler model, *peers that have passed us a block go first.* A gang that passed on one block in six then kept followers over 100 roots behind. Hence a draw, and a debt of two turns only.
 - In that model, *a run of 32 blocks.* It cleared a jam twice as fast, and a gang that claimed to lack many blocks put followers 30 behind.

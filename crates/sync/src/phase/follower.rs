@@ -248,7 +248,9 @@ impl Follower {
 /// the `newest` header.
 fn blocks_fall_short(head: u64, newest: u64, peers: &Peers) -> bool {
     let holdings = || peers.all().map(|peer| peer.holdings());
-    let with_blocks = holdings().filter(|it| it.newest_block() >= Some(head));
+    // On a thin uplink a peer offers only the blocks that it knows us to have, and it hears of ours late.
+    let recent = head.saturating_sub(PATIENCE_ROOTS.into());
+    let with_blocks = holdings().filter(|it| it.newest_block() >= Some(recent));
     // Blocks that a peer has applied are offered when it is our turn.
     let by_blocks = with_blocks.filter_map(|it| it.newest_root().max(it.newest_block())).max();
     let by_healing = holdings().filter_map(|it| it.newest_root()).max();
