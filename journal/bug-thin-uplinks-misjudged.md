@@ -23,7 +23,7 @@ All but the first are with 24 real engines in virtual time.
 
 1. A node is no more patient than usual if over a third of its peers hold the next root and do not offer its block.
 2. A quick block counts for nothing if two of the newest eight are over twice its size. That replaces the size of the last slow block, which any peer could set.
-3. A restarted node with a whole state says so, by the size in its `Holding`, and is treated as a follower. In a jam, a node waits again if its lag is three roots below its worst.
+3. A restarted node with a whole state says so, by the size in its `Holding`, and is treated as a follower. In a jam, a node waits again if its lag is three roots below its worst, and [has gained since the last wait](bug-swinging-lag-renews-the-wait.md).
 4. Once most dialled peers have been slow, in three subnets or more, it takes quick receipts from three subnets to refute them. Taking none at all left quick uplinks a root behind
    under a gang. A gang could still fake enough, [until receipts became probes](bug-gang-takes-thin-uplinks.md).
 

@@ -43,6 +43,8 @@ pub(super) struct Follower {
     least_lag: Option<(u64, Duration)>,
     /// The greatest lag since then.
     worst_lag: u64,
+    /// The lag at which a jam was last waited for again, unless the store has caught up or healed since.
+    excused_lag: Option<u64>,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -67,6 +69,7 @@ impl Follower {
             behind_since: None,
             least_lag: None,
             worst_lag: 0,
+            excused_lag: None,
             bad_block_after,
             caught_up: false,
             served_at: None,
@@ -87,6 +90,7 @@ impl Follower {
             self.healed_to = Some(0);
         } else {
             self.least_lag = None;
+            self.excused_lag = None;
         }
         if self.tip.as_ref().is_some_and(|tip| chain.is_abandoned(tip)) {
             self.tip = None;
@@ -173,6 +177,7 @@ impl Follower {
         let Some(newest) = headers.newest().filter(is_ahead) else {
             self.behind_since = None;
             self.least_lag = None;
+            self.excused_lag = None;
             self.caught_up = true;
             return false;
         };
@@ -192,8 +197,7 @@ impl Follower {
         let patience = self.patience() * if is_jam { JAM_PATIENCE_FACTOR } else { 1 };
         let lag = newest.number - head;
         let mut not_gaining_for = self.not_gaining_for(lag, now);
-        if is_jam && not_gaining_for > patience && self.worst_lag - lag >= JAM_GAIN_ROOTS {
-            self.least_lag = None;
+        if is_jam && not_gaining_for > patience && self.waits_again(lag) {
             not_gaining_for = Duration::ZERO;
         }
         self.has_waited_in_vain |= waited > patience;
@@ -206,9 +210,24 @@ impl Follower {
             || waited.max(not_gaining_for) > patience
     }
 
+    /// Whether a jam that has outlasted the patience is waited for again, now that the store is `lag` roots behind.
+    /// A lag that only swings is below its worst again and again, so each wait must also gain on the last.
+    fn waits_again(&mut self, lag: u64) -> bool {
+        let before = self.worst_lag.min(self.excused_lag.unwrap_or(u64::MAX));
+        if lag + JAM_GAIN_ROOTS > before {
+            return false;
+        }
+        self.least_lag = None;
+        self.excused_lag = Some(lag);
+        true
+    }
+
     /// For how long the store has been far behind without getting nearer, now that it is `lag` roots behind.
     /// Blocks that trickle in at the chain's own pace would keep it there for ever.
     fn not_gaining_for(&mut self, lag: u64, now: Duration) -> Duration {
+        if lag <= PATIENCE_ROOTS.into() {
+            self.excused_lag = None;
+        }
         match self.least_lag {
             Some((least, since)) if least <= lag => {
                 self.worst_lag = self.worst_lag.max(lag);
@@ -256,4 +275,25 @@ fn blocks_fall_short(head: u64, newest: u64, peers: &Peers) -> bool {
     let by_healing = holdings().filter_map(|it| it.newest_root()).max();
     let (Some(by_blocks), Some(by_healing)) = (by_blocks, by_healing) else { return false };
     by_healing.min(newest).saturating_sub(by_blocks) > PATIENCE_ROOTS.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a jam is waited for again after each wait, given the worst lag in that wait and its last.
+    fn waits(lags: [(u64, u64); 3]) -> [bool; 3] {
+        let mut follower = Follower::new(Duration::from_secs(1), None, None);
+        follower.not_gaining_for(10, Duration::ZERO);
+        lags.map(|(worst, last)| {
+            follower.not_gaining_for(worst, Duration::ZERO);
+            follower.waits_again(last)
+        })
+    }
+
+    #[test]
+    fn a_jam_is_waited_for_while_it_clears_and_not_for_as_long_as_the_lag_swings() {
+        assert_eq!(waits([(30, 27), (27, 24), (26, 20)]), [true; 3]);
+        assert_eq!(waits([(17, 13); 3]), [true, false, false]);
+    }
 }
