@@ -147,9 +147,13 @@ impl Follower {
     /// that heal, they must get at least as far. Otherwise one old block for each new root would
     /// have it start again for ever.
     pub(super) fn may_end_heal(&self, pivot: u64, blocks: &Blocks, now: Duration) -> bool {
-        let is_served = self.served_at.is_some_and(|at| now < at + self.patience());
         let tip = self.tip.as_ref().map_or(0, |tip| tip.number);
-        !is_served || (tip..pivot).all(|before| blocks.contains(before + 1))
+        !self.is_served(now) || (tip..pivot).all(|before| blocks.contains(before + 1))
+    }
+
+    /// Whether a peer has lately sent state that verified.
+    pub(super) fn is_served(&self, now: Duration) -> bool {
+        self.served_at.is_some_and(|at| now < at + self.patience())
     }
 
     fn patience(&self) -> Duration {

@@ -186,6 +186,8 @@ pub(crate) struct Submissions {
     writing: Option<Submission>,
     /// One that has the wrong root, until the store has been opened again without it.
     taken_back: Option<Submission>,
+    /// The hash of the last header whose block did not fit.
+    without_room: Option<B256>,
     finished: Vec<(Submission, Result<(), Rejection>)>,
 }
 
@@ -204,11 +206,15 @@ impl Submissions {
 
     /// Finishes those that cannot be applied, and returns the write of the next block of `target`, or of one that
     /// has only to be saved. The caller must make it. `next_is_coming` says whether a peer has that block.
+    ///
+    /// A block that did not fit is not tried again while a `heal_is_served`. Each try would take that heal back,
+    /// and the heal may be the only way past the block.
     pub(super) fn next(
         &mut self,
         target: Option<Target<'_>>,
         chain: &Chain,
         next_is_coming: impl Fn() -> bool,
+        heal_is_served: bool,
         now: Duration,
     ) -> Option<(Change, TrustedHeader)> {
         if self.writing.is_some() {
@@ -234,6 +240,9 @@ impl Submissions {
                     }
                 }
                 Some(outcome) => self.finished.push((submission, outcome)),
+                None if heal_is_served && self.without_room == Some(submission.header.hash()) => {
+                    self.finished.push((submission, Err(Rejection::NoRoom)));
+                }
                 None if self.writing.is_none() && is_next => self.writing = Some(submission),
                 None if self.writing.is_some() || may_wait() => {
                     self.waiting.push((submission, came))
@@ -252,6 +261,9 @@ impl Submissions {
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
     pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
         let Some(submission) = self.writing.take() else { return false };
+        if outcome == Err(Rejection::NoRoom) {
+            self.without_room = Some(submission.header.hash());
+        }
         self.finished.push((submission, outcome));
         true
     }

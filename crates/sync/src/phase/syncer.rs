@@ -508,7 +508,8 @@ impl Syncer {
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
         };
         let target = Target::of(&self.held, tip, chain);
-        if let Some(submitted) = self.submissions.next(target, chain, is_coming, now) {
+        let is_served = self.follower.is_served(now);
+        if let Some(submitted) = self.submissions.next(target, chain, is_coming, is_served, now) {
             return Some(submitted);
         }
         let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
