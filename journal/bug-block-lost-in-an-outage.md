@@ -1,6 +1,6 @@
-# A node that was a block behind when all stopped cannot get that block
+# A node that was a block behind when all stopped could not get that block
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -11,21 +11,25 @@ On uplinks of which the blocks need a third, 15 of 24 followers were a block beh
 
 ## Cause
 
-Blocks that have been applied are kept only in memory. A restarted node fetches only those after its own root, and serves no root until it has caught up. So nobody nearby has the missing block,
-and there is nobody to heal from. The few nodes that still have it may have no slot free, or never be dialled.
+Blocks that had been applied were kept only in memory. A restarted node fetches only those after its own root, and serves no root until it has caught up. So nobody nearby had the missing block,
+and there was nobody to heal from. The few nodes that still had it might have no slot free, or never be dialled.
 
 ## Fix
 
-None was built. Three were weighed:
+A node keeps the last eight blocks that it has applied, each in a file of its own (`store/src/store/applied.rs`). By default a peer that is further behind was not synced at the outage. The writer saves a block just after its commit, so
+no block with a wrong root is kept. An opening takes in those that parent hashes lead to from its base, if the network file vouches for that. They count as its own headers, and so do not make it ready.
 
-- *Saving the last few applied blocks.* Every follower would write each block twice, for ever, and the newest would often not be saved by the time of the stop.
-- *Fetching them again after a restart.* That is more than the checkpoint interval which promise 3 allows. Doing it only for a peer that needs one takes a new field in `Holding`, and is the likeliest cure.
-- *Serving stale roots before having caught up.* That gives up a rule which serves promise 4.
+They take at most 8 MiB, and count toward the size limit. A full disk removes them. At first each file was made anew, which took two syncs and an inode for each block. Now it is written over.
+
+Two other ways were not taken. Fetching the blocks again after a restart is more than promise 3 allows, and a peer could ask for it. Serving stale roots before having caught up gives up a rule that serves promise 4.
+
+A node that is more than eight blocks, or 8 MiB of them, behind all its peers still waits until one of them is synced, and heals.
 
 ## Cost
 
-None.
+Each block is written once more, with one sync, before the next is applied or a validator is answered. There are eight more files in `state/`. Their loss does no harm, so the format's number is as it was.
 
 ## Test
 
-`known_issue_followers_that_were_a_block_behind_at_an_outage_of_all_go_on`, in `crates/sync/tests/traps/thin_uplinks.rs`, which is expected to fail.
+`followers_that_were_a_block_behind_at_an_outage_of_all_go_on`, in `crates/sync/tests/traps/thin_uplinks.rs`. The first four in `outages.rs` beside it, and in the store
+`applied_blocks_keep_within_their_room_and_count_toward_the_size_limit`.

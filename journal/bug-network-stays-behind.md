@@ -1,6 +1,6 @@
 # A network with time to spare did not come back from an outage
 
-Fixed.
+Fixed. Three points below were [overturned later](bug-slow-recovery.md): stale blocks are applied together, the last blocks are kept on disk, and a busy writer is not taken for a thin uplink.
 
 ## How it showed
 
@@ -39,7 +39,7 @@ The lab now waits for honest peers to come back from their faults, and fails the
 Two other ways were not taken. Asking for no peers while any block has come lately lets a gang keep a node stale, by feeding it old blocks at the chain's pace.
 Applying the missed blocks together would be much quicker, but the node would then not hold their roots.
 
-Blocks are still kept only in memory. A node that lacks one which no restarted peer has looks for more peers, and heals once others are synced. That is [open](bug-block-lost-in-an-outage.md).
+Blocks were still kept only in memory. A node that lacked one which no restarted peer had looked for more peers, and healed once others were synced. That is [fixed](bug-block-lost-in-an-outage.md).
 
 A node that loses its peers asks for others about two seconds after its last block, however busy its writer was.
 

@@ -472,7 +472,7 @@ With its block it goes on at once, stalled disk or not: `a_header_goes_on_at_onc
 |---|---|
 | The simulator's bound on the disk | Restored, with no allowance. A rare seed fails it for the exceptions that store.md names. |
 | Its lost blocks | One interval and 100 ms, where it was two, and over any number of stops. A misdated header excuses nothing, a second header only the loser's block, and damage only a loss that a repair reports or cannot see. |
-| Its three roots | Restored under a root source. Without blocks it is **not restored**, and a node must be synced at three roots in a row. With the old rule seeds 0 to 399 passed, but at 1061 and 1338 a node never stayed that near for three roots. That is [open](bug-lag-without-blocks.md). |
+| Its three roots | Restored under a root source. Without blocks seeds 0 to 399 passed, but at 1061 and 1338 a node never stayed that near for three roots. That has since been [fixed](bug-lag-without-blocks.md), and the rule holds there too. |
 | Its follower that keeps up | Only a block that takes a whole interval to send disturbs it, where a quarter did. With few slots it must find good peers too. A fault still suspends the rule. |
 | Its node that goes back | Judged while it runs too. Seed 47438 was no false alarm: the node went from a misdated header 3 to header 2, which the check saw only if the store failed at that moment. |
 | The lab's read between two `syncing` statuses | Accepted only at a root that was reached during the visit, and was fresh when that very call was sent. The old rule cannot come back, as a node can rightly be synced for a moment. |

@@ -42,7 +42,9 @@ mod write;
 
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result};
-pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder};
+pub use files::{
+    APPLIED_BLOCKS, FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder,
+};
 pub use gaps::Gaps;
 pub use import::Import;
 pub use maintenance::DiskUse;

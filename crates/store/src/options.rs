@@ -61,7 +61,7 @@ impl Options {
     }
 
     /// The part of the slack that is for blocks which wait for an earlier one: 8 MiB. They take twice
-    /// that while their file is replaced.
+    /// that while their file is replaced. The last blocks that were applied may take as much again.
     pub fn saved_blocks_bytes(&self) -> usize {
         (self.slack_bytes / 16) as usize
     }

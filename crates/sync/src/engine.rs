@@ -487,6 +487,10 @@ impl Engine {
         let state_bytes = self.syncer.as_ref().and_then(Syncer::state_bytes);
         let offer = Offer { roots, blocks: self.chain.blocks().numbers(), state_bytes };
         let (headers, now) = (self.chain.headers(), self.clock.now());
+        // Blocks come faster than we can apply them, so if they seem slow that is for want of processor time.
+        if self.writer_load.is_the_limit() {
+            self.announcer.forget_times();
+        }
         let mut messages =
             self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
         for equivocation in self.chain.take_equivocations() {
@@ -505,7 +509,9 @@ impl Engine {
         {
             self.actions.push(Action::Run(Job::Verify(verify)));
         }
-        self.requests.set_blocks_are_slow(self.announcer.is_uplink_thin());
+        self.requests.set_blocks_are_slow(
+            self.announcer.is_uplink_thin() || self.writer_load.is_the_limit(),
+        );
         let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
         self.actions
             .extend(dispatched.requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));

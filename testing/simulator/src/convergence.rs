@@ -16,8 +16,8 @@ use crate::world::Env;
 /// Every joiner must have been seen synced at this many roots that were made in the calm.
 const CALM_ROOTS: usize = 4;
 
-/// All must also have been synced at this many new roots in a row, and this near the head. A node that
-/// waits in vain for blocks before each heal need only be synced.
+/// All must also have been synced at this many new roots in a row, and this near the head. A node whose
+/// honest peer is distant need only be synced.
 const NEAR_ROOTS: u64 = 3;
 const STEADY_ROOTS: u32 = 3;
 
@@ -44,10 +44,7 @@ impl Convergence {
         Self {
             calm: setup.calm,
             by_blocks: is_prompt && !setup.root_source && setup.peers[0].has_blocks,
-            must_be_near: is_prompt
-                && (setup.root_source
-                    || setup.peers[0].has_blocks
-                    || setup.must_be_near_without_blocks),
+            must_be_near: is_prompt,
             calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
             steady_roots: 0,
             followed_roots: vec![0; setup.joiners.len()],

@@ -100,8 +100,6 @@ pub(crate) struct Setup {
     pub(crate) faults: Vec<Fault>,
     /// When every fault has been lifted. Bad peers stay bad.
     pub(crate) calm: Duration,
-    /// Whether joiners must get near the head even if the first peer has no blocks, which some do not.
-    pub(crate) must_be_near_without_blocks: bool,
     /// Present if the run is to be timed. To be quick, such a run skips the checks of whole states.
     pub(crate) timed: Option<Timed>,
 }
@@ -306,7 +304,6 @@ impl Setup {
             joiners: Vec::new(),
             faults: Vec::new(),
             calm: Duration::ZERO,
-            must_be_near_without_blocks: false,
             timed: Some(timed),
         }
     }
@@ -358,7 +355,6 @@ impl Setup {
             calm,
             peers_forget_code: own_rng(seed, FORGET_CODE_STREAM).random(),
             gang: Strategy::default(),
-            must_be_near_without_blocks: false,
             timed: None,
         };
         setup.reorganises &= setup.root_source;

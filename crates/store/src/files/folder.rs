@@ -36,6 +36,8 @@ pub(crate) enum Name {
     Submitted,
     /// The next of those, until it is durable.
     SubmittedDraft,
+    /// One of the last blocks that were applied, by its place among them.
+    Applied(u8),
     /// What is to be left of a file of the log whose last writes are taken back.
     LogDraft,
     /// There for a moment, to find out whether the device works, or has room.
@@ -57,7 +59,10 @@ impl Name {
             "submitted.draft" => Self::SubmittedDraft,
             "log.draft" => Self::LogDraft,
             "probe" => Self::Probe,
-            _ => Self::Log(log_number(name)?),
+            _ => match name.strip_prefix("applied.") {
+                Some(place) => Self::Applied(place.parse().ok()?),
+                None => Self::Log(log_number(name)?),
+            },
         })
     }
 }
@@ -102,6 +107,7 @@ impl Folder {
             Name::BlocksDraft => self.dir.join("blocks.draft"),
             Name::Submitted => self.dir.join("submitted"),
             Name::SubmittedDraft => self.dir.join("submitted.draft"),
+            Name::Applied(place) => self.dir.join(format!("applied.{place}")),
             Name::LogDraft => self.dir.join("log.draft"),
             Name::Probe => self.dir.join("probe"),
         }

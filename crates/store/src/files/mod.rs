@@ -29,5 +29,6 @@ pub(crate) use self::note::Note;
 pub use self::os::OsFileSystem;
 pub use self::ownership::{is_store_file, is_store_folder};
 pub(crate) use self::record::{Location, Position, RecordKind, Records};
+pub use self::saved_blocks::APPLIED_BLOCKS;
 pub(crate) use self::scan::{Found, Scanner, read_scattered};
 pub use self::system::{File, FileSystem, Lock};

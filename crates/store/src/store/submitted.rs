@@ -67,7 +67,7 @@ impl Store {
         Ok(())
     }
 
-    fn folder(&self) -> &Folder {
+    pub(super) fn folder(&self) -> &Folder {
         self.writer.shared().log.folder()
     }
 }

@@ -400,6 +400,11 @@ impl Announcer {
         messages
     }
 
+    /// See [`Uplink::forget_times`].
+    pub(crate) fn forget_times(&mut self) {
+        self.uplink.forget_times();
+    }
+
     /// Whether our uplink was thin at the last announcement.
     pub(crate) fn is_uplink_thin(&self) -> bool {
         self.uplink.is_thin()

@@ -1,5 +1,5 @@
-//! The headers that come from the node's own disk: its base, the block that it last confirmed, and
-//! the blocks that waited for an earlier one.
+//! The headers that come from the node's own disk: its base, the block that it last confirmed, the
+//! last that it applied, and the blocks that waited for an earlier one.
 //!
 //! They are headers like any other. If the network file vouches for them they are taken in and
 //! announced, since no peer may have them. But they say nothing of where the network is, so they are
@@ -28,6 +28,7 @@ impl Chain {
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
+            self.saved_blocks.splice(..0, resume.applied_blocks.clone());
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
         self.restore_own_headers();

@@ -157,6 +157,16 @@ impl Uplink {
         }
     }
 
+    /// Forgets how long blocks have taken, and are taking, since that shows nothing about the link.
+    pub(super) fn forget_times(&mut self) {
+        for link in self.links.values_mut() {
+            link.took = None;
+            if let Some(sending) = &mut link.sending {
+                sending.is_timed = false;
+            }
+        }
+    }
+
     /// Whether a block is on its way to `peer`.
     pub(super) fn is_sending_to(&self, peer: PeerId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.sending.is_some())

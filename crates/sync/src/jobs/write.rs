@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, TrustedHeader};
 use larkspur_store::{
-    Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
+    APPLIED_BLOCKS, Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -26,7 +26,7 @@ pub(crate) enum Change {
     /// The store is complete at this header's root, which is to be made durable and held.
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
-    Blocks(Vec<Bytes>, TrustedHeader),
+    Blocks(Vec<SavedBlock>, TrustedHeader),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<Bytes>, NextBlock),
     /// The blocks after the tip of a store that a heal left unfinished, and the header of the last.
@@ -112,9 +112,10 @@ impl Write {
     /// The size of the blocks that it applies.
     pub fn block_bytes(&self) -> usize {
         match &self.0 {
-            Change::Blocks(blocks, _)
-            | Change::RollForward(blocks, _)
-            | Change::Replay(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
+            Change::Blocks(blocks, _) => blocks.iter().map(|it| it.block.len()).sum(),
+            Change::RollForward(blocks, _) | Change::Replay(blocks, _) => {
+                blocks.iter().map(|block| block.len()).sum()
+            }
             Change::Submitted(block, _) => block.len(),
             Change::Proven(_)
             | Change::Healed(_)
@@ -148,7 +149,7 @@ impl Write {
                 }
                 replay(&blocks, header, store)?
             }
-            Change::Blocks(blocks, header) => apply(&decode(&blocks), header, store)?,
+            Change::Blocks(blocks, header) => follow(&blocks, header, store)?,
             Change::Submitted(block, header) => submit(block, header, store)?,
             Change::Confirmed(block, header) => {
                 store.save_submitted(&Submitted { header, block })?;
@@ -207,6 +208,26 @@ fn commit(blocks: &[EncodedBlock], header: &TrustedHeader, store: &mut Store) ->
     }
 }
 
+/// Applies peers' blocks, and keeps the last of them for other peers if they are right.
+fn follow(blocks: &[SavedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    let bodies = Vec::from_iter(blocks.iter().map(|it| it.block.clone()));
+    let outcome = apply(&decode(&bodies), header.clone(), store)?;
+    if is_base(&header, store) {
+        for saved in &blocks[blocks.len().saturating_sub(APPLIED_BLOCKS.into())..] {
+            save_applied(saved, store)?;
+        }
+    }
+    Ok(outcome)
+}
+
+fn is_base(header: &TrustedHeader, store: &Store) -> bool {
+    store.base().is_some_and(|base| base.hash() == header.hash())
+}
+
+fn save_applied(saved: &SavedBlock, store: &Store) -> Result<()> {
+    store.save_applied(saved.signed.header.number, &alloy_rlp::encode(saved))
+}
+
 /// Applies peers' blocks to a complete store. The network has gone on with them, so pieces that fill
 /// the disk must be able to take the place of the base. Those whose root may be wrong are on trial
 /// instead. If they do not fit, a heal gets there too, and only if the root is real.
@@ -255,8 +276,10 @@ fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outc
     }
     let outcome = try_block(&blocks, &header, store)?;
     drop(blocks);
-    if store.base().is_some_and(|base| base.hash() == header.hash()) {
+    if is_base(&header, store) {
+        let saved = SavedBlock { signed: header.signed().clone(), block: block.clone() };
         store.save_submitted(&Submitted { header, block })?;
+        save_applied(&saved, store)?;
     }
     Ok(outcome)
 }

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 
 use super::Context;
 use crate::chain::{Blocks, Chain, Headers, MERGED_BYTES};
+use crate::jobs::SavedBlock;
 use crate::peers::Peers;
 
 /// A complete store waits this many root intervals for its next block before it heals instead. It
@@ -28,6 +28,10 @@ const JAM_PATIENCE_FACTOR: u32 = 8;
 
 /// A jam loses ground before it clears. So it is waited for again if the lag is this far below its worst.
 const JAM_GAIN_ROOTS: u64 = 3;
+
+/// Blocks whose roots nobody needs are applied together up to this size, which is five usual blocks. That saves
+/// most of the work for small ones, and the write is no larger than a follower must expect.
+const SKIPPED_BYTES: usize = 1 << 20;
 
 /// The state of following.
 #[derive(Debug)]
@@ -54,6 +58,10 @@ pub(super) struct Follower {
     served_at: Option<Duration>,
     /// Whether it has waited out its patience for a block, and none has come since.
     has_waited_in_vain: bool,
+    /// Whether its peers have gone on without offering a block, and none has come since, from them or a validator.
+    is_without_blocks: bool,
+    /// Whether it has waited out its patience for a jam, no block has come since, and its heals have been quick.
+    has_left_jam: bool,
 }
 
 impl Follower {
@@ -74,6 +82,8 @@ impl Follower {
             caught_up: false,
             served_at: None,
             has_waited_in_vain: false,
+            is_without_blocks: false,
+            has_left_jam: false,
         }
     }
 
@@ -122,16 +132,27 @@ impl Follower {
         self.behind_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// The blocks to apply to the tip, and the header of the last, if the next one is here.
-    pub(super) fn next_blocks(&self, blocks: &Blocks) -> Option<(Vec<Bytes>, TrustedHeader)> {
+    /// The blocks to apply to the tip, and the header of the last, if the next one is here. The store need
+    /// not hold the roots that it `may_skip`.
+    pub(super) fn next_blocks(
+        &self,
+        blocks: &Blocks,
+        may_skip: impl Fn(&TrustedHeader) -> bool,
+    ) -> Option<(Vec<SavedBlock>, TrustedHeader)> {
         let head = self.tip.as_ref()?;
         if self.bad_block_after == Some(head.number) {
             return None;
         }
-        let most = if self.caught_up { 1 } else { usize::MAX };
-        let run = blocks.run(head.number.checked_add(1)?, most, MERGED_BYTES);
+        let bytes = if self.caught_up { SKIPPED_BYTES } else { MERGED_BYTES };
+        let mut run = blocks.run(head.number.checked_add(1)?, usize::MAX, bytes);
+        if self.caught_up {
+            run.truncate(run.iter().take_while(|(header, _)| may_skip(header)).count() + 1);
+        }
         let (last, _) = run.last().cloned()?;
-        Some((run.into_iter().map(|(_, block)| block).collect(), last))
+        let run = run
+            .into_iter()
+            .map(|(header, block)| SavedBlock { signed: header.signed().clone(), block });
+        Some((run.collect(), last))
     }
 
     /// Notes that a peer has sent state that verified. Blocks do not bring back what damage has cost, so
@@ -163,11 +184,18 @@ impl Follower {
     /// Notes that blocks are being applied to the tip, so the next ones are worth waiting for.
     pub(super) fn on_blocks(&mut self) {
         self.has_waited_in_vain = false;
+        self.is_without_blocks = false;
+        self.has_left_jam = false;
     }
 
-    /// Whether a complete store should give up waiting for the next block. One whose heals `are_late` does not
-    /// wait in vain twice: each root that it waits makes the next heal longer.
-    pub(super) fn must_heal(&mut self, are_late: bool, context: Context<'_>) -> bool {
+    /// Notes that a heal has ended at a root of this `age`. No real jam lets one end before the next root.
+    pub(super) fn on_healed(&mut self, age: Duration) {
+        self.has_left_jam &= age <= self.root_interval;
+    }
+
+    /// Whether a complete store should give up waiting for the next block. It does not wait in vain twice:
+    /// each root that it waits leaves it further behind, and makes the next heal longer.
+    pub(super) fn must_heal(&mut self, context: Context<'_>) -> bool {
         let Context { chain, peers, now, is_uplink_thin, .. } = context;
         let Some(head) = &self.tip else {
             self.behind_since.get_or_insert(now);
@@ -198,6 +226,12 @@ impl Follower {
         // Anyone can claim a later root, so its header must be known too.
         let passed = newest.number > next
             && peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
+        let is_skipped = passed && !offered && waited > SHORT_PATIENCE;
+        self.is_without_blocks |= is_skipped;
+        // Among peers that all do without blocks, to wait each time would only leave it further behind.
+        let none_will_come = self.is_without_blocks
+            && peers.all().any(|peer| peer.holdings().newest_root() >= Some(next))
+            && peers.all().all(|peer| peer.holdings().newest_block() < Some(head));
         let patience = self.patience() * if is_jam { JAM_PATIENCE_FACTOR } else { 1 };
         let lag = newest.number - head;
         let mut not_gaining_for = self.not_gaining_for(lag, now);
@@ -205,11 +239,14 @@ impl Follower {
             not_gaining_for = Duration::ZERO;
         }
         self.has_waited_in_vain |= waited > patience;
+        self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
         !newest.is_signed()
-            || (are_late && self.has_waited_in_vain && !is_jam)
+            || (self.has_waited_in_vain && !is_jam)
+            || self.has_left_jam
             || self.bad_block_after == Some(head)
             || next < headers.oldest_number()
-            || (passed && !offered && waited > SHORT_PATIENCE)
+            || none_will_come
+            || is_skipped
             || (not_gaining_for > SHORT_PATIENCE && blocks_fall_short(head, newest.number, peers))
             || waited.max(not_gaining_for) > patience
     }

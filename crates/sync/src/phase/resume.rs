@@ -1,6 +1,7 @@
 //! What the engine is told of a store that has just been opened.
 
 use alloy_primitives::B256;
+use alloy_rlp::Decodable;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, Gaps, Result, Store, Submitted};
 
@@ -17,6 +18,7 @@ pub struct Resume {
     pub(super) debts: Vec<(B256, Debt)>,
     pub(super) stored_bytes: u64,
     pub(crate) saved_blocks: Vec<SavedBlock>,
+    pub(crate) applied_blocks: Vec<SavedBlock>,
     pub(crate) submitted: Option<Submitted>,
 }
 
@@ -33,7 +35,25 @@ impl Resume {
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
             saved_blocks: alloy_rlp::decode_exact(saved_blocks).unwrap_or_default(),
+            applied_blocks: applied_blocks(store)?,
             submitted: store.submitted()?,
         })
     }
+}
+
+/// The kept blocks that parent hashes lead to from the store's base, oldest first. Any other may be of
+/// a chain that was given up.
+fn applied_blocks(store: &Store) -> Result<Vec<SavedBlock>> {
+    let Some(base) = store.base() else { return Ok(Vec::new()) };
+    let (mut blocks, mut hash) = (Vec::new(), base.hash());
+    for bytes in store.applied(base.number)? {
+        let Ok(saved) = SavedBlock::decode(&mut &bytes[..]) else { break };
+        if saved.signed.header.hash() != hash {
+            break;
+        }
+        hash = saved.signed.header.parent;
+        blocks.push(saved);
+    }
+    blocks.reverse();
+    Ok(blocks)
 }

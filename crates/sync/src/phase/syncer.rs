@@ -457,7 +457,7 @@ impl Syncer {
         } else if let Some(header) = reached {
             return self.declare(header, context);
         }
-        let (blocks, are_late) = (self.next_blocks(context), self.snap.are_heals_late());
+        let blocks = self.next_blocks(context);
         if blocks.is_some() {
             self.follower.on_blocks();
         }
@@ -472,7 +472,7 @@ impl Syncer {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
             Some((change, last)) => self.replay(change, last, now),
-            None if complete && !self.follower.must_heal(are_late, context) => self.snap.cancel(),
+            None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
             None => match reached {
                 Some(header) => self.declare(header, context),
                 None => self.sync(lowest, complete, context),
@@ -502,7 +502,12 @@ impl Syncer {
     /// The write of the next blocks, from a validator or from peers, and the header of the last.
     fn next_blocks(&mut self, context: Context<'_>) -> Option<(Change, TrustedHeader)> {
         let Context { chain, peers, now, .. } = context;
-        let (tip, fetched) = (self.follower.tip(), self.follower.next_blocks(chain.blocks()));
+        // A restarted node has no unbroken window to keep up, and nobody has been offered its roots.
+        let may_skip = |header: &TrustedHeader| {
+            !self.readiness.is_ready() && !self.freshness.admits(header, context.unix_ms)
+        };
+        let (tip, fetched) =
+            (self.follower.tip(), self.follower.next_blocks(chain.blocks(), may_skip));
         let is_coming = || {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
@@ -516,7 +521,10 @@ impl Syncer {
         let (blocks, last) = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
         match self.mode {
             Mode::Complete(_) => Some((Change::Blocks(blocks, last.clone()), last)),
-            _ => Some((Change::Replay(blocks, last.clone()), last)),
+            _ => {
+                let blocks = blocks.into_iter().map(|it| it.block).collect();
+                Some((Change::Replay(blocks, last.clone()), last))
+            }
         }
     }
 
@@ -635,6 +643,7 @@ impl Syncer {
     fn declare(&mut self, header: TrustedHeader, context: Context<'_>) {
         let age = Duration::from_millis(context.unix_ms.saturating_sub(header.timestamp_ms));
         self.snap.on_healed_at(age.div_duration_f64(self.freshness.0));
+        self.follower.on_healed(age);
         self.pivot.on_healed(age <= self.freshness.0);
         self.commit(Change::Declare(header), context.now);
     }

@@ -135,7 +135,7 @@ impl SnapSync {
     }
 
     /// Whether heals have not been ending in time.
-    pub(crate) fn are_heals_late(&self) -> bool {
+    fn are_heals_late(&self) -> bool {
         self.passes_lost >= HURRIED_AFTER_PASSES
     }
 

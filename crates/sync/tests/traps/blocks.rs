@@ -42,6 +42,28 @@ pub(crate) fn submit_real(
 }
 
 #[test]
+fn a_node_whose_peers_have_no_blocks_waits_for_one_only_once_until_it_gets_one() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    let heals_at_once = |joiner: &mut Joiner, chain: &mut Chain| {
+        chain.change_every(100);
+        chain.window = 0..=chain.head().number;
+        joiner.answered.clear();
+        joiner.run_for(chain, Duration::from_millis(500), |_| true);
+        joiner.answered.iter().any(Exchange::is_nodes)
+    };
+    assert!(!heals_at_once(&mut joiner, &mut chain));
+    assert!(!heals_at_once(&mut joiner, &mut chain));
+    joiner.finish(&chain);
+    assert!(heals_at_once(&mut joiner, &mut chain));
+    joiner.finish(&chain);
+
+    chain.change_every(100);
+    submit_real(&mut joiner, &chain, 4).unwrap();
+    assert!(!heals_at_once(&mut joiner, &mut chain), "its validator's next block may be late");
+}
+
+#[test]
 fn a_misdated_header_while_no_root_is_fresh_does_not_make_a_node_refuse_the_next_block() {
     for timestamp_ms in [0, u64::MAX] {
         let chain = Chain::new();

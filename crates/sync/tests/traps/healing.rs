@@ -121,16 +121,17 @@ fn a_heal_pass_keeps_its_root_for_as_long_as_that_is_served() {
     chain.change_every(2);
     chain.window = 0..=1;
     heal_accounts(&mut joiner, &chain, 1, 20);
+    let has_ended = |joiner: &Joiner| joiner.store().head().is_some_and(|head| head.number > 0);
+    assert!(!has_ended(&joiner));
     for newest in 2..5 {
         chain.change_every(2);
         chain.window = 0..=newest;
-        joiner.turn(&chain, |_| true);
+        // The next pass begins at once.
+        if !has_ended(&joiner) {
+            joiner.turn(&chain, |_| true);
+        }
     }
-    joiner.run(
-        &chain,
-        |_| true,
-        |joiner| joiner.store().head().is_some_and(|head| head.number > 0),
-    );
+    joiner.run(&chain, |_| true, has_ended);
     let roots = joiner.answered.iter().filter(|e| e.is_nodes()).filter_map(|e| e.request.root());
     assert_eq!(BTreeSet::from_iter(roots), BTreeSet::from([chain.headers[1].root]));
 }

@@ -427,8 +427,7 @@ fn known_issue_peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks() {
 }
 
 #[test]
-#[should_panic(expected = "a follower has not moved")]
-fn known_issue_followers_that_were_a_block_behind_at_an_outage_of_all_go_on() {
+fn followers_that_were_a_block_behind_at_an_outage_of_all_go_on() {
     let mut network = Network::new(33);
     network.worst_lag(5);
     let head = network.chain.head().number;

@@ -1,0 +1,134 @@
+//! What a node does for itself and for its peers after an outage.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use larkspur_wire::{Encoding, Gossip, Request, Response};
+
+use crate::blocks::submit_real;
+use crate::chain::Chain;
+use crate::joiner::Joiner;
+
+/// Adds so many `blocks`, a root interval apart, and returns the time of the last.
+fn extend(chain: &mut Chain, blocks: u64) -> u64 {
+    for _ in 0..blocks {
+        chain.unix_ms += chain.network.root_interval.as_millis() as u64;
+        chain.change_every(100);
+    }
+    chain.window = 0..=chain.head().number;
+    chain.unix_ms
+}
+
+/// A node that has applied so many `blocks` from its peers.
+fn follower(blocks: u64) -> (Chain, Joiner) {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    for _ in 0..blocks {
+        joiner.unix_ms = extend(&mut chain, 1);
+        joiner.finish(&chain);
+    }
+    (chain, joiner)
+}
+
+/// Restarts it, and checks that it then sends exactly the blocks with these `numbers`.
+fn assert_keeps(joiner: &mut Joiner, chain: &Chain, numbers: RangeInclusive<u64>) {
+    joiner.crash();
+    joiner.turn(chain, |_| false);
+    for number in 0..=chain.head().number {
+        let request = Request::GetBlocks { first: number, count: 1, bytes: u64::MAX };
+        let Some(Response::Blocks(sent)) = joiner.engine.chain().answer(&request) else { panic!() };
+        let expected = numbers.contains(&number).then(|| &chain.blocks[number as usize]);
+        assert_eq!(sent.first().map(|(_, block)| block), expected, "block {number}");
+    }
+}
+
+#[test]
+fn after_a_power_cut_a_node_still_has_the_last_eight_blocks_that_it_applied() {
+    let (chain, mut joiner) = follower(11);
+    assert_keeps(&mut joiner, &chain, 4..=11);
+}
+
+#[test]
+fn after_a_power_cut_a_validators_node_still_has_more_than_its_newest_block() {
+    let (mut chain, mut joiner) = follower(0);
+    for number in 1..=3 {
+        joiner.unix_ms = extend(&mut chain, 1);
+        submit_real(&mut joiner, &chain, number).unwrap();
+    }
+    assert_keeps(&mut joiner, &chain, 1..=3);
+}
+
+#[test]
+fn a_kept_block_that_does_not_lead_to_the_nodes_root_is_not_passed_on() {
+    let (chain, mut joiner) = follower(5);
+    let second = joiner.store().applied(2).unwrap().remove(0);
+    joiner.store().save_applied(3, &second).unwrap();
+    assert_keeps(&mut joiner, &chain, 4..=5);
+}
+
+#[test]
+fn the_blocks_that_a_node_has_kept_do_not_make_it_synced_before_it_holds_what_it_hears_of() {
+    let (mut chain, mut joiner) = follower(5);
+    joiner.unix_ms = extend(&mut chain, 1);
+    (0..2).for_each(|peer| joiner.disconnect(peer));
+    joiner.crash();
+    joiner.run_for(&chain, Duration::from_secs(3), |_| false);
+    assert_eq!(joiner.synced_at(), None);
+    joiner.connect(0);
+    joiner.run_for(&chain, Duration::from_secs(3), |_| false);
+    assert_eq!(joiner.synced_at(), None);
+}
+
+#[test]
+fn a_restarted_node_applies_stale_blocks_together_and_one_that_was_only_paused_holds_every_root() {
+    for is_restarted in [true, false] {
+        let (mut chain, mut joiner) = follower(1);
+        joiner.unix_ms = extend(&mut chain, 29);
+        (0..2).for_each(|peer| joiner.disconnect(peer));
+        if is_restarted {
+            joiner.crash();
+        }
+        joiner.turn(&chain, |_| true);
+        (0..2).for_each(|peer| joiner.connect(peer));
+        joiner.disk_stalled = true;
+        joiner.run_for(&chain, Duration::from_secs(3), |_| true);
+        joiner.disk_stalled = false;
+        joiner.finish(&chain);
+        let oldest_fresh = 30 - u64::from(joiner.config.fresh_intervals);
+        let oldest = if is_restarted { oldest_fresh } else { 0 };
+        assert_eq!(joiner.store().reader().held_numbers(), Some(oldest..=30));
+    }
+}
+
+/// Whether a node that has been getting blocks slowly then offers several at once to peers that lack them.
+fn offers_freely_after_slow_blocks(disk_stalled: bool) -> bool {
+    const BEHIND: RangeInclusive<u64> = 5..=8;
+    let (mut chain, mut joiner) = follower(1);
+    joiner.disk_stalled = disk_stalled;
+    joiner.disconnect(1);
+    joiner.unix_ms = extend(&mut chain, 6);
+    for _ in 0..4 {
+        joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+        std::mem::take(&mut joiner.withheld).into_iter().for_each(|late| joiner.deliver(late));
+    }
+    joiner.sent = Some(Vec::new());
+    for peer in BEHIND {
+        joiner.connect_quietly(peer);
+        let (roots, blocks) = (Some(0..=1), Some(1..=1));
+        joiner.gossip(peer, &Gossip::Holding { roots, blocks, state_bytes: None });
+    }
+    joiner.turn(&chain, |_| false);
+    BEHIND.into_iter().all(|peer| {
+        joiner.sent.iter().flatten().any(|(to, raw)| match Gossip::decode(raw) {
+            Ok(Gossip::Holding { blocks: Some(blocks), .. }) => *to == peer && blocks.contains(&6),
+            _ => false,
+        })
+    })
+}
+
+#[test]
+fn a_node_that_waits_for_its_own_writer_does_not_take_slow_blocks_for_a_thin_uplink() {
+    assert!(!offers_freely_after_slow_blocks(false));
+    assert!(offers_freely_after_slow_blocks(true));
+}
