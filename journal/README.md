@@ -184,39 +184,40 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
-- [A peer that was blamed for a fault in our memory stays blamed if the pivot moves first](bug-blamed-without-a-proof.md)
-- [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
-- [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
-- [A node that was a block behind when all stopped cannot get that block](bug-block-lost-in-an-outage.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
-- [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
+- [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
-- [A gang that asks for blocks can keep followers on thin uplinks behind](bug-gang-takes-thin-uplinks.md)
-- [A node with many far peers on thin links heals each root too late](bug-heal-outlasts-freshness-among-many-peers.md)
-- [A node that gets no blocks stays syncing if a heal takes longer than a root is fresh](bug-heal-through-a-thin-link.md)
+- [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
-- [The loss of the snapshot and of every inventory costs the root](bug-index-and-inventories-lost.md)
-- [A node whose peers have no blocks stays three or four roots behind](bug-lag-without-blocks.md)
+- [The loss of the snapshot and of both inventories costs the root](bug-index-and-inventories-lost.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 
 ### Fixed
 
 - [A block of an abandoned branch was passed on, and an old block was said not to have come](bug-abandoned-block-passed-on.md)
+- [The fees and blocks of another branch were given as those of the node's own](bug-answers-from-another-branch.md)
 - [Four calls answered where they should have failed, or gave a default](bug-answers-that-should-be-errors.md)
 - [After a crash, a peer that was behind had applied blocks fetched again](bug-applied-blocks-fetched-again.md)
 - [An audit passed a page in which the start of a key was wrong](bug-audit-passes-a-moved-key.md)
 - [A backup could link the files of another store](bug-backup-links-another-store.md)
 - [A backup of a damaged store exited with 0, and one of a mended store failed](bug-backup-of-damage.md)
 - [An honest peer in a crash loop was banned](bug-banned-for-greetings.md)
+- [A store that had its root back after damage could lose it in a power cut](bug-base-back-but-not-durable.md)
 - [The first two peers that contradicted a node's own mistake stayed blamed](bug-blamed-before-the-doubt.md)
+- [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](bug-blamed-without-a-proof.md)
+- [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
+- [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
+- [A node that was a block behind when all stopped could not get that block](bug-block-lost-in-an-outage.md)
 - [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
 - [A block of many changes took memory on top of `--memory`](bug-block-passes-memory.md)
 - [A small block of chosen keys had every page written again](bug-block-rewrites-every-page.md)
+- [A block that did not fit undid every heal, as long as it was submitted again](bug-block-without-room-undoes-heals.md)
 - [A log that could not be written froze the node and its signals](bug-blocked-log.md)
 - [A node that was away threw out the fresh blocks before a misdated handover](bug-blocks-before-a-misdated-handover.md)
 - [A flood could leave addresses blocked in discovery until a restart](bug-blocks-that-never-end.md)
 - [A node could stop dialling its bootnodes](bug-bootnode-forgotten.md)
+- [A read error between two failed writes cost both copies of the validators](bug-both-copies-of-the-validators-torn.md)
 - [A clock that had been ahead left a node stuck after it was set](bug-clock-was-ahead.md)
 - [A closed store was reported as empty](bug-closed-store-seems-empty.md)
 - [A node whose UDP port alone was closed was not warned](bug-closed-udp-port.md)
@@ -231,6 +232,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Discovery packets that were costly to read took a whole core](bug-costly-discovery-packets.md)
 - [A crash shortened the trust by up to a 64th of its period](bug-crash-shortens-trust.md)
 - [A trial that was taken back on a full disk left the store damaged](bug-cut-leaves-the-mark-ahead.md)
+- [A network file with a damaged handover was taken, and a misdated one was dropped from it](bug-damaged-handover-in-the-file.md)
 - [A damaged node called a right block wrong, and confirmed a wrong one](bug-damaged-node-judges-blocks.md)
 - [`--datadir` was overruled, and a command talked to another node](bug-datadir-overruled.md)
 - [A node whose IPv6 route led nowhere could not query a bootnode that had both families](bug-dead-ipv6-route.md)
@@ -253,17 +255,24 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A far peer whose first range was nearly empty was taken for useless](bug-far-peer-seems-slow.md)
 - [Under a root source, tips and the next base fee were made up](bug-fees-made-up.md)
 - [A node with peers in fewer than three subnets never doubted itself](bug-few-peers-no-doubt.md)
+- [A file from a node that had heard a handover, and not applied it, stranded the heir](bug-file-before-the-handover-is-applied.md)
+- [A network file carried only the newest 256 KiB of handovers](bug-file-carries-few-handovers.md)
 - [Filters and subscriptions left out heads that could be read](bug-filters-skip-heads.md)
 - [Peers that sat on their first request for blocks were asked for nothing for half a minute](bug-first-request-for-blocks.md)
 - [The layout of a destroyed tree could make the flat size drift](bug-flat-size-drifts.md)
 - [One host kept a synced node unready with requests](bug-flood-of-requests.md)
+- [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
 - [A flood of UDP from forged addresses hid the network from a new node](bug-forged-flood-hides-the-network.md)
+- [A node that was started without its root source denied every transaction](bug-forgotten-source-denies-transactions.md)
+- [A state that was pinned for a fork made up fees, and denied transactions](bug-fork-was-told-untruths.md)
 - [A full disk was cleaned only once](bug-full-disk-cleaned-once.md)
 - [The store's fuzzer once opened without the root that it had held](bug-fuzzer-lost-a-held-root.md)
 - [A gang kept a slot from every swap by handing it on](bug-gang-hands-a-slot-on.md)
 - [A gang that had left stayed in a node's samples](bug-gang-stays-in-samples.md)
+- [A gang that asked for blocks kept followers on thin uplinks behind](bug-gang-takes-thin-uplinks.md)
 - [A store whose own garbage had filled a quota waited for ever in a heal](bug-garbage-stops-a-heal.md)
 - [Honest go-ethereum peers were called liars](bug-geth-cuts-storage-short.md)
+- [go-ethereum could not join a state that has a large code](bug-geth-gets-no-large-code.md)
 - [One large code made every go-ethereum peer a liar](bug-geth-sends-large-codes.md)
 - [After `network restart`, a node read from the chain that was given up](bug-given-up-chain-read.md)
 - [A node declared a block that the restart of its network had given up](bug-given-up-tip-declared.md)
@@ -273,17 +282,21 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A heal by trie nodes cancelled itself](bug-heal-cancels-itself.md)
 - [A heal was not cut into pieces](bug-heal-in-one-write.md)
 - [A node that gets no blocks stayed syncing if its heals were slow beside the chain](bug-heal-needs-time.md)
+- [A node with many far peers on thin links healed each root too late](bug-heal-outlasts-freshness-among-many-peers.md)
 - [After refusing a block, a node healed back and erased a confirmed one](bug-heals-back-after-a-refusal.md)
 - [A node that had lost its handovers erased the blocks after them](bug-heals-back-without-handovers.md)
+- [A new validator could not join with a current network file](bug-heir-cannot-join.md)
 - [In some states every honest peer was rested after each answer](bug-honest-peers-rested.md)
 - [A heal in a hurry asked for more paths than a server looks up](bug-hurry-asks-too-many-paths.md)
 - [A heal that was quick because of the hurry ended the hurry](bug-hurry-ends-too-soon.md)
 - [An `auth` with an altered first byte was accepted](bug-hybrid-point-in-auth.md)
 - [Six idle connections made a server throttle honest joiners](bug-idle-connections-throttle-joiners.md)
+- [A million small codes took a node past its memory](bug-index-of-codes-doubles.md)
 - [`init` refused an export, and dropped fields of a genesis](bug-init-misreads-files.md)
 - [Followers on thin uplinks fell behind without end](bug-jam-on-thin-uplinks.md)
 - [A new node with few slots was slow to leave peers that lag far](bug-joiner-among-laggards.md)
 - [One connection that never sent its Status took all of `--download-rate`](bug-junk-before-the-status.md)
+- [A node whose peers had no blocks stayed three or four roots behind](bug-lag-without-blocks.md)
 - [A majority that lagged kept a healing node stale](bug-lagging-majority.md)
 - [A large block took a folder past its limit, although cleaning could have made room](bug-large-block-meets-garbage.md)
 - [A large block stayed with a slow peer for five roots](bug-large-block-waits.md)
@@ -291,22 +304,28 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
 - [Damage to the last commit cost a root whose pages were all sound](bug-last-commit-costs-the-root.md)
 - [One peer that served each pivot late kept a node from ever being synced](bug-late-peer-keeps-every-pivot.md)
+- [A valid network file could not join from peers that began with later ones](bug-later-file-strands-a-joiner.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
 - [The loss of a file of the log could cost more than that file had](bug-lost-file-costs-more.md)
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
 - [A majority that announced only the newest root stopped a join](bug-lost-passes-not-counted.md)
 - [A useful peer that was lost waited for a swap](bug-lost-peer-waits-for-a-swap.md)
 - [One flipped bit in `index` took the root from a store whose log was sound](bug-lost-snapshot-loses-the-root.md)
+- [The mark was counted as smaller than it is](bug-mark-counted-short.md)
 - [On a full disk that copies on write, damage could pass for a torn write](bug-mark-on-a-disk-that-copies.md)
 - [After an opening on a full disk, damage could pass for a torn write](bug-mark-stays-behind-on-a-full-disk.md)
+- [A long heal replaced the last complete root for want of memory, though the disk had room](bug-memory-costs-the-root.md)
 - [Mending kept a failed trial, and gave up a sound base](bug-mending-over-provisional-writes.md)
 - [A restarted node confirmed a misdated block, and then undid it](bug-misdated-block-undone.md)
 - [Nodes of one subnet shut each other out of being dialled back](bug-neighbours-refused-a-dial-back.md)
 - [A chain whose network id is not its chain id could not be joined](bug-network-id.md)
 - [A network with time to spare did not come back from an outage](bug-network-stays-behind.md)
 - [A new key, data folder or backup could be lost in a power cut](bug-new-names-not-synced.md)
+- [With `--roll-forward never`, a very old root wiped a resumed download after a window](bug-no-floor-without-rolling.md)
 - [On a full disk, a store whose heal had to be taken back never opened](bug-no-room-to-take-back.md)
 - [`/status` said `stored_bytes: 0` just after a start](bug-nothing-stored-after-a-start.md)
+- [A call with a negative or fractional id was refused, with all of its batch](bug-odd-id-failed-a-batch.md)
+- [Five kinds of odd input were taken without a word](bug-odd-input-was-taken.md)
 - [One old block for each root kept a node from healing](bug-old-blocks-end-heals.md)
 - [A read at an old root copied tens of megabytes](bug-old-root-reads-copy.md)
 - [After a restart, one very old root wiped a download](bug-old-root-wipes-a-download.md)
@@ -320,9 +339,11 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Receipts and blocks were passed on from a source on another chain](bug-other-chain-passed-on.md)
 - [A panic on some threads left the node half alive](bug-panic-leaves-half-a-node.md)
 - [A block in pieces destroyed the confirmed state before it](bug-pieces-destroy-the-state.md)
+- [Pieces that were smaller than a page wrote it again and again](bug-pieces-smaller-than-a-page.md)
 - [Listed strangers could keep honest nodes from being pinged](bug-pings-starved.md)
 - [A pinned state said that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
 - [One snap/1 peer that never delivered could keep a join from ending](bug-pivot-waits-for-a-silent-peer.md)
+- [A node with two slots dropped the prompt peer in the moment that it had found it](bug-prompt-peer-dropped-at-once.md)
 - [A restart made a node forget an equivocation](bug-proof-forgotten.md)
 - [The proof of an equivocation hardly spread](bug-proof-not-passed-on.md)
 - [One burst of dials could make a joiner wait for hours](bug-queue-outlasts-a-burst.md)
@@ -343,6 +364,9 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A block that was confirmed on its second submission was not passed on after a restart](bug-resubmitted-block-not-saved.md)
 - [Retired keys got a false root read](bug-retired-keys.md)
 - [Rot in `index`, or in garbage after the snapshot, was never found](bug-rot-that-only-an-opening-meets.md)
+- [Two rotted copies of the mark and a full disk held back a confirmed block](bug-rotted-mark-holds-a-block-back.md)
+- [The flat size of a destroyed tree could be off by more than a percent](bug-sample-misses-by-a-percent.md)
+- [A saved block was dropped when the block that it waited for left the window](bug-saved-block-dropped.md)
 - [A restarted node took its own saved block for the network's head](bug-saved-block-taken-for-news.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
 - [Nodes that were cut off together forgot all other peers](bug-saved-peers-forgotten.md)
@@ -356,6 +380,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [After a repair, a stray slot kept a store from ever being complete](bug-slot-that-no-heal-removes.md)
 - [A network file from just before a handover cost a node with a slow clock its confirmed blocks](bug-slow-clock-costs-a-handover.md)
 - [Far peers threw each other out a second after they had come](bug-slow-dials-throw-each-other-out.md)
+- [A busy network came back from an outage only just, or not in time](bug-slow-recovery.md)
 - [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)
@@ -364,15 +389,20 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A root source that fell back to block 0 wiped the store](bug-source-falls-back.md)
 - [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
 - [A root source that lagged took the node back](bug-source-lags.md)
+- [Sybils that queued could rotate out a follower's only source of blocks](bug-source-rotated-out.md)
 - [`stored_bytes` stood still while a node followed](bug-stored-bytes-stand-still.md)
+- [A lag that swung by three roots kept a node waiting for blocks](bug-swinging-lag-renews-the-wait.md)
 - [Sybils that kept asking could keep a joiner out of a server for good](bug-sybils-that-keep-asking.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](bug-synced-at-an-ancestor.md)
 - [After two mendings a node said `synced` with a contract's storage gone](bug-synced-without-storage.md)
 - [Taking writes back on a full disk damaged the store](bug-taking-back-on-a-full-disk.md)
 - [Thin uplinks were taken for quick ones, and a quick one for thin](bug-thin-uplinks-misjudged.md)
 - [A flipped bit in a header brought back a torn write, and cost a sound root](bug-torn-write-comes-back.md)
+- [A node trailed far laggards by their blocks, beside a peer that had fresh roots](bug-trailing-far-laggards.md)
+- [The vote's turns could keep a slow honest peer from ever getting its heals in a row](bug-turns-starve-a-slow-peer.md)
 - [Beside a running node, a command missed the last block if two copies of the mark had rotted](bug-two-rotten-copies-of-the-mark.md)
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
+- [A block with a wrong root stayed for good in a node whose heal had replaced its root](bug-unchecked-block-stays.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
 - [A full disk served a block, and held it back after a power cut](bug-unsynced-mark-on-a-full-disk.md)
@@ -382,4 +412,5 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The winning block of a number was dropped and fetched again](bug-winning-block-dropped.md)
 - [A peer's block with a wrong root could replace the last complete state](bug-wrong-block-replaces-the-base.md)
 - [A peer's block with a wrong root could still replace the state before it](bug-wrong-block-takes-the-base.md)
+- [A flipped bit in the store's own copy of a debt was never doubted](bug-wrong-debt-never-doubted.md)
 - [A wrong network file, used once, was trusted for ever](bug-wrong-network-file.md)
