@@ -18,7 +18,7 @@ the validators build nothing on such a block. It is on trial until its last writ
 
 Three things are left to a peer's heal:
 
-- A block that does not fit on the disk is replayed for good, and so is one that a later heal or a full disk needs the room of. To refuse it would stop a network whose nodes are all in such a heal.
+- A block that does not fit on the disk, or under the size limit, is replayed for good, and so is one that a later heal or a full disk needs the room of. To refuse it would stop a network whose nodes are all in such a heal.
 - So are blocks that come from a peer. A block with a wrong root is not passed on, so that takes a peer that got it elsewhere and means harm.
 - So is a block that the validators have built on, though the network went on with another. They have then signed two histories. No node can undo every such branch: its blocks may replace all of the state, and
   the state before them does not fit beside that.
@@ -27,7 +27,7 @@ Keeping all replayed blocks provisional was not chosen: they write more than the
 
 ## Cost
 
-Each such block begins a file of the log and takes three more syncs. To replace a block, the store is opened again, and the blocks since its last root are submitted again. What a heal has written since that block is fetched again.
+Each such block is planned twice and takes two more syncs. It [shares a file](bug-unchecked-blocks-take-room.md) with those before it, whose start is copied if it is taken back. To replace a block, the store is opened again, and the blocks since its last root are submitted again. What a heal has written since that block is fetched again.
 
 ## Test
 

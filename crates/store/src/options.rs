@@ -66,6 +66,11 @@ impl Options {
         (self.slack_bytes / 16) as usize
     }
 
+    /// With less slack than a file takes, nothing that a store gives up would keep it within its size limit.
+    pub(crate) fn can_keep_limit(&self) -> bool {
+        self.slack_bytes >= self.file_bytes
+    }
+
     /// The memory that it may take to keep the newest root readable under a heal.
     pub(crate) fn undo_bytes(&self) -> usize {
         self.history_bytes.saturating_add(self.heal_bytes)

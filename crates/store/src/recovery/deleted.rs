@@ -7,6 +7,7 @@
 use alloy_primitives::B256;
 use larkspur_trie::{Account, EMPTY_ROOT, Path, Tree};
 
+use super::audit::Contents;
 use super::debts::interrupted;
 use crate::Result;
 use crate::index::{Cell, Undo, Walk, Without, pages_under};
@@ -19,15 +20,16 @@ const MAX_TRIES: usize = 1 << 20;
 /// Drops deleted pages until the accounts have `root`, and each storage tree the root that its account names.
 /// It stops at the first tree for which that fails, since only a heal can make the store complete then.
 /// The trees of accounts that are gone or name no storage are left to become orphans.
+/// Returns the size of the leaves that it has dropped.
 pub(super) fn drop_deleted(
     shared: &Shared,
     unbroken_from: u32,
     root: B256,
     go_on: &dyn Fn() -> bool,
-) -> Result<()> {
-    let search = Search { shared, unbroken_from, go_on };
+) -> Result<u64> {
+    let mut search = Search { shared, unbroken_from, go_on, dropped_bytes: 0 };
     if !search.settle(Tree::Accounts, root)? {
-        return Ok(());
+        return Ok(0);
     }
     let mut walk = Walk::accounts(B256::ZERO);
     while !walk.is_done() {
@@ -37,11 +39,11 @@ pub(super) fn drop_deleted(
         let of_page = |_: &_, raw: Result<RawPage>| roots_of_pages(shared, &raw?.decode()?);
         for (tree, root) in shared.map_pages(&mut walk, of_page)?.into_iter().flatten() {
             if !search.settle(tree, root)? {
-                return Ok(());
+                return Ok(search.dropped_bytes);
             }
         }
     }
-    Ok(())
+    Ok(search.dropped_bytes)
 }
 
 /// The trees with pages that the accounts of `page` name, each with the root that those pages should have.
@@ -67,18 +69,32 @@ struct Search<'a> {
     /// No file is missing from this one on, so replay has met every record that deleted a page there.
     unbroken_from: u32,
     go_on: &'a dyn Fn() -> bool,
+    dropped_bytes: u64,
 }
 
 impl Search<'_> {
     /// Drops the pages without which `tree` has `root`. Returns whether it has found them.
-    fn settle(&self, tree: Tree, root: B256) -> Result<bool> {
+    fn settle(&mut self, tree: Tree, root: B256) -> Result<bool> {
         let deleted =
             if root == EMPTY_ROOT { Some(vec![Path::ROOT]) } else { self.find(tree, root)? };
         let Some(deleted) = deleted else { return Ok(false) };
         for path in &deleted {
+            self.dropped_bytes += self.bytes_under(tree, path)?;
             self.shared.index.write().set(tree, path, Cell::Empty, Undo::Replace);
         }
         Ok(true)
+    }
+
+    /// The size of the leaves under `path`.
+    fn bytes_under(&self, tree: Tree, path: &Path) -> Result<u64> {
+        let index = self.shared.index.read();
+        let mut pages = Vec::new();
+        pages_under(&index, (tree, *path), index.cell(tree, path), |page| pages.push(page));
+        let mut bytes = 0;
+        for page in &pages {
+            bytes += Contents::of(&RawPage::read(&self.shared.log, page)?.decode()?)?.bytes;
+        }
+        Ok(bytes)
     }
 
     /// Tries the choices among the older pages of `tree`, the smallest first.

@@ -82,6 +82,8 @@ pub(crate) fn repair(
 ) -> Result<Repair> {
     let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
     refuse_to_drop_much(&replayed)?;
+    // Trees and code that had been deleted may be back, and the last commit does not count those.
+    let may_have_more = replayed.doubtful_before.is_some();
     let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
         replayed;
     unfinished.take_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
@@ -109,7 +111,7 @@ pub(crate) fn repair(
     let unlisted = listing.unlisted;
     drop(index);
     let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
-    if root != writer.meta().root || !debts.is_empty() {
+    if root != writer.meta().root || !debts.is_empty() || may_have_more {
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
@@ -150,7 +152,7 @@ fn drop_damage(
     repair.kept_bytes = drop_bad_pages(shared, check, go_on, &mut repair, &mut lost)?;
     if let Some(unbroken_from) = *doubtful_before {
         let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
-        drop_deleted(shared, unbroken_from, root, go_on)?;
+        repair.kept_bytes -= drop_deleted(shared, unbroken_from, root, go_on)?;
     }
     for hash in shared.code_hashes() {
         let code = unless_damaged(shared.code(&hash))?.flatten();

@@ -80,7 +80,10 @@ impl Store {
         blocks: &[impl BlockChanges],
         header: TrustedHeader,
     ) -> Result<Written> {
-        self.take_back()?;
+        assert!(self.has_base(), "there is a root to go back to");
+        // Whole files can be removed even from a full disk.
+        self.writer.start_file()?;
+        self.begin_trial()?;
         let written = self.replay(blocks, header.clone())?;
         self.declare(header)?;
         Ok(written)
@@ -97,8 +100,15 @@ impl Store {
         if self.has_unchecked_block() {
             self.make_final()?;
         }
-        if !self.make_room_to_try(blocks)? {
+        let Some(bytes) = self.make_room_to_take_back(blocks)? else {
             return self.replay(blocks, header);
+        };
+        // There may be any number of such blocks, and every file is kept open. So they share files, unless
+        // the disk could then lack the room to copy what comes before this one.
+        let log = &self.writer.shared().log;
+        let copy_bytes = u64::from(log.end().offset) + self.writer.options().file_bytes;
+        if !log.folder().has_room(bytes + copy_bytes)? {
+            self.writer.start_file()?;
         }
         // No crash may leave a part of it, which the next block would make final.
         self.begin_trial()?;
@@ -117,12 +127,15 @@ impl Store {
     /// [have its base](Self::has_base), or an [unchecked block](Self::has_unchecked_block).
     pub fn take_back(&mut self) -> Result<()> {
         assert!(self.has_base() || self.has_unchecked_block(), "there is a state to go back to");
+        // If this failed on a full disk, the cleaning after it would make the block final.
+        if self.has_unchecked_block() {
+            self.maintenance.release_reserve(&self.writer)?;
+        }
+        self.writer.start_file()?;
         self.begin_trial()
     }
 
     fn begin_trial(&mut self) -> Result<()> {
-        // Whole files can be removed even from a full disk.
-        self.writer.start_file()?;
         let meta = Meta { on_trial: true, ..self.writer.meta().clone() };
         self.write_unchecked(Changes::default(), meta, Durability::Now, true).map(drop)
     }

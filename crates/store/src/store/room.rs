@@ -57,6 +57,23 @@ impl Store {
         Ok(self.fits(bytes))
     }
 
+    /// Cleans until `blocks` fit beside the pages that they replace, on the disk and under the size limit.
+    /// Returns about what they write, if they do. This is for a store without its base, which could not
+    /// repack what a sparing layout leaves.
+    pub(super) fn make_room_to_take_back(
+        &mut self,
+        blocks: &[impl BlockChanges],
+    ) -> Result<Option<u64>> {
+        self.layout = Layout::Usual;
+        let bytes = self.cost_of(blocks)?.bytes;
+        self.clean_for(bytes)?;
+        if !self.fits(bytes) {
+            self.maintenance.make_room(&mut self.writer, bytes)?;
+        }
+        let passes_limit = self.may_pass_limit(bytes) && self.writer.options().can_keep_limit();
+        Ok((self.fits(bytes) && !passes_limit).then_some(with_margin(bytes)))
+    }
+
     /// Whether submitted `blocks`, of `bytes`, can be kept beside the leaves that they bring, after cleaning if
     /// need be. The usual slack always has room for the largest. A smaller one may not.
     pub fn make_room_to_keep(
@@ -65,8 +82,7 @@ impl Store {
         bytes: usize,
     ) -> Result<bool> {
         let options = self.writer.options();
-        // With less slack than a file takes, no refusal would keep the limit.
-        if bytes <= options.saved_blocks_bytes() || options.slack_bytes < options.file_bytes {
+        if bytes <= options.saved_blocks_bytes() || !options.can_keep_limit() {
             return Ok(true);
         }
         let cost = self.cost_of(blocks)?;

@@ -28,4 +28,5 @@ mod space;
 mod syncs;
 mod trials;
 mod twins;
+mod unchecked;
 mod world;

@@ -75,6 +75,7 @@ fn lose_snapshot_and_inventories(choose: impl Fn(usize, &[&Path]) -> bool) {
             world.finish(&store, &mut rebuilt);
             rebuilt.declare(world.header()).unwrap();
         }
+        assert_eq!(rebuilt.stored_bytes(), store.stored_bytes());
         rebuilt.audit(|_| {}).unwrap();
     }
     assert_eq!(lost_roots, 0, "pages that were deleted have come back");

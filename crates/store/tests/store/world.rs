@@ -99,6 +99,7 @@ pub(crate) fn assert_consistent(store: &Store) {
     let debts =
         store.debts().map(|(key, d)| (*key, d.storage_root, d.local_root, d.code.is_some()));
     assert_eq!(debts.collect::<Vec<_>>(), owed);
+    store.check_debts().unwrap();
 }
 
 /// Those of a store in which even a small state has many pages and files.

@@ -177,7 +177,7 @@ fn commit(store: &mut Store, block: Block, number: u64) -> Result<()> {
 }
 
 /// A block that writes records of the same sizes.
-fn with_other_values(block: &Block) -> Block {
+pub(super) fn with_other_values(block: &Block) -> Block {
     let mut other = block.clone();
     for change in &mut other.accounts {
         let slots = change.slots.iter().map(|(key, value)| (*key, vec![3; value.len()]));

@@ -97,6 +97,8 @@ pub(super) struct Features {
     pub rot: Option<Chance>,
     /// Blocks on trial, and heals that are taken back. Only [`Features::draw_with_trials`] has them.
     pub trial: Option<Chance>,
+    /// Blocks over a base that a heal has replaced. Only [`Features::draw_with_unchecked_blocks`] has them.
+    pub unchecked: Option<Chance>,
 
     // At each opening.
     /// Another size for pages, for which those on disk are too large or too small. Only
@@ -151,6 +153,7 @@ impl Features {
             restart: Chance(pick(rng, &[0.0, 0.02, 0.05, 0.2])),
             rot: None,
             trial: None,
+            unchecked: None,
             resize: None,
             power_cut: Chance::draw(rng, OFTEN),
             failing_call: Chance::draw(rng, ANY),
@@ -184,6 +187,13 @@ impl Features {
         let rest =
             if rng.random_ratio(1, 4) { Self::draw_with_rot(seed) } else { Self::draw(seed) };
         Self { trial: Some(Chance(pick(rng, ANY))), ..rest }
+    }
+
+    /// The last, for a store whose heals often replace its base, and which is given blocks then.
+    pub(super) fn draw_with_unchecked_blocks(seed: u64) -> Self {
+        let mut features = Self::draw_with_trials(seed);
+        (features.heal, features.reclaim) = (Chance(0.6), Chance(0.2));
+        Self { unchecked: Some(Chance(0.5)), trial: Some(Chance(0.05)), steps: 100, ..features }
     }
 
     /// The same as the first, for a store in which branches that are small enough to merge lose all their

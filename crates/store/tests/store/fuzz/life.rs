@@ -13,7 +13,8 @@ use super::chain::Chain;
 use super::checks::read_along;
 use super::features::{Features, PAGE_SIZES, pick};
 use super::steps::Session;
-use crate::{snapshots, world};
+use crate::snapshots;
+use crate::world::{self, Summary};
 
 pub(super) struct Life {
     pub features: Features,
@@ -31,6 +32,8 @@ pub(super) struct Life {
     pub is_harmed: bool,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
+    /// What it was before its last unchecked block, and whether it was replayable then, if that is known.
+    pub before_unchecked: Option<(Summary, bool)>,
     /// The folder of the last backup that was finished.
     pub backup: Option<String>,
 }
@@ -49,6 +52,7 @@ pub(super) fn live(seed: u64, features: Features) {
         held: None,
         is_harmed: false,
         is_replayable: false,
+        before_unchecked: None,
         backup: None,
     };
     // It follows from the empty state, or has something to join.
@@ -96,10 +100,11 @@ impl Life {
         let [base, tip] = [store.base(), store.tip()].map(|it| it.map(|header| header.number));
         let may_have_lost = self.is_harmed && (has_warned || is_repaired || tip.is_none());
         if may_have_lost {
-            self.is_replayable = false;
+            (self.is_replayable, self.before_unchecked) = (false, None);
         } else {
             // A repair takes back blocks that were replayed provisionally, for the complete root under them.
-            let is_taken_back = is_repaired && store.head().is_some();
+            let is_taken_back = is_repaired
+                && (store.head().is_some() || self.features.unchecked.is_some() && tip >= base);
             let is_kept = tip >= self.confirmed || is_taken_back;
             assert!(is_kept, "it is back at {tip:?} from {:?}", self.confirmed);
             assert!(base >= self.declared, "its base is back at {base:?} from {:?}", self.declared);
@@ -157,8 +162,11 @@ impl Life {
         let mut errors = self.beside_readers(&mut store);
         while errors.is_empty() && store.must_reopen() && self.rng.random_ratio(3, 4) {
             self.declared = store.base().map(|base| base.number);
-            let frozen = (!self.has_bad_sector()).then(|| self.freeze(&store));
-            store = match self.take_back(store) {
+            let has_base = store.has_base();
+            let frozen = (has_base && !self.has_bad_sector()).then(|| self.freeze(&store));
+            let reopened =
+                if has_base { self.take_back(store) } else { self.take_back_unchecked(store) };
+            store = match reopened {
                 Ok(store) => store,
                 Err(error) => return self.end(&[error], is_faulty),
             };

@@ -18,6 +18,7 @@ mod rot;
 mod state;
 mod steps;
 mod trials;
+mod unchecked;
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -54,6 +55,11 @@ fn whatever_is_tried_and_taken_back_every_held_root_reads_as_the_model_does() {
 #[test]
 fn whatever_is_pruned_from_pages_of_any_size_every_held_root_reads_as_the_model_does() {
     run_seeds(Features::draw_with_pruning);
+}
+
+#[test]
+fn whatever_is_replayed_unchecked_and_taken_back_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_with_unchecked_blocks);
 }
 
 fn run_seeds(draw: fn(u64) -> Features) {

@@ -77,9 +77,13 @@ impl<'a> Session<'a> {
     fn step(&mut self) -> Result<()> {
         let Life { rng, chain, features, .. } = self.life;
         let has_base = self.store.has_base();
+        let lacks_base = !has_base && self.store.base().is_some() && !self.store.has_lost_records();
         match self.store.head() {
             _ if has_base && features.trial.is_some_and(|trial| trial.hits(rng)) => {
                 self.life.try_blocks(self.store)?;
+            }
+            _ if lacks_base && features.unchecked.is_some_and(|chance| chance.hits(rng)) => {
+                self.life.replay_unchecked(self.store)?;
             }
             Some(_) if features.heal.hits(rng) => {
                 (0..rng.random_range(1..4)).for_each(|_| chain.grow());
