@@ -188,6 +188,7 @@ impl Joiner {
             holds(block.has_wrong_root, what)?;
             env.time.count("blocks refused for their root", 1);
         }
+        env.time.count("unchecked blocks", matches!(why, Rejection::Unchecked(_)).into());
         if block.was_whole && self.active_faults.is_sound() {
             let options = Options { read_only: true, ..env.setup.store.clone() };
             promises::verifies(synced_copy(&self.disk).open_store(options), env.chain)
