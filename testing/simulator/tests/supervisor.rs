@@ -137,6 +137,20 @@ fn a_power_cut_during_a_save_leaves_the_old_handovers_or_the_new_even_beside_a_d
 }
 
 #[test]
+fn a_save_that_fails_does_not_cost_a_handover_that_the_run_has_read() {
+    let disk = SimFs::default();
+    save_handovers(&disk, 1).unwrap();
+    let (saved, kills) = disk.record(|| save_handovers(&disk, 2));
+    saved.unwrap();
+    for killed in kills {
+        let epoch = saved_epoch(&killed);
+        killed.set_full(true);
+        save_handovers(&killed, 3).unwrap_err();
+        assert_eq!(saved_epoch(&killed), epoch);
+    }
+}
+
+#[test]
 fn a_read_error_between_two_writes_that_fail_does_not_cost_both_copies_of_the_handovers() {
     for read in 0..10 {
         let disk = SimFs::default();

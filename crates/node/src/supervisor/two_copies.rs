@@ -61,12 +61,13 @@ fn overwrite(fs: &dyn FileSystem, path: &Path, copy: &[u8], spare_bytes: usize) 
     // killed before it had synced the file, or its name.
     file.sync()?;
     fs.sync_dir(&path.with_file_name("."))?;
-    let second = read_copy(&*file, size / 2, size);
+    let first = read_copy(&*file, 0, size);
     // An error of the device may pass, and may hide the only sound copy.
-    if second.as_ref().is_err_and(|error| error.raw_os_error().is_some()) {
-        read_copy(&*file, 0, size)?;
+    if first.as_ref().is_err_and(|error| error.raw_os_error().is_some()) {
+        read_copy(&*file, size / 2, size)?;
     }
-    for offset in if second.is_ok() { [0, size / 2] } else { [size / 2, 0] } {
+    // The copy that is read goes last, since the other may be older.
+    for offset in if first.is_ok() { [size / 2, 0] } else { [0, size / 2] } {
         file.write_at(copy, offset)?;
         file.sync()?;
     }
