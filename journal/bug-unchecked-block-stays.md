@@ -18,7 +18,7 @@ the validators build nothing on such a block. It is on trial until its last writ
 
 Three things are left to a peer's heal:
 
-- A block that does not fit on the disk, or under the size limit, is replayed for good, and so is one that a later heal or a full disk needs the room of. To refuse it would stop a network whose nodes are all in such a heal.
+- A block that does not fit on the disk, or under the size limit, is replayed for good, and so is one that a later heal needs the room of, or a full disk [if it is large](bug-replaced-block-made-final.md). To refuse it would stop a network whose nodes are all in such a heal.
 - So are blocks that come from a peer. A block with a wrong root is not passed on, so that takes a peer that got it elsewhere and means harm.
 - So is a block that the validators have built on, though the network went on with another. They have then signed two histories. No node can undo every such branch: its blocks may replace all of the state, and
   the state before them does not fit beside that.

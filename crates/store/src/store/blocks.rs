@@ -100,6 +100,8 @@ impl Store {
         if self.has_unchecked_block() {
             self.make_final()?;
         }
+        // A full disk makes a small block no more final than a small heal.
+        self.make_room_to_heal()?;
         let Some(bytes) = self.make_room_to_take_back(blocks)? else {
             return self.replay(blocks, header);
         };

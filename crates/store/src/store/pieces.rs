@@ -98,7 +98,7 @@ impl Store {
 
     /// Once a heal has begun, cleaning costs the base, and a full disk does not make a small heal give that
     /// up. So if the store's own garbage has taken the room for one, it is cleaned away first.
-    fn make_room_to_heal(&mut self) -> Result<()> {
+    pub(super) fn make_room_to_heal(&mut self) -> Result<()> {
         if !self.maintenance.is_crowded_by_garbage(&self.writer)? {
             return Ok(());
         }

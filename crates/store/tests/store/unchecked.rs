@@ -160,6 +160,20 @@ fn a_wrong_block_is_taken_back_on_a_disk_that_is_full() {
     assert_eq!(Summary::of(&disk.open_store(options()).unwrap()), story.before);
 }
 
+#[test]
+fn a_disk_that_something_else_has_filled_does_not_make_a_wrong_block_final() {
+    let story = Story::new();
+    let disk = story.disk.copy();
+    let mut store = story.with_wrong_block(&disk).unwrap();
+    disk.set_full(true);
+    store.take_back().unwrap_err();
+    drop(store);
+    // A node cleans again and again while it waits for room.
+    disk.set_full(false);
+    disk.open_store(options()).unwrap().recover_room().unwrap();
+    story.assert_can_end(&disk);
+}
+
 /// A store keeps all of its files open, and a process may have only so many.
 #[test]
 fn many_small_unchecked_blocks_share_a_file() {

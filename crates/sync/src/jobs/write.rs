@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{EncodedBlock, TrustedHeader};
+use larkspur_chain::{EncodedBlock, Header, TrustedHeader};
 use larkspur_store::{
     APPLIED_BLOCKS, Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
 };
@@ -30,7 +30,7 @@ pub(crate) enum Change {
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<Bytes>, NextBlock),
     /// The blocks after the tip of a store that a heal left unfinished, and the header of the last.
-    Replay(Vec<Bytes>, TrustedHeader),
+    Replay(Vec<SavedBlock>, TrustedHeader),
     /// A validator's block. It is all or nothing, if the store has its base.
     Submitted(Bytes, TrustedHeader),
     /// A validator's block that the store already has. It is only saved.
@@ -101,6 +101,8 @@ pub(crate) enum Outcome {
     /// Blocks were written and did not get to their header's root. The store is opened again, which takes
     /// back all that is provisional. Unless they are known to be wrong, a heal under them or the room is the cause.
     TakenBack { base: TrustedHeader, is_wrong: bool },
+    /// Blocks were not applied, since they do not follow the store's unchecked one. The store is opened again without that.
+    Replaced,
 }
 
 impl Write {
@@ -112,10 +114,10 @@ impl Write {
     /// The size of the blocks that it applies.
     pub fn block_bytes(&self) -> usize {
         match &self.0 {
-            Change::Blocks(blocks, _) => blocks.iter().map(|it| it.block.len()).sum(),
-            Change::RollForward(blocks, _) | Change::Replay(blocks, _) => {
-                blocks.iter().map(|block| block.len()).sum()
+            Change::Blocks(blocks, _) | Change::Replay(blocks, _) => {
+                blocks.iter().map(|it| it.block.len()).sum()
             }
+            Change::RollForward(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
             Change::Submitted(block, _) => block.len(),
             Change::Proven(_)
             | Change::Healed(_)
@@ -141,15 +143,12 @@ impl Write {
             Change::RollForward(blocks, next_block) => {
                 Outcome::Stored(store.roll_forward(&decode(&blocks), next_block)?)
             }
-            Change::Replay(blocks, header) => {
-                let blocks = decode(&blocks);
-                // Over a complete store these keep the base, whatever they write.
-                if store.head().is_some() {
-                    store.make_room_to_try(&blocks)?;
-                }
-                replay(&blocks, header, store)?
+            Change::Replay(blocks, _) if replaces_unchecked(&blocks[0].signed.header, store) => {
+                store.take_back()?;
+                Outcome::Replaced
             }
-            Change::Blocks(blocks, header) => follow(&blocks, header, store)?,
+            Change::Replay(blocks, header) => follow(&blocks, header, store, replay_over_heal)?,
+            Change::Blocks(blocks, header) => follow(&blocks, header, store, apply)?,
             Change::Submitted(block, header) => submit(block, header, store)?,
             Change::Confirmed(block, header) => {
                 store.save_submitted(&Submitted { header, block })?;
@@ -208,8 +207,13 @@ fn commit(blocks: &[EncodedBlock], header: &TrustedHeader, store: &mut Store) ->
     }
 }
 
-/// Applies peers' blocks, and keeps the last of them for other peers if they are right.
-fn follow(blocks: &[SavedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+/// Has `apply` write peers' blocks, and keeps the last of them for other peers if they are right.
+fn follow(
+    blocks: &[SavedBlock],
+    header: TrustedHeader,
+    store: &mut Store,
+    apply: fn(&[EncodedBlock], TrustedHeader, &mut Store) -> Result<Outcome>,
+) -> Result<Outcome> {
     let bodies = Vec::from_iter(blocks.iter().map(|it| it.block.clone()));
     let outcome = apply(&decode(&bodies), header.clone(), store)?;
     if is_base(&header, store) {
@@ -249,6 +253,18 @@ fn apply(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> R
         }
         Err(error) => Err(error),
     }
+}
+
+fn replay_over_heal(
+    blocks: &[EncodedBlock],
+    header: TrustedHeader,
+    store: &mut Store,
+) -> Result<Outcome> {
+    // Over a complete store these keep the base, whatever they write.
+    if store.head().is_some() {
+        store.make_room_to_try(blocks)?;
+    }
+    replay(blocks, header, store)
 }
 
 fn replay(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
@@ -319,12 +335,17 @@ fn try_without_base(
     if store.has_unchecked_block() && tip == Some(header.hash()) {
         return declare_if_complete(all_debts(store), header.clone(), store);
     }
-    if store.has_unchecked_block() && tip != Some(header.parent) {
+    if replaces_unchecked(header, store) {
         store.take_back()?;
-        return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
+        return Ok(Outcome::Replaced);
     }
     let stored = store.replay_unchecked(blocks, header.clone())?;
     declare_if_complete(stored, header.clone(), store)
+}
+
+/// Whether the store has an unchecked block, and the block of `next` is not built on its tip.
+fn replaces_unchecked(next: &Header, store: &Store) -> bool {
+    store.has_unchecked_block() && store.tip().is_none_or(|tip| tip.hash() != next.parent)
 }
 
 fn refuse_for_room(store: &mut Store) -> Result<Outcome> {
@@ -361,7 +382,7 @@ mod tests {
     use std::path::Path;
 
     use alloy_primitives::U256;
-    use larkspur_chain::{AccountChange, AccountState, Block, Header};
+    use larkspur_chain::{AccountChange, AccountState, Block};
     use larkspur_simfs::{SimFs, StoreFile};
     use larkspur_store::Options;
 

@@ -406,6 +406,11 @@ impl Syncer {
                 }
                 self.mode = Mode::TakingBack;
             }
+            Outcome::Replaced => {
+                self.backlog.end_write(true);
+                self.submissions.on_taken_back(false, now);
+                self.mode = Mode::TakingBack;
+            }
         }
     }
 
@@ -521,10 +526,7 @@ impl Syncer {
         let (blocks, last) = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
         match self.mode {
             Mode::Complete(_) => Some((Change::Blocks(blocks, last.clone()), last)),
-            _ => {
-                let blocks = blocks.into_iter().map(|it| it.block).collect();
-                Some((Change::Replay(blocks, last.clone()), last))
-            }
+            _ => Some((Change::Replay(blocks, last.clone()), last)),
         }
     }
 

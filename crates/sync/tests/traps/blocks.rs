@@ -124,7 +124,7 @@ pub(crate) fn left_behind() -> (Joiner, Chain) {
 
 /// The same, but the node has healed toward block 4 for `writes` changes of its root or debts.
 /// Nothing if that is enough to finish.
-fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
+pub(crate) fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
     heal_for(writes, left_behind())
 }
 
@@ -235,6 +235,36 @@ fn a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wr
     }
 }
 
+/// Answers as a peer that has the blocks up to `last`, and no root.
+fn serve_only_blocks(chain: &Chain, last: usize, exchange: &mut Exchange) -> bool {
+    let Request::GetBlocks { first, count, bytes } = exchange.request else { return false };
+    let all = chain.headers.iter().map(|it| it.signed().clone()).zip(chain.blocks.clone());
+    exchange.response = Response::blocks(all.take(last + 1).skip(first as usize), count, bytes);
+    true
+}
+
+#[test]
+fn a_peers_blocks_are_not_replayed_over_a_block_that_the_validators_have_replaced() {
+    for (wrong, then_submits) in (1..=2).flat_map(|wrong| [(wrong, true), (wrong, false)]) {
+        let (mut joiner, chain) = restarted_without_its_root();
+        (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+        submit_wrong(&mut joiner, &chain, wrong).unwrap_err();
+        let last = if then_submits { 3 } else { 4 };
+        joiner.connect_quietly(5);
+        joiner.gossip(5, &Gossip::Headers(vec![chain.headers[last].signed().clone()]));
+        let blocks = Some(1..=last as u64);
+        joiner.gossip(5, &Gossip::Holding { roots: None, blocks, state_bytes: None });
+        joiner.run_for(&chain, Duration::from_secs(3), |it| serve_only_blocks(&chain, last, it));
+        joiner.disconnect(5);
+        if then_submits {
+            for number in [4, 1, 2, 3, 4] {
+                submit_real(&mut joiner, &chain, number).ok();
+            }
+        }
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()), "block {wrong} has stayed");
+    }
+}
+
 #[test]
 fn no_kill_during_such_a_block_leaves_a_part_of_it() {
     let (mut joiner, chain) = restarted_without_its_root();
@@ -285,12 +315,7 @@ fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
     let (mut joiner, chain) = half_healed(2).unwrap();
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4), state_bytes: None });
-    joiner.finish_with(&chain, |exchange: &mut Exchange| {
-        let Request::GetBlocks { first, count, bytes } = exchange.request else { return false };
-        let all = chain.headers.iter().map(|it| it.signed().clone()).zip(chain.blocks.clone());
-        exchange.response = Response::blocks(all.skip(first as usize), count, bytes);
-        true
-    });
+    joiner.finish_with(&chain, |exchange| serve_only_blocks(&chain, 4, exchange));
 }
 
 #[test]

@@ -1,11 +1,15 @@
 //! What a node does for itself and for its peers after an outage.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::time::Duration;
 
+use larkspur_simfs::Survives;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
-use crate::blocks::submit_real;
+use crate::blocks::{half_healed, submit_real};
 use crate::chain::Chain;
 use crate::joiner::Joiner;
 
@@ -60,11 +64,72 @@ fn after_a_power_cut_a_validators_node_still_has_more_than_its_newest_block() {
 }
 
 #[test]
+fn after_a_power_cut_a_node_still_has_the_blocks_that_it_replayed_over_a_heal() {
+    let (mut joiner, mut chain) = half_healed(2).unwrap();
+    (chain.offers_blocks, chain.window) = (true, 0..=4);
+    joiner.connect(0);
+    joiner.finish_with(&chain, |it| matches!(it.request, Request::GetBlocks { .. }));
+    assert_keeps(&mut joiner, &chain, 1..=4);
+}
+
+#[test]
 fn a_kept_block_that_does_not_lead_to_the_nodes_root_is_not_passed_on() {
     let (chain, mut joiner) = follower(5);
     let second = joiner.store().applied(2).unwrap().remove(0);
     joiner.store().save_applied(3, &second).unwrap();
     assert_keeps(&mut joiner, &chain, 4..=5);
+}
+
+/// Asserts that all blocks that it sends are the chain's, and that it goes on. Returns how many those are.
+fn assert_sends_no_wrong_block(joiner: &mut Joiner, chain: &Chain) -> usize {
+    joiner.turn(chain, |_| false);
+    let mut count = 0;
+    for number in 0..=chain.head().number {
+        let request = Request::GetBlocks { first: number, count: 1, bytes: u64::MAX };
+        let Some(Response::Blocks(sent)) = joiner.engine.chain().answer(&request) else { panic!() };
+        let real = (chain.headers[number as usize].signed(), &chain.blocks[number as usize]);
+        assert!(sent.iter().all(|(signed, block)| (signed, block) == real), "block {number}");
+        count += sent.len();
+    }
+    joiner.finish(chain);
+    count
+}
+
+#[test]
+fn no_power_cut_while_a_block_is_kept_has_a_wrong_one_sent() {
+    let (mut chain, mut joiner) = follower(9);
+    joiner.unix_ms = extend(&mut chain, 1);
+    let (_, moments) = joiner.disk.clone().record(|| joiner.finish(&chain));
+    let rng = &mut StdRng::seed_from_u64(0);
+    for moment in &moments {
+        let options = joiner.options.clone();
+        joiner.restart(|disk| {
+            disk.restore(moment);
+            disk.cut_power(Survives::Some, rng);
+            disk.open_store(options).unwrap()
+        });
+        assert_sends_no_wrong_block(&mut joiner, &chain);
+    }
+}
+
+#[test]
+fn no_damage_to_a_kept_block_has_a_wrong_one_sent_or_costs_the_later_ones() {
+    let (chain, mut joiner) = follower(5);
+    let (sound, path) = (joiner.disk.copy(), Path::new("/state/applied.3"));
+    let size = sound.size(path);
+    for at in (0..size).step_by(13).chain([size, size + 1]) {
+        let options = joiner.options.clone();
+        joiner.restart(|disk| {
+            disk.restore(&sound);
+            match at.checked_sub(size) {
+                None => disk.flip_bit(path, at),
+                Some(0) => disk.replace(path, Some(sound.read(path)[..size / 2].into())),
+                Some(_) => disk.make_unreadable(path, 0..size),
+            }
+            disk.open_store(options).unwrap()
+        });
+        assert!(assert_sends_no_wrong_block(&mut joiner, &chain) >= 2, "byte {at}");
+    }
 }
 
 #[test]
