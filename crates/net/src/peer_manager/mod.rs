@@ -193,7 +193,7 @@ impl PeerManager {
             }
             None => {
                 let room = self.make_room(now, newcomer, inbound, dialled_at);
-                if room.is_err() && !inbound && self.demand.is_behind() {
+                if room.is_err() && !inbound && self.was_overtaken(dialled_at) {
                     self.table.entry(now, id).turn_away(now);
                 }
                 room?
@@ -441,6 +441,13 @@ impl PeerManager {
 
     fn slots(&self, now: Duration) -> PeerSlots {
         PeerSlots::new(now, self.demand, &self.table, self.draw, self.is_starving())
+    }
+
+    /// Whether, while we are behind, another dial has won a slot since one began at `dialled_at`. A node can
+    /// have itself refused for other reasons as often as it likes, as by signing a record without state.
+    fn was_overtaken(&self, dialled_at: Option<Duration>) -> bool {
+        let mut dialled = self.table.connections().filter(|(_, it)| !it.inbound);
+        self.demand.is_behind() && dialled_at.is_some_and(|at| dialled.any(|(_, it)| it.since > at))
     }
 
     fn make_room(
