@@ -4,6 +4,10 @@ use std::ops::RangeInclusive;
 
 use super::EarlierRoots;
 
+/// A peer on a thin uplink offers only the blocks that it knows us to have, and one more in our turn. It hears
+/// of ours late, so its offer may end this far before the block that we need.
+const TRAILING_BLOCKS: u64 = 4;
+
 /// The numbers of the roots and blocks that one peer offers.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Holdings {
@@ -58,6 +62,11 @@ impl Holdings {
     pub(crate) fn will_offer_block(&self, number: u64) -> bool {
         let has_root = self.roots().is_some_and(|roots| roots.contains(&number));
         self.has_block(number) || (has_root && self.has_block(number.saturating_sub(1)))
+    }
+
+    /// Whether it offers block `number`, or may once it has heard how far we are.
+    pub(crate) fn may_offer_block(&self, number: u64) -> bool {
+        self.first_block_from(number.saturating_sub(TRAILING_BLOCKS)).is_some_and(|it| it <= number)
     }
 
     /// The oldest of its blocks from `number` on.

@@ -68,6 +68,11 @@ fn change(chain: &mut Chain) {
 impl Network {
     /// All are synced, and each has dialled about half of the others.
     fn new(load_percent: usize) -> Self {
+        Self::drawn(load_percent, 0)
+    }
+
+    /// The same, with a `seed` for who has dialled whom.
+    fn drawn(load_percent: usize, seed: u64) -> Self {
         let mut chain = Chain::new();
         (chain.network.root_interval, chain.offers_blocks) = (INTERVAL, true);
         change(&mut chain);
@@ -95,7 +100,7 @@ impl Network {
             on_the_way: VecDeque::new(),
             now: Duration::ZERO,
         };
-        let mut rng = StdRng::seed_from_u64(0);
+        let mut rng = StdRng::seed_from_u64(seed);
         for from in (0..FOLLOWERS / 2).flat_map(|_| 0..FOLLOWERS) {
             let known = &network.followers[from as usize].queues;
             let strangers = (0..FOLLOWERS).filter(|to| *to != from && !known.contains_key(to));
@@ -303,6 +308,15 @@ fn followers_whose_uplinks_are_a_third_full_keep_up_and_make_up_for_ten_blocks_a
 #[test]
 fn followers_whose_uplinks_suddenly_become_thin_catch_up_again() {
     let mut network = Network::new(1);
+    network.assert_lag(10, 0);
+    network.load_percent = 33;
+    network.worst_lag(40);
+    network.assert_lag(5, 3);
+}
+
+#[test]
+fn offers_that_trail_in_a_jam_do_not_turn_a_network_to_healing() {
+    let mut network = Network::drawn(1, 4);
     network.assert_lag(10, 0);
     network.load_percent = 33;
     network.worst_lag(40);
