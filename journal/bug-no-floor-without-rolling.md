@@ -12,7 +12,7 @@ A download's floor is the block that the store notes as its next. Only a downloa
 
 ## Fix
 
-Every download notes the block after its first pivot. One that does not roll forward leaves it at that.
+Every download notes the block after its first pivot. One that gets no blocks [notes each later pivot too](bug-floor-stays-at-the-first-pivot.md).
 
 ## Cost
 

@@ -627,6 +627,7 @@ impl Syncer {
             },
             blocks_are_coming: &|| requests.expects(&|it| matches!(it.task, Task::Blocks(_))),
             heal_waits: self.snap.is_download_ending(lead_bytes),
+            has_base: self.held.base.is_some(),
             now,
         });
         match roll {

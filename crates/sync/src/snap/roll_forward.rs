@@ -24,8 +24,7 @@ const STALL: Duration = Duration::from_secs(3);
 /// How far a partial download has been rolled forward.
 #[derive(Debug)]
 pub(crate) struct Roller {
-    /// Whether blocks are applied. If not, it only has the first pivot noted in the store, as the
-    /// floor of a download that is resumed.
+    /// Whether blocks are applied. If not, it only has each pivot noted in the store.
     is_on: bool,
     /// The longest that a heal waits for a roll: half of the window, which leaves it the other half.
     patience: Duration,
@@ -60,6 +59,8 @@ pub(crate) struct RollInputs<'a> {
     pub blocks_are_coming: &'a dyn Fn() -> bool,
     /// Whether the download is at its end, so that the join waits for the roll.
     pub heal_waits: bool,
+    /// Whether the store has a last complete root, which is its floor after a restart.
+    pub has_base: bool,
     pub now: Duration,
 }
 
@@ -127,7 +128,7 @@ impl Roller {
         let end = pivot.saturating_add(1);
         let Some(next) = self.next_block else {
             if inputs.heal_waits {
-                return self.finish(end, now);
+                return self.finish(end, inputs);
             }
             // An empty write records the next block in the store, in case of a crash before the
             // pivot first moves.
@@ -138,7 +139,7 @@ impl Roller {
         // others change anyway.
         let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block);
         if !self.is_on || next >= end || are_most_gone {
-            return self.finish(end, now);
+            return self.finish(end, inputs);
         }
         self.began_at.get_or_insert(now);
         if inputs.heal_waits {
@@ -165,7 +166,7 @@ impl Roller {
         let Some(first) = first_here else {
             // A new block is offered to one peer at a time, so our turn may be yet to come.
             let may_wait = !inputs.heal_waits && !is_expiring && now < progress_at + STALL;
-            return if may_wait { Roll::Fetch(next..next) } else { self.finish(end, now) };
+            return if may_wait { Roll::Fetch(next..next) } else { self.finish(end, inputs) };
         };
         let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
@@ -175,13 +176,19 @@ impl Roller {
         Roll::Apply { blocks: run.into_iter().map(|(_, block)| block).collect(), next_block }
     }
 
-    fn finish(&mut self, end: u64, now: Duration) -> Roll {
+    /// Does without the blocks before `end` that have not been applied.
+    fn finish(&mut self, end: u64, inputs: RollInputs<'_>) -> Roll {
         if let Some(began_at) = self.began_at {
-            self.last_time = now - began_at;
+            self.last_time = inputs.now - began_at;
         }
         self.end_roll();
         self.applied_to = self.applied_to.min(end - 1);
+        let has_skipped = self.next_block.is_some_and(|next| next < end);
         self.next_block = Some(end);
+        // The next block is all the floor that a resumed download has, so it must keep up with the pivot.
+        if has_skipped && !inputs.has_base {
+            return Roll::Apply { blocks: Vec::new(), next_block: end };
+        }
         Roll::Done
     }
 }
@@ -236,6 +243,7 @@ mod tests {
                 old_ranges_are_coming: &|| self.has_old_ranges,
                 blocks_are_coming: &|| self.has_requests,
                 heal_waits: self.heal_waits,
+                has_base: true,
                 now: Duration::from_secs(seconds),
             })
         }

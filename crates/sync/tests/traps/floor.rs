@@ -308,6 +308,28 @@ fn a_download_without_blocks_that_restarts_beside_a_peer_with_a_very_old_root_is
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
 
+#[test]
+fn a_download_without_blocks_does_not_go_back_to_its_first_pivot_after_a_restart() {
+    for roll_forward in [RollForward::Never, RollForward::Always] {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, 1, |config| config.roll_forward = roll_forward);
+        for number in [1, 2] {
+            chain.unix_ms += 1_000_000;
+            chain.change_every(1);
+            (joiner.unix_ms, chain.window) = (chain.unix_ms, number..=number);
+            joiner.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
+            joiner.run_for(&chain, A_WHILE, Exchange::without_code);
+        }
+
+        joiner.disconnect(0);
+        joiner.crash();
+        meet_peer_at(&mut joiner, &mut chain, 1);
+        assert!(joiner.has_all_leaves(&chain), "{roll_forward:?}");
+        meet_peer_at(&mut joiner, &mut chain, 2);
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+    }
+}
+
 /// Its validator can make the next block only once it has the state.
 #[test]
 fn a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next_block() {
