@@ -62,11 +62,11 @@ impl Convergence {
     }
 
     /// Checks that the followers have kept up, just before each block. One that has no peer at all is not
-    /// blamed while it `may_be_dialling` an honest peer that was still down when that dial began.
+    /// blamed while it waits for a dial to the honest peer, which was still down when that dial got there.
     pub(crate) fn check_followers(
         &mut self,
         joiners: &[Joiner],
-        may_be_dialling: bool,
+        dial_hangs_until: &[Duration],
         env: &mut Env<'_>,
     ) -> Verdict {
         let (now, setup) = (env.time.now(), env.setup);
@@ -79,7 +79,8 @@ impl Convergence {
         for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
             let lag = joiner.synced(now).map(|header| env.chain.age(&header));
             let has_good = good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
-            let is_cut_off = may_be_dialling && env.links.of(End::Joiner(index)).is_empty();
+            let is_cut_off =
+                now < dial_hangs_until[index] && env.links.of(End::Joiner(index)).is_empty();
             if !self.by_blocks
                 || is_cut_off
                 || !(has_good || must_find_good)

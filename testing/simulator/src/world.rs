@@ -55,6 +55,8 @@ pub(crate) struct World {
     peers: Peers,
     joiners: Vec<Joiner>,
     convergence: Convergence,
+    /// For each joiner, when its last dial to the honest peer times out, if that peer was down.
+    dial_hangs_until: Vec<Duration>,
 }
 
 impl World {
@@ -78,6 +80,7 @@ impl World {
             links: Links::new(&setup),
             peers,
             convergence: Convergence::new(&setup),
+            dial_hangs_until: vec![Duration::ZERO; setup.joiners.len()],
             setup,
         }
     }
@@ -197,11 +200,9 @@ impl World {
             convergence.on_disturbance();
         }
         if setup.timed.is_none() {
-            let back_at = self.peers.reachable_from(0);
-            let may_be_dialling = !back_at.is_zero() && time.now() < back_at + DIAL_TIMEOUT;
             convergence.check_followers(
                 joiners,
-                may_be_dialling,
+                &self.dial_hangs_until,
                 &mut Env { setup, chain, time, links },
             )?;
         }
@@ -252,6 +253,11 @@ impl World {
             |end| matches!(end, End::Joiner(joiner) if !self.joiners[joiner].is_running());
         let is_cut = self.reachable_from(from).max(self.reachable_from(to)) > self.now();
         let fails = is_cut || is_down(from) || is_down(to);
+        if let (End::Joiner(joiner), End::Peer(0)) = (from, to)
+            && self.reachable_from(to) > self.now()
+        {
+            self.dial_hangs_until[joiner] = self.now() + DIAL_TIMEOUT;
+        }
         let (mut env, peers, joiners) = self.parts();
         if let End::Joiner(joiner) = to
             && !fails
