@@ -7,7 +7,7 @@ Open.
 In seed 1000000001074 two nodes heal by snap/1's trie nodes. One peer is of use: it sends each of them 32.2 kB a second, is 213 ms away, and has each root 786 ms late.
 Roots are 504 ms apart, and fresh for eight intervals. The simulator asks that both be synced at three roots in a row, and they are not. No wrong answer is given.
 
-Seed 1000030013144 was like it, and passes now. Seed 1000070052134 seems like it too, and fails: its one useful peer is a second away and 2.3 roots late, and a heal of over 2 kB drops the last root.
+Seeds 1000030013144 and 1000070052134 were like it, and pass now. Seed 1000100035949 fails: its one useful peer is two roots late and sends 31 kB a second, and 149 passes took nearly all of the ten minutes.
 
 ## Cause
 
@@ -46,4 +46,4 @@ None.
 
 ## Test
 
-`known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` in `testing/simulator/src/tests.rs`.
+`known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` and `known_issue_a_node_whose_every_heal_is_too_large_to_keep_its_last_root_becomes_synced` in `testing/simulator/src/tests.rs`.

@@ -11,7 +11,7 @@ use larkspur_chain::TrustedHeader;
 use super::Context;
 use crate::chain::{Blocks, Chain, Headers, MERGED_BYTES};
 use crate::jobs::SavedBlock;
-use crate::peers::Peers;
+use crate::peers::{Peer, Peers};
 
 /// A complete store waits this many root intervals for its next block before it heals instead. It
 /// is half of what stays fresh by default, which leaves the other half for the heal.
@@ -28,6 +28,9 @@ const JAM_PATIENCE_FACTOR: u32 = 8;
 
 /// A jam loses ground before it clears. So it is waited for again if the lag is this far below its worst.
 const JAM_GAIN_ROOTS: u64 = 3;
+
+/// Blocks that are always this many roots behind what a heal could reach are given up, once the patience is over.
+const TRAILING_ROOTS: u64 = 2;
 
 /// Blocks whose roots nobody needs are applied together up to this size, which is five usual blocks. That saves
 /// most of the work for small ones, and the write is no larger than a follower must expect.
@@ -49,6 +52,8 @@ pub(super) struct Follower {
     worst_lag: u64,
     /// The lag at which a jam was last waited for again, unless the store has caught up or healed since.
     excused_lag: Option<u64>,
+    /// Since when the peers that have blocks have all been `TRAILING_ROOTS` behind one that has none.
+    trailing_since: Option<Duration>,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -78,6 +83,7 @@ impl Follower {
             least_lag: None,
             worst_lag: 0,
             excused_lag: None,
+            trailing_since: None,
             bad_block_after,
             caught_up: false,
             served_at: None,
@@ -101,6 +107,7 @@ impl Follower {
         } else {
             self.least_lag = None;
             self.excused_lag = None;
+            self.trailing_since = None;
         }
         if self.tip.as_ref().is_some_and(|tip| chain.is_abandoned(tip)) {
             self.tip = None;
@@ -210,6 +217,7 @@ impl Follower {
             self.behind_since = None;
             self.least_lag = None;
             self.excused_lag = None;
+            self.trailing_since = None;
             self.caught_up = true;
             return false;
         };
@@ -238,6 +246,9 @@ impl Follower {
         if is_jam && not_gaining_for > patience && self.waits_again(lag) {
             not_gaining_for = Duration::ZERO;
         }
+        let shortfall = blocks_shortfall(head, newest.number, peers, now);
+        let is_trailing = shortfall >= TRAILING_ROOTS && !is_uplink_thin;
+        self.trailing_since = is_trailing.then(|| self.trailing_since.unwrap_or(now));
         self.has_waited_in_vain |= waited > patience;
         self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
         !newest.is_signed()
@@ -247,7 +258,8 @@ impl Follower {
             || next < headers.oldest_number()
             || none_will_come
             || is_skipped
-            || (not_gaining_for > SHORT_PATIENCE && blocks_fall_short(head, newest.number, peers))
+            || (not_gaining_for > SHORT_PATIENCE && shortfall > PATIENCE_ROOTS.into())
+            || self.trailing_since.is_some_and(|since| now - since > patience)
             || waited.max(not_gaining_for) > patience
     }
 
@@ -303,19 +315,22 @@ impl Follower {
     }
 }
 
-/// Whether the peers that have blocks from our `head` on are all far behind one that has none. To wait for their
-/// blocks would gain nothing, even in a jam, and that one may lose its slot meanwhile. A root counts only up to
-/// the `newest` header.
-fn blocks_fall_short(head: u64, newest: u64, peers: &Peers) -> bool {
-    let holdings = || peers.all().map(|peer| peer.holdings());
+/// By how many roots the peers that have blocks from our `head` on are all behind one that has none. To wait for
+/// their blocks cannot make that up, even in a jam, and that one may lose its slot meanwhile. A root counts only
+/// up to the `newest` header.
+fn blocks_shortfall(head: u64, newest: u64, peers: &Peers, now: Duration) -> u64 {
     // On a thin uplink a peer offers only the blocks that it knows us to have, and it hears of ours late.
     let recent = head.saturating_sub(PATIENCE_ROOTS.into());
-    let with_blocks = holdings().filter(|it| it.newest_block() >= Some(recent));
+    let has_blocks = |peer: &&Peer| peer.holdings().newest_block() >= Some(recent);
+    // One that offers blocks and does not send them must not hide how far behind the others are.
+    let senders = peers.all().filter(has_blocks).filter(|peer| peer.is_credible(now));
     // Blocks that a peer has applied are offered when it is our turn.
-    let by_blocks = with_blocks.filter_map(|it| it.newest_root().max(it.newest_block())).max();
-    let by_healing = holdings().filter_map(|it| it.newest_root()).max();
-    let (Some(by_blocks), Some(by_healing)) = (by_blocks, by_healing) else { return false };
-    by_healing.min(newest).saturating_sub(by_blocks) > PATIENCE_ROOTS.into()
+    let by_blocks =
+        senders.map(Peer::holdings).filter_map(|it| it.newest_root().max(it.newest_block())).max();
+    let others = peers.all().filter(|peer| !has_blocks(peer));
+    let by_healing = others.filter_map(|peer| peer.holdings().newest_root()).max();
+    let (Some(by_blocks), Some(by_healing)) = (by_blocks, by_healing) else { return 0 };
+    by_healing.min(newest).saturating_sub(by_blocks)
 }
 
 #[cfg(test)]

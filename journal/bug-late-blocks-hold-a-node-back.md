@@ -1,0 +1,28 @@
+# One bad peer could keep a node on late blocks, beside a peer that had the head
+
+Fixed. These are two flaws in [the fix for far laggards](bug-trailing-far-laggards.md).
+
+## How it showed
+
+In each seed the prompt honest peer has no blocks.
+
+1. In seeds 100019621 and 100079580 a bad peer hands out each block three roots late. The node was synced, and three roots behind for ever.
+2. In seed 1000100110864 three far peers lag by 14 roots, and a silent one offers every block. The node was stale for most of ten minutes.
+
+## Cause
+
+1. Each block came within a second of the last, so no wait ran out. The rule for laggards begins at five roots.
+2. That rule asks whether any peer with blocks is near the head, and took the silent one at its word.
+
+## Fix
+
+1. A node also heals if the peers with blocks have all been two roots or more behind one that has none, for a second and four root intervals on end. That does not hold on a thin uplink, where such a lag is usual.
+2. A peer's blocks count only while it is credible, as in the vote on the pivot.
+
+## Cost
+
+A node whose only source of blocks is always two roots late heals, if a peer without blocks has the head. It is then nearer to the head, and may not hold every root.
+
+## Test
+
+`peers_whose_blocks_are_three_roots_late_do_not_keep_a_node_from_one_that_has_the_head` and `a_peer_that_offers_blocks_and_sends_none_does_not_keep_a_node_trailing_far_laggards` in `testing/simulator/src/tests.rs`.
