@@ -80,6 +80,8 @@ pub(super) struct Features {
     pub workload: Workload,
     pub steps: usize,
     pub readers: usize,
+    /// Whether room is made for blocks that are replayed or tried, which also chooses their layout.
+    pub makes_room: bool,
 
     // At each step.
     pub heal: Chance,
@@ -141,6 +143,7 @@ impl Features {
             workload: Workload::draw(rng),
             steps: pick(rng, &[60, 200, 400]),
             readers: pick(rng, &[0, 0, 1, 2]),
+            makes_room: false,
             heal: Chance::draw(rng, ANY),
             roll_forward: Chance::draw(rng, ANY),
             replay: Chance::draw(rng, ANY),
@@ -202,6 +205,18 @@ impl Features {
         let mut features = Self::draw(seed);
         features.workload.prune = Some(Chance(0.3));
         Self { resize: Some(Chance(1.0)), restart: Chance(0.3), steps: 100, ..features }
+    }
+
+    /// Any of those, for a store that is at its size limit. Its blocks are sparing, its branches are joined
+    /// before them, and it is repacked again and again.
+    pub(super) fn draw_with_little_slack(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(5);
+        let draws = [Self::draw_with_trials, Self::draw_with_pruning, Self::draw_with_rot];
+        let mut features = pick(rng, &draws)(seed);
+        features.options.slack_bytes = features.options.page_bytes as u64 * pick(rng, &[0, 1, 4]);
+        features.workload.prune = Some(Chance(pick(rng, &[0.1, 0.3])));
+        Self { makes_room: true, steps: 100, ..features }
     }
 }
 

@@ -62,6 +62,11 @@ fn whatever_is_replayed_unchecked_and_taken_back_every_held_root_reads_as_the_mo
     run_seeds(Features::draw_with_unchecked_blocks);
 }
 
+#[test]
+fn however_little_slack_there_is_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_with_little_slack);
+}
+
 fn run_seeds(draw: fn(u64) -> Features) {
     let (left, failed, start) = (Mutex::new(seeds()), Mutex::new(None), Instant::now());
     let next = || left.lock().next().filter(|_| failed.lock().is_none());

@@ -117,6 +117,9 @@ impl<'a> Session<'a> {
         let (blocks, header) = (chain.blocks(head, last), chain.header(last));
         let prepared = match self.store.prepare_with_room(&blocks) {
             Err(Error::TooLarge) => {
+                if features.makes_room {
+                    self.store.make_room_to_try(&blocks)?;
+                }
                 self.store.replay(&blocks, header.clone())?;
                 assert!(self.store.is_complete_at(header.root), "block {last}, in pieces");
                 (self.life.confirmed, self.life.is_replayable) = (Some(last), true);
@@ -169,7 +172,11 @@ impl<'a> Session<'a> {
         let tip = chain.tip();
         let pivot = rng.random_range(base.unwrap_or(0).max(tip.saturating_sub(5)).max(1)..=tip);
         if let Some(base) = base.filter(|_| features.replay.hits(rng)) {
-            let written = self.store.replay(&chain.blocks(base, tip), chain.header(tip))?;
+            let blocks = chain.blocks(base, tip);
+            if features.makes_room {
+                self.store.make_room_to_try(&blocks)?;
+            }
+            let written = self.store.replay(&blocks, chain.header(tip))?;
             let is_whole = self.store.is_complete_at(chain.state(tip).root);
             assert!(written.durable && (is_whole || !self.life.is_replayable), "replay to {tip}");
             self.life.confirmed = Some(tip);

@@ -31,7 +31,11 @@ impl Life {
         let is_right = self.rng.random();
         let claimed = if is_right { self.chain.header(last) } else { header(last, B256::ZERO) };
         let was_complete = store.head().is_some();
-        match store.try_blocks(&self.chain.blocks(parent, last), claimed.clone()) {
+        let blocks = self.chain.blocks(parent, last);
+        if self.features.makes_room {
+            store.make_room_to_try(&blocks)?;
+        }
+        match store.try_blocks(&blocks, claimed.clone()) {
             Ok(_) => {
                 assert!(is_right && store.head() == Some(claimed) && !store.must_reopen());
                 (self.confirmed, self.is_replayable) = (Some(last), true);
