@@ -5,7 +5,7 @@ use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 
 use super::planner::Planner;
 use super::set::sort_and_merge;
-use crate::index::Cell;
+use crate::index::{Cell, pages_under};
 use crate::pages::{Edit, Stored};
 
 /// An empty cell that gets this many pages' worth of leaves is certain to become a branch. Its
@@ -41,6 +41,17 @@ impl<'a> Target<'a> {
     /// Where its page is, if it is one.
     pub(super) fn stored(&self) -> Option<Stored> {
         self.cell.stored()
+    }
+
+    /// The size of the records that are read for it: those of its page, or of all pages that are merged there.
+    pub(super) fn read_bytes(&self, planner: &Planner<'_>) -> usize {
+        let place = (self.tree, self.path);
+        if !planner.merges.contains(&place) {
+            return self.stored().map_or(0, |stored| stored.bytes() as usize);
+        }
+        let mut bytes = 0;
+        pages_under(planner.index, place, self.cell, |page| bytes += page.stored.bytes());
+        bytes as usize
     }
 
     /// About how much its edits add to its page.

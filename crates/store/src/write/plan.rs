@@ -126,7 +126,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     if set.roots == StorageRoots::Named {
         planner.prefetch(&targets);
     }
-    in_chunks(&targets, planner.options, &mut changes, |targets, out| {
+    in_chunks(&targets, planner, &mut changes, |targets, out| {
         update_accounts(planner, targets, out)
     })?;
     Ok(changes)
@@ -139,7 +139,7 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
     let mut unseen = planner.new_codes.clone();
     new.retain(|(hash, _)| unseen.remove(hash));
     let touched = Vec::from_iter(changes.debts.iter().map(|change| change.account));
-    in_chunks(&new, planner.options, changes, |codes, out| {
+    in_chunks(&new, planner, changes, |codes, out| {
         for (hash, code) in codes {
             let start = out.records.len();
             out.add_code(*hash, code);

@@ -164,17 +164,17 @@ impl<'a> Planner<'a> {
 /// Something that a write adds records for: a target, or a code.
 pub(super) trait Work: Sync {
     /// The size of the records that it reads, and of the leaves or code that it brings.
-    fn old_and_new_bytes(&self) -> (usize, usize);
+    fn old_and_new_bytes(&self, planner: &Planner<'_>) -> (usize, usize);
 }
 
 impl Work for Target<'_> {
-    fn old_and_new_bytes(&self) -> (usize, usize) {
-        (self.stored().map_or(0, |stored| stored.bytes() as usize), self.brought_bytes())
+    fn old_and_new_bytes(&self, planner: &Planner<'_>) -> (usize, usize) {
+        (self.read_bytes(planner), self.brought_bytes())
     }
 }
 
 impl Work for &(B256, Bytes) {
-    fn old_and_new_bytes(&self) -> (usize, usize) {
+    fn old_and_new_bytes(&self, _: &Planner<'_>) -> (usize, usize) {
         (0, self.1.len())
     }
 }
@@ -182,13 +182,13 @@ impl Work for &(B256, Bytes) {
 /// Has `work` add the changes for a few of `items` at a time to `out`.
 pub(super) fn in_chunks<T: Work>(
     items: &[T],
-    options: &Options,
+    planner: &Planner<'_>,
     out: &mut Changes,
     work: impl Fn(&[T], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
-    let chunks = chunks(items, options.chunk_bytes());
+    let chunks = chunks(items, planner);
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
-    let is_large = items.len() >= PARALLEL_PAGES || new_bytes >= options.parallel_bytes();
+    let is_large = items.len() >= PARALLEL_PAGES || new_bytes >= planner.options.parallel_bytes();
     // The storage of a chunk of accounts may be much larger than the other chunks of its write.
     let is_shared_out = rayon::current_thread_index().is_some();
     if !(is_large || is_shared_out) || chunks.len() <= 1 {
@@ -229,14 +229,14 @@ fn map_on_all_cores<T: Sync, R: Send + Sync>(items: &[T], map: impl Fn(&T) -> R 
 }
 
 /// Runs of items, each with the size of what it brings.
-fn chunks<T: Work>(mut items: &[T], chunk_bytes: usize) -> Vec<(&[T], usize)> {
+fn chunks<'a, T: Work>(mut items: &'a [T], planner: &Planner<'_>) -> Vec<(&'a [T], usize)> {
     let mut chunks = Vec::new();
     while !items.is_empty() {
         let mut len = 0;
         let mut old_bytes = 0;
         let mut new_bytes = 0;
-        while len < items.len() && old_bytes + new_bytes < chunk_bytes {
-            let (old, new) = items[len].old_and_new_bytes();
+        while len < items.len() && old_bytes + new_bytes < planner.options.chunk_bytes() {
+            let (old, new) = items[len].old_and_new_bytes(planner);
             len += 1;
             old_bytes += old;
             new_bytes += new;
