@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_store::{Cursor, Reader, Result, View};
-use larkspur_trie::{EMPTY_CODE, Leaves, Tree};
+use larkspur_trie::{EMPTY_CODE, Leaves, Path, Tree};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -65,11 +65,22 @@ fn check_tree(
     thread::yield_now();
     // The model hashes a whole tree for a proof.
     if all.len() < 50 || rng.random_ratio(1, 10) {
-        assert_eq!(cursor.prove(tree, &[key])?, state.prove(tree, &[key]).1, "{key} of {tree:?}");
+        let proof = state.prove(tree, &[key]).1;
+        assert_eq!(cursor.prove(tree, &[key])?, proof, "{key} of {tree:?}");
+        assert_eq!(nodes_toward(cursor, tree, &key)?, proof, "the nodes of {key} of {tree:?}");
     }
     let first = if rng.random() { key } else { B256::ZERO };
     assert!(scan(cursor, tree, first)? == state.leaves(tree, first), "a wrong scan of {tree:?}");
     Ok(())
+}
+
+/// The nodes on the way to `key` that are not embedded, each asked for by its path.
+fn nodes_toward(cursor: &mut Cursor<'_>, tree: Tree, key: &B256) -> Result<Vec<Bytes>> {
+    let mut nodes = Vec::new();
+    for depth in 0..=64 {
+        nodes.extend(cursor.node(tree, &Path::new(key, depth))?.filter(|node| node.len() >= 32));
+    }
+    Ok(nodes)
 }
 
 fn check_accounts(reader: &Reader, view: &View, state: &State) -> Result<()> {

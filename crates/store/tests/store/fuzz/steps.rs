@@ -115,6 +115,8 @@ impl<'a> Session<'a> {
             chain.grow();
         }
         let (blocks, header) = (chain.blocks(head, last), chain.header(last));
+        // Blocks that were replayed may have come back to the head's root. These take their place.
+        self.life.confirmed = self.life.confirmed.min(Some(last));
         let prepared = match self.store.prepare_with_room(&blocks) {
             Err(Error::TooLarge) => {
                 if features.makes_room {
