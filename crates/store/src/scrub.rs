@@ -30,6 +30,9 @@ const WALKED_TOGETHER: usize = 4096;
 const SCRUB_ROUND: usize = 3 * READ_TOGETHER;
 const CHECK_ROUND: usize = 256 * READ_TOGETHER;
 
+/// The held pages that a scrub lists at a time. A destroyed tree may leave millions.
+const HELD_TOGETHER: usize = 32 * SCRUB_ROUND;
+
 /// Something in the log that the index names.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Live {
@@ -113,11 +116,15 @@ impl Shared {
             }
         }
         // These come last, since a page can become held during the walk.
-        let mut held = Vec::new();
-        self.index.read().held_pages(|page| held.push(Live::Held(page)));
-        for round in held.chunks(SCRUB_ROUND) {
-            if !read(round)? {
-                return Ok(None);
+        for first in (0..).step_by(HELD_TOGETHER) {
+            let held = self.held_from(first);
+            for round in held.chunks(SCRUB_ROUND) {
+                if !read(round)? {
+                    return Ok(None);
+                }
+            }
+            if held.len() < HELD_TOGETHER {
+                break;
             }
         }
         for hashes in self.code_hashes().chunks(SCRUB_ROUND) {
@@ -128,6 +135,19 @@ impl Shared {
             }
         }
         Ok(Some(rounds))
+    }
+
+    /// Some of the held pages, from the `first` on. New ones come before all others, and those that go are
+    /// the last. So a scrub may meet a page twice, but passes over none.
+    fn held_from(&self, first: usize) -> Vec<Live> {
+        let (mut held, mut at) = (Vec::new(), 0);
+        self.index.read().held_pages(|page| {
+            if (first..first + HELD_TOGETHER).contains(&at) {
+                held.push(Live::Held(page));
+            }
+            at += 1;
+        });
+        held
     }
 
     /// Reads all that starts at `from` or later, in the order of the disk and on all cores. `go_on` is

@@ -16,7 +16,7 @@ use super::set::{Layout, StorageRoots};
 use super::writer::Writer;
 use crate::debts::Debts;
 use crate::files::Log;
-use crate::index::{Cell, Index, IndexedPage};
+use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
@@ -128,17 +128,16 @@ impl<'a> Planner<'a> {
 
     /// All pages of `target` as one, with its edits applied.
     pub(super) fn merged(&self, target: &Target<'_>, out: &mut Changes) -> Result<Draft> {
-        let mut discarded = Vec::new();
-        let wanted = |page: &IndexedPage| {
-            let discards = target.discards(&page.path);
-            if discards {
-                discarded.push(*page);
-            }
-            !discards
-        };
+        let wanted = |page: &IndexedPage| !target.discards(&page.path);
         let place = (target.tree, target.path);
         let merged = Draft::merged((self.log, self.index), place, target.cell, wanted)?;
-        out.added_bytes -= flat_bytes_of_pages(self.log, &discarded)? as i64;
+        out.added_bytes -= flat_bytes_of_pages(self.log, |visit| {
+            pages_under(self.index, place, target.cell, |page| {
+                if !wanted(&page) {
+                    visit(page);
+                }
+            })
+        })? as i64;
         Ok(merged.edit(target.edits))
     }
 

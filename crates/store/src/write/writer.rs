@@ -308,12 +308,13 @@ impl Writer {
             }
         }
         let index = self.shared.index.read();
-        let mut pages = Vec::new();
-        for tree in meta.orphans.drain(..).map(Tree::Storage) {
-            pages_under(&index, (tree, Path::ROOT), index.root(tree), |page| pages.push(page));
-            changes.clear(tree, Path::ROOT);
-        }
-        let dropped_bytes = flat_bytes_of_pages(&self.shared.log, &pages)?;
+        let trees = Vec::from_iter(meta.orphans.drain(..).map(Tree::Storage));
+        trees.iter().for_each(|tree| changes.clear(*tree, Path::ROOT));
+        let dropped_bytes = flat_bytes_of_pages(&self.shared.log, |visit| {
+            for tree in &trees {
+                pages_under(&index, (*tree, Path::ROOT), index.root(*tree), &mut *visit);
+            }
+        })?;
         meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
         Ok(())
     }
