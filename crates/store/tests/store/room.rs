@@ -117,6 +117,18 @@ fn a_block_that_does_not_fit_beside_the_base_is_found_out_before_it_is_tried() {
     assert!(store.head().is_some() && !store.must_reopen());
 }
 
+#[test]
+fn on_a_disk_of_the_advised_size_such_a_block_fits_beside_the_base() {
+    let (disk, mut store) = before();
+    let (blocks, header) = large_block(&store, 1);
+    let base = store.base().unwrap();
+    disk.set_capacity(Some(advised_bytes(&store)));
+    assert!(store.make_room_to_try(&blocks).unwrap());
+    store.try_blocks(&blocks, header).unwrap();
+    assert!(store.reader().at(&base.root).is_some());
+    store.audit(|_| {}).unwrap();
+}
+
 /// The size of the largest write in the log.
 fn largest_write_bytes(disk: &SimFs) -> usize {
     let mut largest = 0;
@@ -179,11 +191,13 @@ fn apply(disk: &SimFs, store: &mut Store, blocks: &[Block], header: TrustedHeade
     disk.record(apply).1
 }
 
-/// Checks the size limit at every moment of a block, in one write and in pieces.
+/// Checks the size limit at every moment of a block, in one write and in pieces. Returns whether
+/// the root before it is still held after both.
 fn assert_stays_within_limit(
     (disk, store): (SimFs, Store),
     (blocks, header): ([Block; 1], TrustedHeader),
-) {
+) -> bool {
+    let (base, mut is_held) = (store.base().unwrap(), true);
     drop(store);
     for write_bytes in [usize::MAX, 200_000] {
         let disk = disk.copy();
@@ -192,8 +206,10 @@ fn assert_stays_within_limit(
         let most_bytes = moments.iter().map(SimFs::used_bytes).max().unwrap();
         let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
         assert!(most_bytes <= limit_bytes, "the folder had {most_bytes} of {limit_bytes}");
+        is_held &= store.reader().at(&base.root).is_some();
         store.audit(|_| {}).unwrap();
     }
+    is_held
 }
 
 #[test]
@@ -207,7 +223,7 @@ fn a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit()
 
     let (disk, store) = before();
     let block = large_block(&store, 1);
-    assert_stays_within_limit((disk, store), block);
+    assert!(assert_stays_within_limit((disk, store), block));
 }
 
 /// Accounts whose slots lie inline, and all but fill the room for that.
@@ -226,14 +242,14 @@ fn a_block_that_deletes_an_account_from_every_page_keeps_the_folder_within_its_s
     let (disk, store) = with_inline_slots();
     let gone = |at| AccountChange { key: key(at), ..AccountChange::default() };
     let block = block_of(&store, (0..2_000).step_by(4).map(gone));
-    assert_stays_within_limit((disk, store), block);
+    assert!(assert_stays_within_limit((disk, store), block));
 }
 
 #[test]
 fn a_block_with_which_every_tree_outgrows_its_account_keeps_the_folder_within_its_size_limit() {
     let (disk, store) = with_inline_slots();
     let block = block_of(&store, (0..2_000).map(|it| change(key(it), [key(15)], &[1; 8])));
-    assert_stays_within_limit((disk, store), block);
+    assert!(assert_stays_within_limit((disk, store), block));
 }
 
 #[test]
