@@ -28,6 +28,6 @@ fn a_block_of_many_changes_takes_no_more_memory_than_a_write_may() {
 
     let before = peak_bytes();
     store.replay(&[Block { accounts, codes: Vec::new() }], header).unwrap();
-    let is_within = peak_bytes() - before <= 4 * write_bytes;
+    let is_within = peak_bytes().saturating_sub(before) <= 4 * write_bytes;
     assert!(is_within, "the block has taken more memory than a write may");
 }

@@ -20,16 +20,16 @@ fn header(store: &Store, root: B256) -> TrustedHeader {
     TrustedHeader::vouched(header, header.hash())
 }
 
-/// Adds 5,000 accounts, each with a code of its own.
+/// Adds 5,000 accounts, each with a code of its own. They lie side by side. Blocks that touched all pages
+/// would leave the allocator several megabytes more or less, depending on the store's salt.
 fn add_codes(store: &mut Store, first: u32) {
     let codes = Vec::from_iter((first..first + 5_000).map(|at| Bytes::from(at.to_be_bytes())));
-    let account = |code| {
-        let code_hash = keccak256(code);
+    let account = |code: &Bytes| {
+        let (key, code_hash) = (B256::right_padding_from(code), keccak256(code));
         let state = Some(AccountState { nonce: 1, balance: U256::ZERO, code_hash });
-        AccountChange { key: code_hash, state, ..AccountChange::default() }
+        AccountChange { key, state, ..AccountChange::default() }
     };
-    let mut accounts = Vec::from_iter(codes.iter().map(account));
-    accounts.sort_unstable_by_key(|change| change.key);
+    let accounts = Vec::from_iter(codes.iter().map(account));
     let prepared = store.prepare(&[Block { accounts, codes }]).unwrap();
     let header = header(store, prepared.root());
     store.commit(prepared, header).unwrap();
@@ -38,7 +38,7 @@ fn add_codes(store: &mut Store, first: u32) {
 #[test]
 fn the_index_of_codes_grows_in_step_with_them() {
     // The allocator keeps memory for each thread.
-    rayon::ThreadPoolBuilder::new().num_threads(3).build_global().unwrap();
+    rayon::ThreadPoolBuilder::new().num_threads(1).build_global().unwrap();
     let dir = tempfile::tempdir().unwrap();
     let options = Options { retained_roots: 1, history_bytes: 16 << 20, ..Options::default() };
     let mut store = Store::open(dir.path(), options).unwrap();
@@ -47,7 +47,7 @@ fn the_index_of_codes_grows_in_step_with_them() {
     (0..half).step_by(5_000).for_each(|first| add_codes(&mut store, first));
     let before = peak_bytes();
     (half..CODES).step_by(5_000).for_each(|first| add_codes(&mut store, first));
-    let bytes = (peak_bytes() - before) / half as usize;
+    let bytes = peak_bytes().saturating_sub(before) / half as usize;
     // That includes its account, and the lists of cleaning, collections and snapshots.
-    assert!(bytes <= 150, "each code has taken {bytes} bytes");
+    assert!(bytes <= 130, "each code has taken {bytes} bytes");
 }

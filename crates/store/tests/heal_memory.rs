@@ -37,6 +37,6 @@ fn an_opening_takes_little_memory_however_many_writes_lie_over_the_last_root() {
     let mut store = disk.open_store(options.clone()).unwrap();
     assert!(store.has_base() && store.root() == root, "the heal has replaced the root");
     store.declare(header(&store, 1)).unwrap();
-    let bytes = peak_bytes() - before;
+    let bytes = peak_bytes().saturating_sub(before);
     assert!(bytes < 10 << 20, "the opening has taken {bytes} bytes");
 }

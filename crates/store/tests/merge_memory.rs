@@ -57,6 +57,6 @@ fn a_small_block_with_which_many_branches_become_one_page_takes_no_more_memory_t
     // With these, each tree has too many tiny pages.
     let before = peak_bytes();
     add(&mut store, (0..CONTRACTS).map(|contract| change(contract, beside(18..22))));
-    let bytes = peak_bytes() - before;
+    let bytes = peak_bytes().saturating_sub(before);
     assert!(bytes <= 4 * write_bytes, "the block has taken {bytes} bytes");
 }
