@@ -55,15 +55,17 @@ impl SourceClient {
         Self { through: Some((header.number, header.hash())), ..self }
     }
 
-    /// The result of `method`, if the source is still on our chain after it has answered.
+    /// The result of `method`, if the source is on our chain both before and after it answers. It may
+    /// have come back, or caught up, between its answer and a later check.
     pub(crate) fn call<T: DeserializeOwned>(
         &self,
         method: &'static str,
         params: Value,
     ) -> Result<T, SourceError> {
+        let check = || self.check_chain().and_then(|()| self.check_branch());
+        check()?;
         let result = self.call_unchecked(method, params)?;
-        self.check_chain()?;
-        self.check_branch()?;
+        check()?;
         Ok(result)
     }
 

@@ -667,6 +667,30 @@ fn a_pinned_state_passes_on_nothing_from_a_source_that_has_left_its_block_or_not
 }
 
 #[test]
+fn nothing_is_passed_on_from_a_source_that_changes_once_during_the_call() {
+    let (it, line) = with_fees();
+    it.place.output("backup --datadir data --to backup");
+    it.node.stop();
+    let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
+    for (check, wrong) in [("eth_getBlockByNumber", Value::Null), ("eth_chainId", json!("0x8"))] {
+        // It is behind, or on another chain, either until it answers or from then on.
+        for is_wrong_at_first in [true, false] {
+            let (answers, wrong) = (AtomicUsize::new(0), wrong.clone());
+            it.source.set_fault(move |method, _| {
+                if method == "eth_getTransactionReceipt" {
+                    answers.fetch_add(1, SeqCst);
+                    return Some(json!({ "result": null }));
+                }
+                let is_wrong = is_wrong_at_first == (answers.load(SeqCst) == 0);
+                (method == check && is_wrong).then(|| json!({ "result": wrong }))
+            });
+            let answer = pinned.call("eth_getTransactionReceipt", json!([TRANSACTION]));
+            assert_eq!(answer["error"]["code"], -32603, "{check}, {is_wrong_at_first}: {answer}");
+        }
+    }
+}
+
+#[test]
 fn the_fees_of_another_branch_are_neither_given_nor_saved_as_those_of_a_block() {
     let (it, line) = with_fees();
     it.reach(0xa3, 0xa2);
