@@ -22,5 +22,5 @@ None.
 
 `after_a_kill_at_any_point_of_the_pieces_another_block_for_that_number_is_confirmed_and_whole` in `crates/sync/tests/traps/all_or_nothing.rs`.
 
-The script that first showed it no longer runs: its block [now writes little](bug-block-rewrites-every-page.md), so there is no moment for the kill. With a block that also deletes slots it runs
-and finds nothing, but nor does it on the old code. So only the test above shows this bug.
+The script that first showed it no longer runs: its block [now writes little](bug-block-rewrites-every-page.md), so there is no moment for the kill. With five new slots for each contract, and a kill at each of
+several points, it runs again. It finds nothing, and still fails on the old code.

@@ -24,6 +24,8 @@ What a new connection sends before it is no longer read is a plain flood of the 
 
 A node that is behind and waits for a reply reads at most 128 kB of requests a second, so it serves heals and small storage tries more slowly.
 
+A request for very small codes that are alike can be ten times as large as its compressed answer, and so is not earned. Half a million such codes from one server take 22 to 25 s, where they took 7.
+
 ## Test
 
 In `crates/net/tests/sockets/budgets.rs`: `requests_that_no_answer_has_earned_are_read_slowly_even_without_a_download_cap`. In `limits/requests.rs`:

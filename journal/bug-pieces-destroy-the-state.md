@@ -23,4 +23,5 @@ A submitted block in pieces needs room for all of its writes at once, and is not
 `a_disk_that_fills_during_the_pieces_leaves_the_state_before_them` in `crates/sync/tests/traps/all_or_nothing.rs`. All of `crates/store/tests/store/trials.rs`, which crashes, fails and damages every step.
 
 The first case waited for the disk to fill, which it no longer does: the block is refused for lack of room. With that wait taken out, block 1 is whole afterwards, at small and at default settings.
-Since a delta can reshape its page that block fits, and is taken and whole. One that also deletes 55 slots of each contract is refused, and block 1 is whole.
+Since a delta can reshape its page that block fits, and is taken and whole. So is one that also deletes a seventh of the slots of most contracts.
+With 30 MB of room in place of 90, that one is refused, and block 1 is whole. The old code loses block 1 in all of these.

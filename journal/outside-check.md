@@ -578,3 +578,20 @@ Each defect was planted again in today's code.
 | A second for replies in flight (`6a8e9a0`) | Stricter than the 4 s that it replaces, and never more than the first rule's second. |
 | The simulator's wrong headers, by hash (`9f8cf27`) | Stricter: any root used to pass. Its operator now replaces the network file after two handovers, which is what promises.md asks for, and after nothing else that the validators signed. |
 | What a node may halt on, the fuzzer's tip, and geth's refused read (`112584a`) | Stricter. Each only adds a condition. |
+
+## Repeated at `f1696a1c`
+
+By someone who wrote none of the node. All 57 claims held, and so did all 16 stories of the second harness.
+
+Of the 108 cases that first showed the bugs of `6811c89`, 99 did not show theirs. Seven rely on a step that a fix now refuses or makes needless, and [one](bug-small-codes.md) ran out of time.
+Those eight were changed as their entries say. Each then passes, and still fails on the old code. The last could not be staged on a busy machine, and held when it was run as one of the 16.
+
+These stories were new, and are not kept. Each ran for about two minutes, but for the last.
+
+| story | result |
+|---|---|
+| Four nodes lose power together, some of them one to six blocks behind, and must reach the last confirmed block with no new one. Also with handovers, and with rot in the blocks that they keep | held |
+| Five nodes take each other's `network current`, or the first file again, at any moment, with a handover every third block: by SIGHUP, after a crash, or on an empty disk | held |
+| Nodes of `f90de9f` are killed, also in a heal, and come back as this program beside some that stay old. Also with large heals | held |
+| A lone node with little room is handed blocks that take pieces, some with a wrong root, and loses power | held |
+| `pin --root-source` under load, while its source fails in four ways | [broken](bug-source-changes-during-a-call.md), and fixed |
