@@ -24,5 +24,25 @@ The same for `91f73cd`, with format 10, by `scripts/bench standard treadmill --r
 | `treadmill` | before | 0.932, 0.929, 0.932 | 12.3, 11.8, 12.7 | 109, 110, 120 |
 | | after | 0.930, 0.930, 0.932 | 12.7, 12.2, 14.5 | 107, 97, 96 |
 
-The times are again the same. In `treadmill` a joiner now sends 1.6 MB, where it sent 1.2 or 1.3. The full scale, following and the time to confirm a block have not been measured again.
-Following may well cost more: in two pairs of runs of 120 followers, the newer code had the higher load both times, mostly in the store's writer. The cause was not found.
+The times are again the same. In `treadmill` a joiner now sends 1.6 MB, where it sent 1.2 or 1.3.
+
+The same for `febf4962`, at full scale:
+
+| case | | wire ratio | processor seconds | memory, MiB |
+|---|---|---|---|---|
+| `standard` | before | 0.911, 0.911, 0.907 | 149, 128, 123 | 388, 371, 365 |
+| | after | 0.915, 0.914, 0.911 | 130, 121, 113 | 363, 397, 401 |
+| `treadmill` | before | 0.929, 0.924, 0.925 | 23.7, 24.6, 23.7 | 121, 126, 123 |
+| | after | 0.931, 0.925, 0.926 | 25.5, 25.7, 24.1 | 99, 106, 111 |
+
+## Following
+
+`scripts/follow-cost 60 60 testing/scenarios/following.toml --seed 32 --scale 0.25`, three times each in turn, on the same kind of machine:
+
+| | processor time for a root, ms | written for a root, MB | memory, MB |
+|---|---|---|---|
+| `6811c89` | 51.3, 49.5, 50.5 | 0.67 | 109 to 112 |
+| `f90de9f` | 51.0, 55.0, 58.7 | 0.61 | 112 to 113 |
+
+So following costs about a tenth more. With small blocks on crowded cores [the store's writer took 16% more](bug-slow-recovery.md). Since then a follower also
+[keeps each block on disk](bug-block-lost-in-an-outage.md). The time to confirm a block has not been measured again.
