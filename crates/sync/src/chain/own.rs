@@ -118,10 +118,18 @@ impl Chain {
         for SavedBlock { signed, block } in std::mem::take(&mut self.saved_blocks) {
             if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
                 && header.names_block(&block)
+                && !self.is_applied_loser(&header)
             {
                 self.insert_own(header, block);
             }
         }
+    }
+
+    /// Whether the store has applied the block of `header`, and the next header names another parent.
+    fn is_applied_loser(&self, header: &TrustedHeader) -> bool {
+        let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
+        child.is_some_and(|child| child.parent != header.hash())
+            && self.vouched_base().is_some_and(|base| header.number <= base.number)
     }
 
     fn insert_own(&mut self, header: TrustedHeader, block: Bytes) {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
+use larkspur_chain::Header;
 use larkspur_simfs::Survives;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::SeedableRng;
@@ -78,6 +79,19 @@ fn a_kept_block_that_does_not_lead_to_the_nodes_root_is_not_passed_on() {
     let second = joiner.store().applied(2).unwrap().remove(0);
     joiner.store().save_applied(3, &second).unwrap();
     assert_keeps(&mut joiner, &chain, 4..=5);
+}
+
+#[test]
+fn a_kept_block_that_has_lost_to_another_of_its_number_is_not_passed_on() {
+    let (mut chain, mut joiner) = follower(2);
+    joiner.unix_ms = extend(&mut chain, 1);
+    let loser = chain.sign(Header { timestamp_ms: joiner.unix_ms - 1, ..**chain.head() });
+    let winner = std::mem::replace(&mut chain.headers[3], loser);
+    joiner.finish(&chain);
+    chain.headers[3] = winner;
+    joiner.unix_ms = extend(&mut chain, 12);
+    joiner.crash();
+    assert_sends_no_wrong_block(&mut joiner, &chain);
 }
 
 /// Asserts that all blocks that it sends are the chain's, and that it goes on. Returns how many those are.
