@@ -25,7 +25,7 @@ With all three gone, a repair goes by the hashes (`recovery/deleted.rs`). The la
 
 The 12 chains were repaired after every tenth block, and all 72 repairs found the root. 51 trees had dead pages, up to 9 each, and no search took more than 2,375 tries.
 
-**What is left.** A hash says only whether a whole choice is right, so k dead pages among n old ones take about n choose k tries. The search stops after a million for a tree. It finds 2 dead pages
+**What is left.** A hash says only whether a whole choice is right, so k dead pages among n old ones take about n choose k tries. The search stops after a million for a tree, or [sooner in a deep one](bug-search-takes-minutes.md). It finds 2 dead pages
 among 256, and not 8, which would take some 10^14. It takes chosen keys, or a block that deletes whole ranges, to empty pages of a tree that lives on.
 
 | not chosen | why |

@@ -84,11 +84,13 @@ pub(crate) struct Without<'a> {
     tree: Tree,
     /// The branches with all of their pages.
     whole: HashMap<BranchId, Result<Option<Top>, Lone>>,
+    /// How many branches it has hashed so far.
+    pub hashes: usize,
 }
 
 impl<'a> Without<'a> {
     pub(crate) fn new(index: &'a Index, tree: Tree) -> Self {
-        Self { index, tree, whole: HashMap::default() }
+        Self { index, tree, whole: HashMap::default(), hashes: 0 }
     }
 
     /// The root without these pages, which ascend. Nothing, if no writer would have left the rest as they are.
@@ -121,6 +123,7 @@ impl<'a> Without<'a> {
         path: Path,
         mut pages: &[Path],
     ) -> Result<Option<Top>, Lone> {
+        self.hashes += 1;
         let mut children = [None; 16];
         for (nibble, child) in (0..).zip(self.index.cells(id)) {
             let count = pages.partition_point(|page| page.nibble(path.depth()) == nibble);

@@ -17,6 +17,12 @@ use crate::shared::Shared;
 /// So many choices are tried for a tree. That is every choice among 20 pages, or any one among a million.
 const MAX_TRIES: usize = 1 << 20;
 
+/// A try hashes every branch above the chosen pages, which chosen keys can make hundreds. So this bounds it too.
+const MAX_HASHES: usize = 8 * MAX_TRIES;
+
+/// After so many hashes it asks whether to go on.
+const STEP_HASHES: usize = 1 << 16;
+
 /// Drops deleted pages until the accounts have `root`, and each storage tree the root that its account names.
 /// It stops at the first tree for which that fails, since only a heal can make the store complete then.
 /// The trees of accounts that are gone or name no storage are left to become orphans.
@@ -108,15 +114,16 @@ impl Search<'_> {
         });
         let mut without = Without::new(&index, tree);
         let mut choice = Vec::new();
-        for tries in 0..MAX_TRIES {
+        for _ in 0..MAX_TRIES {
+            let steps = without.hashes / STEP_HASHES;
             let paths = Vec::from_iter(choice.iter().map(|at| older[*at]));
             if without.root(&paths) == Some(root) {
                 return Ok(Some(paths));
             }
-            if choice.len() == older.len() {
+            if choice.len() == older.len() || without.hashes >= MAX_HASHES {
                 break;
             }
-            if tries % 4096 == 4095 && !(self.go_on)() {
+            if without.hashes / STEP_HASHES > steps && !(self.go_on)() {
                 return Err(interrupted());
             }
             next_choice(&mut choice, older.len());
