@@ -16,7 +16,7 @@ And a receipt was a `Holding`, which a peer can send whenever it likes.
 
 - **A probe follows each block:** a request for no blocks, with a random id. Only its answer ends the timing and the turn. An answer without the block's bytes is not timed.
 - **The draw goes by merit.** A peer's chance is the inverse of the time for which it has lately held the uplink. It is four times that while we owe it a turn, and we owe two to a peer that has sent us a block that we lacked.
-- **There is one run at a time,** of eight blocks. Unless its peer is owed a turn, it gives way to one that is, and waits while most of the line is further ahead.
+- **There is one run at a time,** of eight blocks. Unless its peer is owed a turn, it gives way to one that is, and waits while most of the line is further ahead. [Posers abused both](bug-posers-hold-up-runs.md).
 - **A turn is longer while earlier blocks are on their way,** up to a root interval. Before, each turn added to a jam nearly as fast as it cleared.
 
 A peer's offer trails our head until it hears of that. So one whose blocks end a few roots before our head now counts as having blocks. Without that, followers in a jam turned to healing, and stayed 16 behind.
@@ -44,7 +44,9 @@ The nodes that get all their blocks from the validators are passed none, and so 
 No message has changed its form. Each block costs one more request and answer, of some tens of bytes.
 
 The lab's `thin-uplinks` has no gang. Alone on two cores its greatest lag was 4 and 5, as before. With other runs on those cores it was 7, 7, 7, 9 and 15, and one run never began;
-before it was 7, 8 and 5. The load was uneven, so that may or may not be a loss.
+before it was 7, 8 and 5. The load was uneven. Side by side on overloaded cores, it was 3 to 10 in 17 runs, and 4 to 11 in 16 runs of the earlier version. So no loss shows.
+In the one such run that was traced, the chain reached its first peers late, and they got two blocks together. Before they knew their uplinks to be thin, a dozen followers had asked each for the older.
+In virtual time it did not help to offer that in turn too: a follower that has no block yet takes the wait for a lack of blocks, and heals.
 
 Where turns make blocks quick, the uplink is taken for quick again, and the gang crowds it again. With blocks that needed a tenth, and a gang that also answered each probe 3 s late, the lag reached 8.
 

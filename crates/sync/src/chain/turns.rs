@@ -10,8 +10,8 @@
 //!
 //! Single turns would keep the whole network at one block, and slower than the chain. Some nodes must get
 //! ahead, to pass on the next. But anyone can claim to be ahead. So a peer that takes its turn has a *run* of
-//! the next few blocks, but gives way to a peer that is owed a turn. Nor does it go on while most are ahead
-//! of it, since anyone can also claim to lack many blocks.
+//! the next few blocks, but gives way to a peer that is owed a turn. Nor does it go on while most of those that
+//! we dialled are ahead of it, since anyone can also claim to lack many blocks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -134,7 +134,8 @@ impl Turns {
             }
             if let Some(merit) = self.merits.get_mut(&peer) {
                 merit.held += time.min(now - turn.began);
-                merit.owed_turns = merit.owed_turns.saturating_sub(turn.has_asked.into());
+                // Even if it did not ask, or it could stay owed for good, and hold up every run.
+                merit.owed_turns = merit.owed_turns.saturating_sub(1);
             }
         }
         line.retain(|it| !uplink.is_sending_to(it.peer));
@@ -154,8 +155,10 @@ impl Turns {
         let (peer, blocks) = self.run.as_mut()?;
         let runner = line.iter().find(|it| it.peer == *peer && blocks.contains(&it.next))?;
         let is_owed = |it: &Waiting| self.merits[&it.peer].owed_turns > 0;
-        let ahead = line.iter().filter(|it| it.next > runner.next).count();
-        if !is_owed(runner) && (line.iter().any(is_owed) || 2 * ahead > line.len()) {
+        // Any number can dial us and claim to be ahead.
+        let dialled = || line.iter().filter(|it| self.merits[&it.peer].dialled);
+        let ahead = dialled().filter(|it| it.next > runner.next).count();
+        if !is_owed(runner) && (line.iter().any(is_owed) || 2 * ahead > dialled().count()) {
             return None;
         }
         blocks.start = runner.next + 1;
@@ -174,5 +177,27 @@ impl Turns {
             share * factor / (merit.held + self.asking_time()).as_secs_f64()
         };
         line.choose_weighted(rng, chance).ok().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_that_lets_its_turns_pass_is_owed_no_more() {
+        let interval = Duration::from_secs(2);
+        let (mut turns, uplink) = (Turns::new(interval), Uplink::new(interval));
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        turns.add_peer(0, false);
+        turns.on_passed_on(0);
+        for now in (0..=OWED_TURNS).map(|turn| interval * turn) {
+            let line = vec![Waiting { peer: 0, next: 1 }];
+            assert_eq!(turns.review(line, &uplink, interval, now, &mut rng), Some(0));
+        }
+        assert_eq!(turns.merits[&0].owed_turns, 0);
     }
 }

@@ -332,6 +332,21 @@ fn peers_that_pose_as_the_nearest_followers_do_not_jam_thin_uplinks() {
 }
 
 #[test]
+fn posers_that_outnumber_the_followers_do_not_hold_up_every_run() {
+    let mut network = Network::new(33);
+    network.add_posers(30);
+    network.assert_lag(40, 7);
+}
+
+#[test]
+#[should_panic(expected = "a follower was")]
+fn known_issue_a_hundred_posers_at_each_follower_do_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(100);
+    network.assert_lag(20, 7);
+}
+
+#[test]
 fn a_gang_that_asks_for_blocks_and_never_gets_them_does_not_make_quick_uplinks_seem_thin() {
     let mut network = Network::new(2);
     network.add_posers(30);
