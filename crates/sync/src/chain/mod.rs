@@ -87,7 +87,8 @@ impl Chain {
         if let Some(equivocation) = validators.equivocation() {
             equivocations.add(equivocation);
         }
-        let standing = Standing::default();
+        let standing =
+            Standing { root_interval: config.network.root_interval, ..Standing::default() };
         let known = Snapshot { headers, validators, equivocations, standing, unix_ms: 0 };
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
@@ -185,6 +186,8 @@ impl Chain {
 
     pub(crate) fn set_time(&mut self, clock: &Clock) {
         self.known.unix_ms = clock.unix_ms();
+        let standing = &mut self.known.standing;
+        standing.base_since_ms = standing.base_since_ms.min(self.known.unix_ms);
         self.reader.publish_time(self.known.unix_ms);
         self.count_saved_rivals();
     }

@@ -22,6 +22,7 @@ impl Chain {
             self.resumed_blocks.push(NextBlock::after(tip));
         }
         self.known.standing.base = None;
+        self.known.standing.base_since_ms = self.known.unix_ms;
         if let Some(base) = &resume.held.base {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
         }
@@ -53,6 +54,7 @@ impl Chain {
             _ => self.known.validators.verdict(header),
         };
         self.known.standing.base = Some((header.clone(), verdict));
+        self.known.standing.base_since_ms = self.known.unix_ms;
         self.reader.publish(self.known.clone());
     }
 

@@ -5,6 +5,8 @@
 //! a contradiction lowers it. Being old, unlinked or ahead of all peers contradicts nothing. In doubt
 //! the node keeps its data, and says that it is syncing.
 
+use std::time::Duration;
+
 use larkspur_chain::{TrustedHeader, Verdict};
 
 use super::reader::Snapshot;
@@ -14,12 +16,16 @@ use super::reader::Snapshot;
 pub(super) struct Standing {
     /// The store's base, and what the network file says of it.
     pub base: Option<(TrustedHeader, Verdict)>,
+    /// Since when that has been known to be the base, in Unix time. It is never later than the clock.
+    pub base_since_ms: u64,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,
     /// The highest number that the root source has named since the node started.
     pub source_reached: u64,
+    /// The network's, which says how many of the base's ancestors can be fresh.
+    pub root_interval: Duration,
 }
 
 impl Snapshot {
@@ -89,7 +95,18 @@ impl Snapshot {
             (self.standing.confirmed..header.number).contains(&head.number)
                 && head.hash() != header.parent
                 && self.headers.freshness().are_far_apart(head, header)
+                && !self.may_be_ancestor(head, header)
         })
+    }
+
+    /// Whether `header` is the base, and `head` is dated before both it and the time from which we have had it.
+    /// The headers between them must also fit in the time for which `head` is fresh.
+    fn may_be_ancestor(&self, head: &TrustedHeader, header: &TrustedHeader) -> bool {
+        let roots = u32::try_from(header.number - head.number).unwrap_or(u32::MAX);
+        let between = self.standing.root_interval.saturating_mul(roots);
+        self.standing.base.as_ref().is_some_and(|(base, _)| base.hash() == header.hash())
+            && head.timestamp_ms < header.timestamp_ms.min(self.standing.base_since_ms)
+            && between <= self.headers.freshness().0 * 2
     }
 
     /// Any header but the base has been verified under this network file, or else is a replayed one.

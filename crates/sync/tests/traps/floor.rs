@@ -80,6 +80,22 @@ fn confirmed_blocks_are_kept_when_an_ancestor_from_the_future_becomes_fresh() {
 }
 
 #[test]
+fn a_root_that_is_dated_far_ahead_is_given_up_only_for_a_header_that_was_made_since() {
+    for (made_ms, kept) in [(100_000, 3), (104_000, 1)] {
+        let (mut joiner, mut chain) = left_behind();
+        date(&mut chain, &[made_ms, 101_000, 900_000]);
+        joiner.unix_ms = 900_000;
+        meet_peer_at(&mut joiner, &mut chain, 3);
+        assert_keeps(&joiner, &chain.headers[3]);
+        joiner.disconnect(5);
+        joiner.unix_ms = 103_000;
+        joiner.crash();
+        meet_peer_at(&mut joiner, &mut chain, 1);
+        assert_keeps(&joiner, &chain.headers[kept]);
+    }
+}
+
+#[test]
 fn refusing_a_block_in_pieces_does_not_send_a_node_back_to_a_peer_that_is_behind() {
     let (mut joiner, mut chain) = left_behind();
     submit_real(&mut joiner, &chain, 1).unwrap();
