@@ -17,12 +17,14 @@ In each seed the prompt honest peer has no blocks.
 ## Fix
 
 1. A node also heals if the peers with blocks have all been two roots or more behind one that has none, for a second and four root intervals on end. That does not hold on a thin uplink, where such a lag is usual.
+   Such a heal has two root intervals in which to write something, and is tried again only after sixteen such waits. Without those limits, a peer that claimed the head and never answered put a node from four roots behind to eight.
 2. A peer's blocks count only while it is credible, as in the vote on the pivot.
 
 ## Cost
 
-A node whose only source of blocks is always two roots late heals, if a peer without blocks has the head. It is then nearer to the head, and may not hold every root.
+A node whose only source of blocks is always two roots late heals, if a peer without blocks has the head. It is then nearer to the head, and may not hold every root. A false claim costs such a node a root of lag now and then.
 
 ## Test
 
 `peers_whose_blocks_are_three_roots_late_do_not_keep_a_node_from_one_that_has_the_head` and `a_peer_that_offers_blocks_and_sends_none_does_not_keep_a_node_trailing_far_laggards` in `testing/simulator/src/tests.rs`.
+`a_peer_that_claims_the_head_and_never_answers_costs_a_node_on_late_blocks_at_most_a_root` in `crates/sync/tests/traps/live_chain.rs`.

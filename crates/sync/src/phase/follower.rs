@@ -32,6 +32,11 @@ const JAM_GAIN_ROOTS: u64 = 3;
 /// Blocks that are always this many roots behind what a heal could reach are given up, once the patience is over.
 const TRAILING_ROOTS: u64 = 2;
 
+/// Such blocks do keep a node synced, and the heal may rest on a false claim. So it has only this many root
+/// intervals in which to begin, and is tried again only after this many times the patience.
+const OVERTAKING_ROOTS: u32 = 2;
+const OVERTAKING_PAUSE_FACTOR: u32 = 16;
+
 /// Blocks whose roots nobody needs are applied together up to this size, which is five usual blocks. That saves
 /// most of the work for small ones, and the write is no larger than a follower must expect.
 const SKIPPED_BYTES: usize = 1 << 20;
@@ -54,6 +59,8 @@ pub(super) struct Follower {
     excused_lag: Option<u64>,
     /// Since when the peers that have blocks have all been `TRAILING_ROOTS` behind one that has none.
     trailing_since: Option<Duration>,
+    /// When a heal was last tried for that reason.
+    overtaking_at: Option<Duration>,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -84,6 +91,7 @@ impl Follower {
             worst_lag: 0,
             excused_lag: None,
             trailing_since: None,
+            overtaking_at: None,
             bad_block_after,
             caught_up: false,
             served_at: None,
@@ -247,8 +255,7 @@ impl Follower {
             not_gaining_for = Duration::ZERO;
         }
         let shortfall = blocks_shortfall(head, newest.number, peers, now);
-        let is_trailing = shortfall >= TRAILING_ROOTS && !is_uplink_thin;
-        self.trailing_since = is_trailing.then(|| self.trailing_since.unwrap_or(now));
+        let overtakes = self.overtakes(shortfall >= TRAILING_ROOTS && !is_uplink_thin, now);
         self.has_waited_in_vain |= waited > patience;
         self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
         !newest.is_signed()
@@ -259,8 +266,19 @@ impl Follower {
             || none_will_come
             || is_skipped
             || (not_gaining_for > SHORT_PATIENCE && shortfall > PATIENCE_ROOTS.into())
-            || self.trailing_since.is_some_and(|since| now - since > patience)
+            || overtakes
             || waited.max(not_gaining_for) > patience
+    }
+
+    /// Whether it is time to try a heal, to get ahead of blocks that `are_trailing`.
+    fn overtakes(&mut self, are_trailing: bool, now: Duration) -> bool {
+        self.trailing_since = are_trailing.then(|| self.trailing_since.unwrap_or(now));
+        let Some(since) = self.trailing_since else { return false };
+        let pause = self.patience() * OVERTAKING_PAUSE_FACTOR;
+        if now > since + self.patience() && self.overtaking_at.is_none_or(|at| now > at + pause) {
+            self.overtaking_at = Some(now);
+        }
+        self.overtaking_at.is_some_and(|at| now < at + self.root_interval * OVERTAKING_ROOTS)
     }
 
     /// Whether a jam that has outlasted the patience is waited for again, now that the store is `lag` roots behind.
