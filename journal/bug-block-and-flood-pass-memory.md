@@ -12,6 +12,8 @@ Under `--memory 256MiB` a node was handed the densest blocks, while 32 peers lef
 | peers | 268 MiB | 223 MiB | | |
 | peers and clients | 309 MiB | 283 MiB | 269 MiB | 206 MiB |
 
+Sixteen later runs of the last case, on a busy machine, peaked at 219 to 226 MiB.
+
 ## Cause
 
 Each part kept to its share, but the shares came to all of the setting. The process itself came on top, and so did the copies of a submitted block's JSON and of the answers that were being built.

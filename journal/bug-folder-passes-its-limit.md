@@ -34,7 +34,7 @@ No format changes.
 - Whoever chooses the keys can make a page of up to 2 MiB, where it was 256 KiB. Each lookup in it reads all of it, and each change or proof hashes all of it.
 - With hashed keys, pages of 33 to about 70 leaves of the smallest values are hashed whole for each change.
 
-The time that these take has not been measured.
+A change in such a page can take 30 ms, which is [a bug of its own](bug-chosen-keys-make-blocks-slow.md). The time of the others has not been measured.
 
 ## Test
 

@@ -1,10 +1,11 @@
 //! States whose keys were chosen to take the most room, in pages of the real size.
 
 use alloy_primitives::B256;
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{Span, Tree, verify_range};
 
+use crate::crashes::is_log;
 use crate::layout::{change, commit, key};
 
 /// About the flat size of each state.
@@ -110,4 +111,19 @@ fn lone_slots_beside_pages_with_as_many_hashes_as_they_may_keep_fit_the_size_lim
         let path = vec![0; depth];
         assert_fits(&[spread(&path, full), beside(&path, depths)]);
     }
+}
+
+#[test]
+#[should_panic(expected = "a change has to read a page of")]
+fn known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    let path = [0; 58];
+    for slots in [spread(&path, 30_000), beside(&path, 58)] {
+        commit(&mut store, [change(key(0), slots, &[1])]);
+    }
+    let logs = disk.files().into_iter().filter(|path| is_log(path));
+    let records = logs.flat_map(|path| StoreFile::read(&disk, &path).records);
+    let bytes = records.map(|record| record.at.len()).max().unwrap();
+    assert!(bytes <= 256 << 10, "a change has to read a page of {bytes} bytes");
 }
