@@ -25,6 +25,10 @@ each [with a bound and a lifetime](../docs/design/limits.md#discovery).
 
 The same attacks, on a node of 16 MiB: 17 MiB throughout the first two, and at most 34 MiB in two runs of the third, with at most 21 MiB half a minute later.
 
+Someone who had not written it then attacked a bootnode for four minutes, from ever new true addresses and keys: 54,000 sessions, some of which listed made-up servers and asked for dial-backs,
+and 24,000 TCP connections with requests or junk. It went from 19 MiB to about 44, at most 51, and settled at 38. No socket or thread was left. New nodes joined within a second, during it and after.
+One newcomer's discovery packet went unanswered meanwhile. The gang was out of its table four minutes after it had left, and out of its samples after ten.
+
 The crate remains in the tests and in the lab's attackers, as a second implementation. go-ethereum's suite passes as before.
 
 ## Cost

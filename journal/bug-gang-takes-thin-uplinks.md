@@ -44,7 +44,7 @@ The nodes that get all their blocks from the validators are passed none, and so 
 No message has changed its form. Each block costs one more request and answer, of some tens of bytes.
 
 The lab's `thin-uplinks` has no gang. Alone on two cores its greatest lag was 4 and 5, as before. With other runs on those cores it was 7, 7, 7, 9 and 15, and one run never began;
-before it was 7, 8 and 5. The load was uneven. Side by side on overloaded cores, it was 3 to 10 in 17 runs, and 4 to 11 in 16 runs of the earlier version. So no loss shows.
+before it was 7, 8 and 5. The load was uneven. Side by side on overloaded cores, it was 3 to 10 in 17 runs, and 4 to 11 in 16 runs of the earlier version. So no loss shows. With two cores to itself it was 3 to 6 in 18 runs.
 In the one such run that was traced, the chain reached its first peers late, and they got two blocks together. Before they knew their uplinks to be thin, a dozen followers had asked each for the older.
 In virtual time it did not help to offer that in turn too: a follower that has no block yet takes the wait for a lack of blocks, and heals.
 
