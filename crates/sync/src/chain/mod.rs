@@ -249,7 +249,12 @@ impl Chain {
             if let Some(parent) = parent {
                 self.known.headers.insert_signed(parent, unix_ms);
             }
-            self.blocks.retain(|header| !self.is_abandoned(header) && !self.is_impossible(header));
+            self.blocks.retain(|header| {
+                // While it is fresh, the chain may yet go on from it.
+                let has_lost =
+                    !self.freshness.admits(header, unix_ms) && self.is_applied_loser(header);
+                !has_lost && !self.is_abandoned(header) && !self.is_impossible(header)
+            });
         }
         self.reader.publish(self.known.clone());
         is_sound

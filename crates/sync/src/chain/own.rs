@@ -128,7 +128,7 @@ impl Chain {
     }
 
     /// Whether the store has applied the block of `header`, and the next header names another parent.
-    fn is_applied_loser(&self, header: &TrustedHeader) -> bool {
+    pub(super) fn is_applied_loser(&self, header: &TrustedHeader) -> bool {
         let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
         child.is_some_and(|child| child.parent != header.hash())
             && self.vouched_base().is_some_and(|base| header.number <= base.number)

@@ -81,15 +81,41 @@ fn a_kept_block_that_does_not_lead_to_the_nodes_root_is_not_passed_on() {
     assert_keeps(&mut joiner, &chain, 4..=5);
 }
 
-#[test]
-fn a_kept_block_that_has_lost_to_another_of_its_number_is_not_passed_on() {
+/// A node that has applied a block, from a peer or a validator, and the chain so many `blocks` after another of that number.
+fn on_a_loser(is_submitted: bool, blocks: u64) -> (Chain, Joiner) {
     let (mut chain, mut joiner) = follower(2);
     joiner.unix_ms = extend(&mut chain, 1);
     let loser = chain.sign(Header { timestamp_ms: joiner.unix_ms - 1, ..**chain.head() });
     let winner = std::mem::replace(&mut chain.headers[3], loser);
-    joiner.finish(&chain);
+    if is_submitted {
+        submit_real(&mut joiner, &chain, 3).unwrap();
+    } else {
+        joiner.finish(&chain);
+    }
     chain.headers[3] = winner;
-    joiner.unix_ms = extend(&mut chain, 12);
+    joiner.unix_ms = extend(&mut chain, blocks);
+    (chain, joiner)
+}
+
+#[test]
+fn a_kept_block_that_has_lost_to_another_of_its_number_is_not_passed_on() {
+    let (chain, mut joiner) = on_a_loser(false, 12);
+    joiner.crash();
+    assert_sends_no_wrong_block(&mut joiner, &chain);
+}
+
+#[test]
+fn a_running_node_passes_on_no_block_that_has_lost_to_another_of_its_number() {
+    let (chain, mut joiner) = on_a_loser(false, 12);
+    assert_sends_no_wrong_block(&mut joiner, &chain);
+    assert_sends_no_wrong_block(&mut joiner, &chain);
+}
+
+#[test]
+fn a_confirmed_block_that_has_lost_to_another_of_its_number_is_not_passed_on() {
+    let (chain, mut joiner) = on_a_loser(true, 12);
+    assert_sends_no_wrong_block(&mut joiner, &chain);
+    assert_sends_no_wrong_block(&mut joiner, &chain);
     joiner.crash();
     assert_sends_no_wrong_block(&mut joiner, &chain);
 }
