@@ -44,7 +44,11 @@ fn sizes(sizes: Sizes) -> Vec<(&'static str, String)> {
         ("garbage", garbage, "replaced records, until they are cleaned"),
         ("index", index, "where the pages and code are"),
         ("reserve", reserve, "kept free for cleaning when the disk is full"),
-        ("total", pages + deltas + code + garbage + index + reserve, "on disk"),
+        (
+            "total",
+            pages + deltas + code + garbage + index + reserve,
+            "on disk, besides saved blocks",
+        ),
     ];
     rows.map(|(name, bytes, what)| (name, format!("{:>9}  {what}", units::size(bytes)))).into()
 }
