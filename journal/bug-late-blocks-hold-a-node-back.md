@@ -22,7 +22,7 @@ In each seed the prompt honest peer has no blocks.
 
 ## Cost
 
-A node whose only source of blocks is always two roots late heals, if a peer without blocks has the head. It is then nearer to the head, and may not hold every root. A false claim costs such a node a root of lag now and then.
+A node whose only source of blocks is always two roots late heals, if a peer without blocks has the head. It is then nearer to the head, and may not hold every root. A false claim costs such a node a root of lag now and then, and [more if that peer begins to serve the heal](bug-false-heal-makes-a-node-stale.md).
 
 ## Test
 

@@ -281,6 +281,12 @@ impl Follower {
         self.overtaking_at.is_some_and(|at| now < at + self.root_interval * OVERTAKING_ROOTS)
     }
 
+    /// Whether a heal that has begun to write keeps its pivot, because it was lately tried to get ahead of late blocks.
+    /// If its server stops, those must reach the pivot before the store is complete again. Each move would add to that wait.
+    pub(super) fn keeps_pivot(&self, now: Duration) -> bool {
+        self.tip.is_some() && self.overtaking_at.is_some_and(|at| now < at + self.patience())
+    }
+
     /// Whether a jam that has outlasted the patience is waited for again, now that the store is `lag` roots behind.
     /// A lag that only swings is below its worst again and again, so each wait must also gain on the last.
     fn waits_again(&mut self, lag: u64) -> bool {

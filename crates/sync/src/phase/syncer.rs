@@ -545,7 +545,7 @@ impl Syncer {
     fn sync(&mut self, lowest: u64, complete: bool, context: Context<'_>) {
         let Context { chain, peers, now, .. } = context;
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
-        let pivot = self.pivot.select(PivotInputs {
+        let inputs = PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
             rolled_to: self.roller.applied_to(),
@@ -557,7 +557,10 @@ impl Syncer {
             peers,
             now,
             unix_ms: context.unix_ms,
-        });
+        };
+        let is_kept =
+            |it: &Pivot| !complete && it.number >= lowest && self.follower.keeps_pivot(now);
+        let pivot = inputs.pivot.filter(is_kept).or_else(|| self.pivot.select(inputs));
         if let Some(pivot) = pivot {
             self.follower.on_pivot(pivot.number, chain.headers());
         }
