@@ -1,6 +1,6 @@
 # Trust ended two roots too early
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -9,11 +9,11 @@ and its trust ended one period after header 6. It then stops, and needs a new ne
 
 ## Cause
 
-Not traced.
+Only headers of the newest validators renewed the trust. The node had learnt of the next handover before header 8 came, and that handover was misdated, so it renewed nothing.
 
 ## Fix
 
-None has been tried.
+A fresh header renews the trust also if its signers have just retired, which is when a node can be synced at it. So they can add no more than the time for which a root is fresh.
 
 ## Cost
 
@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`known_issue_trust_lasts_a_whole_period_from_the_last_root_beside_lagging_peers_and_misdated_headers` in `testing/simulator/src/tests.rs`.
+`a_fresh_header_from_before_a_misdated_handover_renews_the_trust_whichever_comes_first` in `crates/chain/tests/validators.rs`, and that seed in `testing/simulator/src/tests.rs`.

@@ -134,6 +134,21 @@ fn a_set_that_misdates_its_handover_is_trusted_for_one_period_after_it_was_last_
 }
 
 #[test]
+fn a_fresh_header_from_before_a_misdated_handover_renews_the_trust_whichever_comes_first() {
+    let seen = header(Header::default(), 40, 1, None);
+    let last = header(seen.header, 45, 1, None);
+    let handover = dated(&header(last.header, 46, 1, Some(2)), 0);
+    for headers in [[&seen, &last, &handover], [&seen, &handover, &last]] {
+        let mut history = history(network(), &[]);
+        headers.into_iter().for_each(|signed| take(&mut history, signed, 46));
+        assert_eq!(history.distrust(44 + PERIOD_MS), None);
+        // A set that retired longer ago renews nothing.
+        take(&mut history, &dated(&last, 90), 90);
+        assert_eq!(history.distrust(45 + PERIOD_MS), Some(Distrust::Expired(Duration::ZERO)));
+    }
+}
+
+#[test]
 fn validators_whose_period_has_ended_cannot_sign_another_history_and_are_forgotten() {
     let (chain, now_ms) = (chain(), 10 + PERIOD_MS);
     let mut history = history(network(), &chain);

@@ -271,8 +271,12 @@ impl ValidatorHistory {
         if !is_past(end, header) && !is_past(header, end) {
             // A set that retired before any fresh header was made has signed none. This is no proof
             // against it, since anybody can replay an honest header that was dated ahead.
-            let is_stale = age(header.timestamp_ms, now_ms) > drift;
-            return is_stale || age(retired_ms, now_ms) <= drift;
+            let has_just_retired = age(retired_ms, now_ms) <= drift;
+            // A node can be synced at it, so it renews trust, which misdated handovers have not.
+            if has_just_retired && is_fresh(header, now_ms, drift) {
+                known.seen_ms = known.seen_ms.max(header.timestamp_ms.min(now_ms));
+            }
+            return has_just_retired || age(header.timestamp_ms, now_ms) > drift;
         }
         let is_early = age(now_ms, header.timestamp_ms) > drift;
         // A header with an impossible timestamp is put down to a wrong clock, and is no

@@ -106,6 +106,12 @@ impl Syncer {
         let Carried { mut submissions, bad_block_after } = carried;
         submissions.on_opened();
         let tip = tip.filter(|tip| chain.accepts_tip(tip));
+        // Replayed blocks may have left the root as it was. Their tip is then yet to be declared.
+        let is_passed = |head: &TrustedHeader| {
+            let tip = tip.as_ref().filter(|tip| tip.number > head.number && tip.root == head.root);
+            tip.is_some_and(|tip| chain.may_read(tip))
+        };
+        let head = head.filter(|head| !is_passed(head));
         let rolls = config.roll_forward == RollForward::Always;
         let mut pivot = PivotSelector::new(&config.network, Freshness(config.max_age()));
         if held.base.is_none() && stored_bytes > 0 {
