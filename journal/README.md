@@ -184,17 +184,22 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
+- [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [The loss of the snapshot and of both inventories costs the root](bug-index-and-inventories-lost.md)
+- [Laggards' blocks can keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
+- [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
+- [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 
 ### Fixed
 
 - [A block of an abandoned branch was passed on, and an old block was said not to have come](bug-abandoned-block-passed-on.md)
+- [A node went back from a misdated root to its own ancestor](bug-ancestor-unseats-a-misdated-root.md)
 - [The fees and blocks of another branch were given as those of the node's own](bug-answers-from-another-branch.md)
 - [Four calls answered where they should have failed, or gave a default](bug-answers-that-should-be-errors.md)
 - [After a crash, a peer that was behind had applied blocks fetched again](bug-applied-blocks-fetched-again.md)
@@ -207,6 +212,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](bug-blamed-without-a-proof.md)
 - [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
+- [An empty block was fetched again after a repair and a power cut](bug-block-fetched-again-after-a-repair.md)
 - [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
 - [A node that was a block behind when all stopped could not get that block](bug-block-lost-in-an-outage.md)
 - [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
@@ -240,6 +246,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Connections that had closed left a debt under a cap](bug-debt-of-closed-connections.md)
 - [A join opened 13 times the debts that it allows](bug-debts-pass-their-limit.md)
 - [A download was declared at a header before a block that it had applied](bug-declared-below-an-empty-block.md)
+- [Destroying a tree took memory for each of its pages](bug-destroyed-tree-is-listed.md)
 - [One near host took a core and a half, and most ports, by asking to be dialled back](bug-dial-backs-take-a-core.md)
 - [Discovery did not recover from 90 s without UDP](bug-discovery-after-an-outage.md)
 - [One failed receive left discovery deaf](bug-discovery-deaf-after-an-error.md)
@@ -259,8 +266,10 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A network file carried only the newest 256 KiB of handovers](bug-file-carries-few-handovers.md)
 - [Filters and subscriptions left out heads that could be read](bug-filters-skip-heads.md)
 - [Peers that sat on their first request for blocks were asked for nothing for half a minute](bug-first-request-for-blocks.md)
+- [A repair without inventories left the flat size too small](bug-flat-size-after-lost-inventories.md)
 - [The layout of a destroyed tree could make the flat size drift](bug-flat-size-drifts.md)
 - [One host kept a synced node unready with requests](bug-flood-of-requests.md)
+- [A resumed download without blocks could go back to its first pivot](bug-floor-stays-at-the-first-pivot.md)
 - [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
 - [A flood of UDP from forged addresses hid the network from a new node](bug-forged-flood-hides-the-network.md)
 - [A node that was started without its root source denied every transaction](bug-forgotten-source-denies-transactions.md)
@@ -296,6 +305,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Followers on thin uplinks fell behind without end](bug-jam-on-thin-uplinks.md)
 - [A new node with few slots was slow to leave peers that lag far](bug-joiner-among-laggards.md)
 - [One connection that never sent its Status took all of `--download-rate`](bug-junk-before-the-status.md)
+- [A node passed on a block that had lost to another of its number](bug-kept-loser-passed-on.md)
 - [A node whose peers had no blocks stayed three or four roots behind](bug-lag-without-blocks.md)
 - [A majority that lagged kept a healing node stale](bug-lagging-majority.md)
 - [A large block took a folder past its limit, although cleaning could have made room](bug-large-block-meets-garbage.md)
@@ -303,6 +313,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A heal of over 64 MiB, or a full disk during any heal, cost the last complete root](bug-large-heal-costs-the-root.md)
 - [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
 - [Damage to the last commit cost a root whose pages were all sound](bug-last-commit-costs-the-root.md)
+- [One bad peer could keep a node on late blocks, beside a peer that had the head](bug-late-blocks-hold-a-node-back.md)
 - [One peer that served each pivot late kept a node from ever being synced](bug-late-peer-keeps-every-pivot.md)
 - [A valid network file could not join from peers that began with later ones](bug-later-file-strands-a-joiner.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
@@ -316,6 +327,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [After an opening on a full disk, damage could pass for a torn write](bug-mark-stays-behind-on-a-full-disk.md)
 - [A long heal replaced the last complete root for want of memory, though the disk had room](bug-memory-costs-the-root.md)
 - [Mending kept a failed trial, and gave up a sound base](bug-mending-over-provisional-writes.md)
+- [A small block that merged many branches took far more memory than a write may](bug-merges-pass-the-memory.md)
 - [A restarted node confirmed a misdated block, and then undid it](bug-misdated-block-undone.md)
 - [Nodes of one subnet shut each other out of being dialled back](bug-neighbours-refused-a-dial-back.md)
 - [A chain whose network id is not its chain id could not be joined](bug-network-id.md)
@@ -329,6 +341,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One old block for each root kept a node from healing](bug-old-blocks-end-heals.md)
 - [A read at an old root copied tens of megabytes](bug-old-root-reads-copy.md)
 - [After a restart, one very old root wiped a download](bug-old-root-wipes-a-download.md)
+- [A failed save could bring back an older copy of the validators](bug-older-copy-of-the-validators.md)
 - [An older network file of the same chain cost confirmed blocks](bug-older-file-costs-blocks.md)
 - [One failed call to the root source cost every held root, or the pivot](bug-one-failed-parent.md)
 - [One fault cost a root whose pages were all sound](bug-one-fault-costs-a-sound-root.md)
@@ -343,6 +356,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Listed strangers could keep honest nodes from being pinged](bug-pings-starved.md)
 - [A pinned state said that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
 - [One snap/1 peer that never delivered could keep a join from ending](bug-pivot-waits-for-a-silent-peer.md)
+- [Peers that only posed as followers held up every run on a thin uplink](bug-posers-hold-up-runs.md)
 - [A node with two slots dropped the prompt peer in the moment that it had found it](bug-prompt-peer-dropped-at-once.md)
 - [A restart made a node forget an equivocation](bug-proof-forgotten.md)
 - [The proof of an equivocation hardly spread](bug-proof-not-passed-on.md)
@@ -357,6 +371,8 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One failed read made a node give up a good network file](bug-reload-blames-the-file.md)
 - [A repair that was interrupted lost the root under a heal of several files](bug-repair-interrupted-in-a-long-heal.md)
 - [A store that lost the snapshot of its repair could hold a root with wrong slots](bug-repair-undone-by-a-lost-snapshot.md)
+- [A peer's blocks, or a full disk, made a replaced block final](bug-replaced-block-made-final.md)
+- [Blocks that ended a heal were not kept for peers](bug-replayed-blocks-not-kept.md)
 - [Blocks that were replayed over a heal took the folder past its limit](bug-replays-pass-the-limit.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
 - [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
@@ -370,6 +386,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A restarted node took its own saved block for the network's head](bug-saved-block-taken-for-news.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
 - [Nodes that were cut off together forgot all other peers](bug-saved-peers-forgotten.md)
+- [A repair's search for deleted pages could take minutes](bug-search-takes-minutes.md)
 - [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
 - [One bad sector brought a deleted page back, and cost a sound root](bug-sector-under-a-clear.md)
 - [A gang that had all the first places could get every dial, for good](bug-servers-passed-over.md)
@@ -386,6 +403,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)
 - [Five commands did not do what the documents say](bug-small-faults-of-commands.md)
 - [A snapshot could not be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
+- [A source that came back during a call had its wrong answer passed on](bug-source-changes-during-a-call.md)
 - [A root source that fell back to block 0 wiped the store](bug-source-falls-back.md)
 - [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
 - [A root source that lagged took the node back](bug-source-lags.md)
@@ -399,10 +417,14 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Thin uplinks were taken for quick ones, and a quick one for thin](bug-thin-uplinks-misjudged.md)
 - [A flipped bit in a header brought back a torn write, and cost a sound root](bug-torn-write-comes-back.md)
 - [A node trailed far laggards by their blocks, beside a peer that had fresh roots](bug-trailing-far-laggards.md)
+- [A jam on thin uplinks could turn a network to healing for good](bug-trailing-offers-end-the-wait.md)
+- [Trust ended two roots too early](bug-trust-ends-early.md)
+- [Two bad nodes could take every dial of a node that was behind](bug-turned-away-on-purpose.md)
 - [The vote's turns could keep a slow honest peer from ever getting its heals in a row](bug-turns-starve-a-slow-peer.md)
 - [Beside a running node, a command missed the last block if two copies of the mark had rotted](bug-two-rotten-copies-of-the-mark.md)
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
 - [A block with a wrong root stayed for good in a node whose heal had replaced its root](bug-unchecked-block-stays.md)
+- [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](bug-unchecked-blocks-take-room.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
 - [A full disk served a block, and held it back after a power cut](bug-unsynced-mark-on-a-full-disk.md)
