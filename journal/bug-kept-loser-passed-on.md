@@ -18,7 +18,7 @@ A kept block is left out if the next header is known by then, and names another 
 
 ## Cost
 
-None.
+If the chain has halted, any signed next header that names another parent has the node drop its last block, even one that is misdated. Its state stays.
 
 ## Test
 

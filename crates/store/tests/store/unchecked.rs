@@ -210,3 +210,31 @@ fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
         assert!(most_bytes <= limit_bytes, "it takes {most_bytes} of {limit_bytes}");
     }
 }
+
+/// Replays a wrong block that changes every page, takes it back if it can, and replays the right one.
+fn replace_a_large_wrong_block(slack_bytes: u64) {
+    let options =
+        Options { slack_bytes, page_bytes: 8_000, write_bytes: 50_000, ..world::options() };
+    let (disk, mut right) = without_base(&options);
+    let mut wrong = right.clone();
+    let mut store = disk.open_store(options.clone()).unwrap();
+    store.replay_unchecked(&[wrong.large_block(0, 10_000, 0)], wrong.header()).unwrap();
+    if store.has_unchecked_block() {
+        store.take_back().unwrap();
+    }
+    store.close().unwrap();
+    let mut store = disk.open_store(options).unwrap();
+    store.replay_unchecked(&[right.large_block(1, 0, 0)], right.header()).unwrap();
+    assert!(store.is_complete_at(right.header().root), "the wrong block has stayed");
+}
+
+#[test]
+fn a_wrong_block_that_changes_every_page_is_taken_back_if_the_size_limit_has_room_for_it() {
+    replace_a_large_wrong_block(10_000_000);
+}
+
+#[test]
+#[should_panic(expected = "the wrong block has stayed")]
+fn known_issue_a_wrong_block_that_does_not_fit_beside_the_state_before_it_is_taken_back() {
+    replace_a_large_wrong_block(100_000);
+}
