@@ -186,6 +186,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 - [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
+- [One peer can make a node stale for a moment if its blocks are four roots late](bug-false-heal-on-later-blocks.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
@@ -258,6 +259,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A join that had begun never ended while the state was empty](bug-empty-state-ends-no-join.md)
 - [A node with a right clock said `clock_off`](bug-false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](bug-false-disk-stalled.md)
+- [One peer could make a node on late blocks stale](bug-false-heal-makes-a-node-stale.md)
 - [A node with no free slot never got a peer that took over a second to answer its dial](bug-far-peer-loses-every-swap.md)
 - [A far peer whose first range was nearly empty was taken for useless](bug-far-peer-seems-slow.md)
 - [Under a root source, tips and the next base fee were made up](bug-fees-made-up.md)
