@@ -8,6 +8,7 @@ In seed 1000000001074 two nodes heal by snap/1's trie nodes. One peer is of use:
 Roots are 504 ms apart, and fresh for eight intervals. The simulator asks that both be synced at three roots in a row, and they are not. No wrong answer is given.
 
 Seeds 1000030013144 and 1000070052134 were like it, and pass now. Seed 1000100035949 fails: its one useful peer is two roots late and sends 31 kB a second, and 149 passes took nearly all of the ten minutes.
+So do 1000105040603 and 1000105203428, in which a join had not ended after ten minutes. Their honest peer sends about 32 kB a second, is 290 or 466 ms away, and has each root 1.1 or 1.3 s late.
 
 ## Cause
 
