@@ -189,7 +189,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One peer can make a node stale for a moment if its blocks are four roots late](bug-false-heal-on-later-blocks.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [With a tiny slack the folder passed its limit by 3 kB](bug-folder-passes-a-tiny-slack.md)
-- [A node without blocks can stay four roots behind beside a slow and a silent peer](bug-four-behind-beside-a-slow-peer.md)
+- [A peer that sends its blocks slowly can keep a node four roots behind](bug-four-behind-beside-a-slow-peer.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
@@ -197,7 +197,6 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Laggards' blocks can keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
-- [A node that is syncing can go from the winner of two headers to the loser, if both have one root](bug-stale-loser-of-the-same-root.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 
 ### Fixed
@@ -413,6 +412,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
 - [A root source that lagged took the node back](bug-source-lags.md)
 - [Sybils that queued could rotate out a follower's only source of blocks](bug-source-rotated-out.md)
+- [A node left the block that it had applied for another of that number, which it had only heard of first](bug-stale-loser-of-the-same-root.md)
 - [`stored_bytes` stood still while a node followed](bug-stored-bytes-stand-still.md)
 - [A lag that swung by three roots kept a node waiting for blocks](bug-swinging-lag-renews-the-wait.md)
 - [Sybils that kept asking could keep a joiner out of a server for good](bug-sybils-that-keep-asking.md)

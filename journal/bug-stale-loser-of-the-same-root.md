@@ -1,24 +1,24 @@
-# A node that is syncing can go from the winner of two headers to the loser, if both have one root
+# A node left the block that it had applied for another of that number, which it had only heard of first
 
-Open.
+Fixed.
 
 ## How it showed
 
-In seed 1000105118287 the validators sign two headers for number 16, both with the root of 15. A node's base is the one that the chain went on from. When both are stale, and the chain is at 25, its base becomes the other.
-Its state and its number stay the same, and it answers no read at a stale header.
+In seed 1000105118287 the validators sign two headers for number 16, both with the root of 15. A node that was catching up applied the winner's block, and then declared the loser.
+Both were stale, so no read was answered. With two different roots it would have healed, where it could have gone on by blocks.
 
 ## Cause
 
-Not traced. It happens just after a peer has sent it a block 16, and several of its peers are still at that number.
+Of two stale headers for one number the node keeps the first, until a child names the second. Beside a fresh head it took any other for abandoned, even its own base. But the order in which headers arrive shows nothing.
 
 ## Fix
 
-None has been tried.
+The base is abandoned for a rival only if that is fresh, or if the next header names another parent (`is_undecided_base` in `crates/sync/src/chain/standing.rs`).
 
 ## Cost
 
-None.
+A node that is on the loser finds out only with the next header, which comes with the next block, or when it heals for want of that block.
 
 ## Test
 
-`known_issue_a_node_does_not_go_from_the_winner_of_two_stale_headers_to_a_loser_of_the_same_root` in `testing/simulator/src/tests.rs`.
+`a_node_does_not_leave_its_block_for_another_of_that_number_that_it_only_heard_of_first` in `crates/sync/tests/traps/floor.rs`, and the seed in `testing/simulator/src/tests.rs`.

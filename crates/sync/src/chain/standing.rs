@@ -48,7 +48,23 @@ impl Snapshot {
 
     /// See [`ChainReader::is_abandoned`](super::ChainReader::is_abandoned).
     pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        self.headers.is_abandoned(header, unix_ms) || self.is_contradicted(header, unix_ms)
+        (self.headers.is_abandoned(header, unix_ms) && !self.is_undecided_base(header, unix_ms))
+            || self.is_contradicted(header, unix_ms)
+    }
+
+    /// Whether `header` is the base, and nothing speaks for another of its number but that it came first.
+    fn is_undecided_base(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        let is_stale = |it: &TrustedHeader| !self.headers.freshness().admits(it, unix_ms);
+        let child = header.number.checked_add(1).and_then(|number| self.headers.get(number));
+        header.is_signed()
+            && !self.has_root_source()
+            && self.is_base(header)
+            && self.headers.get(header.number).is_some_and(is_stale)
+            && child.is_none_or(|child| child.parent == header.hash())
+    }
+
+    fn is_base(&self, header: &TrustedHeader) -> bool {
+        self.standing.base.as_ref().is_some_and(|(base, _)| base.hash() == header.hash())
     }
 
     /// See [`ChainReader::may_read`](super::ChainReader::may_read).
@@ -104,7 +120,7 @@ impl Snapshot {
     fn may_be_ancestor(&self, head: &TrustedHeader, header: &TrustedHeader) -> bool {
         let roots = u32::try_from(header.number - head.number).unwrap_or(u32::MAX);
         let between = self.standing.root_interval.saturating_mul(roots);
-        self.standing.base.as_ref().is_some_and(|(base, _)| base.hash() == header.hash())
+        self.is_base(header)
             && head.timestamp_ms < header.timestamp_ms.min(self.standing.base_since_ms)
             && between <= self.headers.freshness().0 * 2
     }

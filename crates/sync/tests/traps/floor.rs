@@ -196,6 +196,25 @@ fn a_winner_that_is_confirmed_after_the_loser_of_its_number_is_passed_on_after_a
 }
 
 #[test]
+fn a_node_does_not_leave_its_block_for_another_of_that_number_that_it_only_heard_of_first() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[1_000, 2_000, 3_000, 200_000]);
+    (joiner.unix_ms, chain.offers_blocks, chain.window) = (200_000, true, 0..=0);
+    let loser = chain.sign(Header { timestamp_ms: 999, ..*chain.headers[1] });
+    let heard = [chain.head().signed().clone(), loser.signed().clone()];
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(heard.into()));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None });
+    joiner.run_for(&chain, A_WHILE, |_| true);
+    assert_keeps(&joiner, &chain.headers[1]);
+    assert_eq!(joiner.synced_at(), None);
+    chain.window = 0..=4;
+    joiner.connect(0);
+    joiner.finish(&chain);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
+#[test]
 fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
     let (mut joiner, mut chain) = left_behind();
     date(&mut chain, &[100_000]);
