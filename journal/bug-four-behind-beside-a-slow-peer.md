@@ -13,7 +13,7 @@ A follower tries a heal if the peers with blocks *announce* older roots than a p
 
 ## Fix
 
-None has been built. It could try that heal whenever it stays three behind a peer without blocks. But a node that is short of processor time would then take on heals too, and that is how [overloaded networks stayed down](bug-slow-recovery.md).
+None has been built. It could try that heal whenever it stays three behind a peer without blocks. But a node that is short of processor time would then take on heals too, and more work for such nodes [has kept a network down](bug-network-stays-behind.md).
 
 ## Cost
 

@@ -29,6 +29,8 @@ the writer soon runs out of blocks, and they are timed again.
 Three runs were then made on a busy machine. The first had no time to spare before the outage, at 72 to 88%. In the others all were back after 86 s and 97 s, from loads of 74 to 76% and 70 to 78%.
 No node was left behind. For the first 35 s the network's threads still had 40 to 45% of the cores, so the second change has not lowered that.
 
+At `d0a5a73a` three runs of three passed, with the same 460 changes. All were back after 54, 53 and 53 s, from loads of 57 to 62%, 54 to 62% and 46 to 57%.
+
 ## Cost
 
 After a restart, reads at the blocks that were stale by then are refused, as are those before the restart.

@@ -35,6 +35,17 @@ The same for `febf4962`, at full scale:
 | `treadmill` | before | 0.929, 0.924, 0.925 | 23.7, 24.6, 23.7 | 121, 126, 123 |
 | | after | 0.931, 0.925, 0.926 | 25.5, 25.7, 24.1 | 99, 106, 111 |
 
+And for `d0a5a73a`, at full scale:
+
+| case | | wire ratio | processor seconds | memory, MiB |
+|---|---|---|---|---|
+| `standard` | before | 0.910, 0.908, 0.911 | 145, 123, 121 | 367, 366, 357 |
+| | after | 0.914, 0.913, 0.912 | 119, 125, 133 | 343, 370, 363 |
+| `treadmill` | before | 0.925, 0.924, 0.924 | 23.4, 23.9, 24.1 | 126, 127, 124 |
+| | after | 0.931, 0.925, 0.924 | 24.5, 25.7, 25.7 | 106, 101, 102 |
+
+So the standard join takes about 0.4% longer, and `treadmill` 6% more processor time. One kind of state pays far more: [millions of tiny codes](bug-small-codes.md#test) take 170 to 184 s, where `f90de9f` took 92 and 118.
+
 ## Following
 
 `scripts/follow-cost 60 60 testing/scenarios/following.toml --seed 32 --scale 0.25`, three times each in turn, on the same kind of machine:

@@ -98,3 +98,16 @@ These are **open**. None gives a wrong answer or loses data.
 - With two slots and one honest peer among 19, a follower finds that peer every minute or two, and swaps it out again after 30 s. Once two such followers were never near the head together.
 
 **A wrong guess:** that the sweep was slow because of something that could be made faster. It was slow because of which seeds it ran.
+
+## New seeds at `d0a5a73a`
+
+50,583 seeds, from 105,000,000 on in each family. Seven failed.
+
+| seed | |
+|---|---|
+| 1000105040603, 1000105203428 | [A heal through a thin link](bug-heal-through-a-thin-link.md). |
+| 1000105118287 | [It left its block for a stale rival](bug-stale-loser-of-the-same-root.md). |
+| 105271678 | [Four roots behind, beside a slow peer](bug-four-behind-beside-a-slow-peer.md). |
+| 2000105081364 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
+| 105076354 | The check asks for more than the promise: on a full disk the store opens at its mark, and the disk has a later root. The check is unchanged. |
+| 105132828 | The check wants reads while two headers of one number are fresh, which a node must refuse. The check is unchanged. |
