@@ -49,6 +49,14 @@ impl Headers {
         self.window().rfind(|header| header.root == root)
     }
 
+    /// Whether `header` is another with the number and root of `ours`, and no child is known to name it.
+    pub(crate) fn is_mere_twin(&self, header: &TrustedHeader, ours: &TrustedHeader) -> bool {
+        let child = header.number.checked_add(1).and_then(|number| self.get(number));
+        (header.number, header.root) == (ours.number, ours.root)
+            && header.hash() != ours.hash()
+            && child.is_none_or(|child| child.parent != header.hash())
+    }
+
     /// Whether parent hashes lead from `last` to `first`, by headers that are known.
     pub(crate) fn links(&self, first: &TrustedHeader, last: &TrustedHeader) -> bool {
         let mut header = last;

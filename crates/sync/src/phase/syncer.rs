@@ -500,7 +500,10 @@ impl Syncer {
         let lowest = if has_tip { lowest } else { lowest.max(self.roller.applied_to()) };
         // A tip from the disk may be of a chain that was given up, and the base is then still needed.
         let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
-        let mut headers = chain.headers().with_root(root).into_iter().chain(tip);
+        let known = chain.headers().with_root(root);
+        let known =
+            known.filter(|it| !tip.is_some_and(|tip| chain.headers().is_mere_twin(it, tip)));
+        let mut headers = known.into_iter().chain(tip);
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)
         })?;

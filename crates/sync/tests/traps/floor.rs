@@ -215,6 +215,25 @@ fn a_node_does_not_leave_its_block_for_another_of_that_number_that_it_only_heard
 }
 
 #[test]
+fn a_node_that_heals_back_to_its_block_does_not_declare_another_that_it_only_heard_of_first() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[1_000, 2_000, 3_000, 200_000]);
+    (joiner.unix_ms, chain.offers_blocks) = (200_000, true);
+    let loser = chain.sign(Header { timestamp_ms: 999, ..*chain.headers[1] });
+    let heard = [chain.head().signed().clone(), loser.signed().clone()];
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(heard.into()));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None });
+    joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+    joiner.gossip(5, &Gossip::Holding { roots: Some(4..=4), blocks: None, state_bytes: None });
+    joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_none());
+    joiner.disconnect(5);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_keeps(&joiner, &chain.headers[1]);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
 fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
     let (mut joiner, mut chain) = left_behind();
     date(&mut chain, &[100_000]);
