@@ -188,7 +188,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
 - [One peer can make a node stale for a moment if its blocks are four roots late](bug-false-heal-on-later-blocks.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
-- [With a tiny slack the folder passed its limit by 3 kB](bug-folder-passes-a-tiny-slack.md)
+- [A state of many small pages can take the folder past its limit](bug-folder-passes-a-tiny-slack.md)
 - [A peer that sends its blocks slowly can keep a node four roots behind](bug-four-behind-beside-a-slow-peer.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)

@@ -5,6 +5,7 @@ Open.
 ## How it showed
 
 In seed 104054095 peers keep five roots. Eleven laggards hand out each block five roots late, and the one prompt honest peer has no blocks. After ten minutes a node was four roots behind, where the simulator asks for under three.
+Seed 300752, with the same window, ends five roots behind and looks like it.
 
 ## Cause
 

@@ -482,3 +482,32 @@ fn trees_whose_keys_share_long_prefixes_fit_the_size_limit() {
     let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
     assert!(disk.used_bytes() <= limit_bytes, "the folder has passed its size limit");
 }
+
+/// The pages have their real size. The slack is to the state as 128 MiB are to 10 GB.
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks()
+ {
+    const TREES: u64 = 500;
+    let options = Options { file_bytes: 16_000, slack_bytes: 100_000, ..Options::default() };
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options.clone()).unwrap();
+    // Each tree is split, and then shrinks to sixteen pages of 1.1 kB.
+    for tree in (0..TREES).map(key) {
+        commit(&mut store, [change(tree, (0..1_000).map(key), &[1])]);
+        commit(&mut store, [change(tree, (480..1_000).map(key), &[])]);
+    }
+    while store.maintain().unwrap() {}
+    let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
+    assert!(disk.used_bytes() <= limit_bytes, "it is too large before the first small block");
+
+    for round in 0..1_000 {
+        let trees = (0..20).map(|at| key((round * 20 + at) % TREES));
+        commit(&mut store, trees.map(|tree| change(tree, [key(round % 480)], &[2])));
+        let mut has_more = true;
+        while has_more {
+            assert!(disk.used_bytes() <= limit_bytes, "the folder has passed its size limit");
+            has_more = store.maintain().unwrap();
+        }
+    }
+}
