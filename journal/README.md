@@ -208,6 +208,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [After a crash, a peer that was behind had applied blocks fetched again](bug-applied-blocks-fetched-again.md)
 - [An audit passed a page in which the start of a key was wrong](bug-audit-passes-a-moved-key.md)
 - [A backup could link the files of another store](bug-backup-links-another-store.md)
+- [A backup took a dead disk for bad sectors, and copied zeros for hours](bug-backup-of-a-dead-disk.md)
 - [A backup of a damaged store exited with 0, and one of a mended store failed](bug-backup-of-damage.md)
 - [An honest peer in a crash loop was banned](bug-banned-for-greetings.md)
 - [A store that had its root back after damage could lose it in a power cut](bug-base-back-but-not-durable.md)

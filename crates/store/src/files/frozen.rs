@@ -218,6 +218,10 @@ impl File for Prefix {
         self.file.prefetch(bytes);
     }
 
+    fn drop_cache(&self) -> io::Result<()> {
+        self.file.drop_cache()
+    }
+
     fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
         read_only()
     }
@@ -245,6 +249,11 @@ impl File for MarkCopy {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         io::Read::read_exact(&mut self.0.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+
+    /// It is only in memory, so no read of it shows what the device has.
+    fn drop_cache(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
