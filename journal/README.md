@@ -189,7 +189,6 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One peer can make a node stale for a moment if its blocks are four roots late](bug-false-heal-on-later-blocks.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A state of many small pages can take the folder past its limit](bug-folder-passes-a-tiny-slack.md)
-- [A peer that sends its blocks slowly can keep a node four roots behind](bug-four-behind-beside-a-slow-peer.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
@@ -197,6 +196,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Laggards' blocks can keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
+- [Where no honest peer has blocks, peers that send theirs slowly can keep a node behind](bug-slow-blocks-pass-for-a-jam.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 
 ### Fixed

@@ -7,6 +7,8 @@ Open.
 In seed 2000105081364 a validator's node had files of 808,732 bytes, where 805,277 are allowed. Its slack is 142 kB, and that of a real node 128 MiB.
 That was only the moment at which the simulator looked. Three blocks earlier the folder had 917 kB, at the end of a snapshot.
 
+Seed 2000106001796 has pages as small, and 697 kB where 510 are allowed, while a dozen blocks are submitted in a row. That one has not been traced.
+
 ## Cause
 
 Neither the submitted block nor the saved ones, which took 8 kB. The store knew that it was over its limit, had given up all that earlier roots kept, and had little left to clean.

@@ -605,3 +605,13 @@ All 16 stories of the second harness held, and so did the first four above. Thre
 
 Of the 108 first cases, 100 did not show their bugs and six could not run. Two were reported as showing: `misdated-block`, by its driver's fault, and [the small codes](bug-small-codes.md), by its limit of time.
 The changed copies of these eight pass, and still fail on `6811c89`.
+
+## Repeated at `a4639336`
+
+By someone who wrote none of the node. 14 of the 16 stories held; `misdated-block` and `ancestor` rely on refused steps, and their changed copies were not run again. One of the 14 could not be staged on crowded cores, and held on quiet ones.
+Of the 108 first cases the same eight gave no clean result, for the same reasons. The other 100 did not show their bugs.
+
+312 new runs pressed [two stale headers of one number](bug-stale-loser-of-the-same-root.md), with cuts, pauses and kills. None of 153,261 answers was wrong, and every node was synced on the winner's chain within 4 s.
+The record of `large-heals` showed one bug that its judge does not look for: [a backup of a dead disk](bug-backup-of-a-dead-disk.md), which `fef8ead9` fixes.
+
+`scripts/faults` passed all 40 runs with rolling forward and all 40 without, and each of the nine fuzzers ran for five minutes and found nothing.

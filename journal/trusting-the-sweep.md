@@ -107,7 +107,17 @@ These are **open**. None gives a wrong answer or loses data.
 |---|---|
 | 1000105040603, 1000105203428 | [A heal through a thin link](bug-heal-through-a-thin-link.md). |
 | 1000105118287 | [It left its block for a stale rival](bug-stale-loser-of-the-same-root.md). |
-| 105271678 | [Four roots behind, beside a slow peer](bug-four-behind-beside-a-slow-peer.md). |
+| 105271678 | [Behind, beside a slow peer](bug-slow-blocks-pass-for-a-jam.md). |
 | 2000105081364 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
 | 105076354 | The check asks for more than the promise: on a full disk the store opens at its mark, and the disk has a later root. The check is unchanged. |
 | 105132828 | The check wants reads while two headers of one number are fresh, which a node must refuse. The check is unchanged. |
+
+## New seeds at `a4639336`
+
+50,385 seeds with `--favour-cheap`, from 106,000,000 on; the last 6,378 ran at `fef8ead9`. Eight failed, and all eight fail at `d0a5a73a` too. None gives a wrong answer or loses data.
+
+| seed | |
+|---|---|
+| 106020000, 106024460, 106047545, 106055929, 106067847 | [Behind, where no honest peer has blocks](bug-slow-blocks-pass-for-a-jam.md). |
+| 1000106008258, 1000106012007 | Heals take nearly all of the ten minutes, as [through a thin link](bug-heal-through-a-thin-link.md). Not traced. |
+| 2000106001796 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
