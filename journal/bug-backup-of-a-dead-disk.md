@@ -17,7 +17,10 @@ That copy no longer counts as a read of the device, and the last file's cache is
 
 ## Cost
 
-If the first sector of the snapshot and of every file of the log is bad, a command that reads a running node's store blames the disk, and not the store. It also drops the last file from the page cache once.
+If the first sector of the snapshot and of every file of the log is bad, a command that reads a running node's store blames the disk, and not the store.
+
+To ask the device, the command drops files from the page cache until one can be read: the snapshot or the first file of the log if a sector is bad, and all of them if the disk is dead.
+So two backups of a running node fail that the cache used to save, and leave no copy. In one, the disk is dead and only garbage is not cached. In the other, a sector of garbage is bad, and so is one of the cached snapshot.
 
 ## Test
 
