@@ -614,7 +614,7 @@ Of the 108 first cases the same eight gave no clean result, for the same reasons
 312 new runs pressed [two stale headers of one number](bug-stale-loser-of-the-same-root.md), with cuts, pauses and kills. None of 153,261 answers was wrong, and every node was synced on the winner's chain within 4 s.
 The record of `large-heals` showed one bug that its judge does not look for: [a backup of a dead disk](bug-backup-of-a-dead-disk.md), which `fef8ead9` fixes.
 
-`scripts/faults` passed all 40 runs with rolling forward and all 40 without, and each of the nine fuzzers ran for five minutes and found nothing.
+`aged.toml` passed, with 343,386 reads. `scripts/faults` passed all 40 runs with rolling forward and all 40 without, and each of the nine fuzzers ran for five minutes and found nothing.
 
 At `fef8ead9` the six stories that make backups under faults held again, with 861 backups, and so did the 18 cases about damage and commands. An attack with real bad sectors found one thing that both versions do:
 the kernel can fail the neighbours of a bad sector too, and a backup that copies then ends with an error. That is in the README's known issues, and has no test, since it takes a real kernel and a real bad sector.
