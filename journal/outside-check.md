@@ -617,4 +617,4 @@ The record of `large-heals` showed one bug that its judge does not look for: [a 
 `aged.toml` passed, with 343,386 reads. `scripts/faults` passed all 40 runs with rolling forward and all 40 without, and each of the nine fuzzers ran for five minutes and found nothing.
 
 At `fef8ead9` the six stories that make backups under faults held again, with 861 backups, and so did the 18 cases about damage and commands. An attack with real bad sectors found one thing that both versions do:
-the kernel can fail the neighbours of a bad sector too, and a backup that copies then ends with an error. That is in the README's known issues, and has no test, since it takes a real kernel and a real bad sector.
+the kernel can fail the neighbours of a bad sector too, and a backup that copies then ends with an error. That [has since been fixed](bug-neighbours-of-a-bad-sector.md).

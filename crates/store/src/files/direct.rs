@@ -3,6 +3,8 @@
 //! Through the page cache an append costs the kernel more than packing its pages costs us, and the
 //! device starts on it only at the next sync. These behave as cached writes do: they can be read at
 //! once, and a failure is reported by a later write or sync.
+//!
+//! A read bypasses the cache only after it has failed there.
 
 use std::fs;
 use std::io;
@@ -17,6 +19,10 @@ use rustix::io::Errno;
 
 /// What the device is given at a time. It is copied to an aligned address first.
 const BUFFER_BYTES: usize = 4 << 20;
+
+/// What the device is asked for at a time, by a read that bypasses the cache.
+#[cfg(target_os = "linux")]
+const READ_BYTES: usize = 64 << 10;
 
 /// The direct appends to one file, of which one at a time is under way.
 #[derive(Default)]
@@ -114,6 +120,33 @@ impl State {
 const DIRECT: i32 = OFlags::DIRECT.bits() as i32;
 #[cfg(not(target_os = "linux"))]
 const DIRECT: i32 = OFlags::empty().bits() as i32;
+
+/// Fills `buffer` from the device, and asks it for no sector but those that hold these bytes.
+#[cfg(target_os = "linux")]
+pub(super) fn read(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    use super::system::SECTOR_BYTES;
+
+    // The file may have another name by now, or none.
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    let direct = fs::File::options().read(true).custom_flags(DIRECT).open(path)?;
+    let mut room = vec![0; READ_BYTES + SECTOR_BYTES];
+    let aligned = room.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+    let mut done = 0;
+    while done < buffer.len() {
+        let at = offset + done as u64;
+        let skipped = at as usize % SECTOR_BYTES;
+        let end = READ_BYTES.min(skipped + buffer.len() - done);
+        let sectors = &mut room[aligned..][..end.next_multiple_of(SECTOR_BYTES)];
+        if direct.read_at(sectors, at - skipped as u64)? < end {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        buffer[done..][..end - skipped].copy_from_slice(&sectors[skipped..end]);
+        done += end - skipped;
+    }
+    Ok(())
+}
 
 impl Append {
     fn new(parts: Vec<Vec<u8>>, mut offset: u64) -> Self {
@@ -244,6 +277,29 @@ mod tests {
         }
         file.sync().unwrap();
         assert!(fs::read(&path).unwrap() == all);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_read_past_the_cache_gives_any_bytes_of_a_file_that_is_unsynced_and_has_no_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("log");
+        let file = OsFileSystem.create(&path).unwrap();
+        let all = Vec::from_iter((0..200_001).map(|at| (at % 251) as u8));
+        file.write_at(&all, 0).unwrap();
+        // Not every file system can.
+        if fs::File::options().read(true).custom_flags(DIRECT).open(&path).is_err() {
+            return;
+        }
+        fs::remove_file(&path).unwrap();
+        for at in [0..1, 4_095..4_097, 4_096..8_192, 1..65_537, 100..all.len(), 200_000..all.len()]
+        {
+            let mut read = vec![0; at.len()];
+            file.read_uncached(&mut read, at.start as u64).unwrap();
+            assert!(read == all[at]);
+        }
+        let past_the_end = file.read_uncached(&mut [0; 2], 200_000).unwrap_err();
+        assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
 use super::mark::MarkCopies;
 use super::record::Position;
+use super::retry::read_either_way;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
 
@@ -114,7 +115,7 @@ fn find_end(folder: &Folder) -> Result<Option<(Position, MarkCopies)>> {
 
 fn header_bytes(file: &dyn File) -> io::Result<[u8; HEADER_BYTES as usize]> {
     let mut bytes = [0; HEADER_BYTES as usize];
-    file.read_at(&mut bytes, 0)?;
+    read_either_way(file, &mut bytes, 0)?;
     Ok(bytes)
 }
 
@@ -208,6 +209,10 @@ impl File for Prefix {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_at(buffer, offset)
+    }
+
+    fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_uncached(buffer, offset)
     }
 
     fn is_cached(&self, offset: u64) -> bool {

@@ -111,6 +111,11 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        super::direct::read(&self.file, buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
     fn is_cached(&self, offset: u64) -> bool {
         use rustix::io::{ReadWriteFlags, preadv2};
 

@@ -3,7 +3,7 @@
 //! Both fail a read with `EIO`, and the read reports damage. But an opening or a repair acts on that
 //! only if every such read fails again after each of several pauses, while the device reads something else.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::folder::{Folder, Name};
-use super::system::File;
+use super::system::{File, SECTOR_BYTES};
 use crate::error::unless_damaged;
 use crate::{Error, Result};
 
@@ -24,9 +24,6 @@ const RETRIES: usize = 3;
 /// After this many attempts that each met a transient error, the device counts as failed.
 const ATTEMPTS: usize = 3;
 
-/// A device fails to read whole sectors, which are at most this large.
-const SECTOR_BYTES: usize = 4 << 10;
-
 /// The reads that have failed since [`Folder::read_until_sure`] began an attempt.
 pub(super) type FailedReads = Mutex<Option<Vec<FailedRead>>>;
 
@@ -38,7 +35,17 @@ pub(super) struct FailedRead {
 
 impl FailedRead {
     fn fails_again(&self) -> bool {
-        self.file.read_at(&mut vec![0; self.len], self.offset).is_err()
+        read_either_way(&*self.file, &mut vec![0; self.len], self.offset).is_err()
+    }
+}
+
+/// Fills `buffer`, and fails with `EIO` only if the device cannot read these very sectors.
+pub(super) fn read_either_way(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    match file.read_at(buffer, offset) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+            file.read_uncached(buffer, offset).map_err(|_| error)
+        }
+        read => read,
     }
 }
 
@@ -46,7 +53,7 @@ impl Folder {
     /// Fills `buffer` from one of its files. It is damage if the file is too short, or if the device
     /// or a checksumming file system says that the bytes are lost.
     pub(crate) fn read(&self, file: &Arc<dyn File>, buffer: &mut [u8], offset: u64) -> Result<()> {
-        let Err(error) = file.read_at(buffer, offset) else { return Ok(()) };
+        let Err(error) = read_either_way(&**file, buffer, offset) else { return Ok(()) };
         if Errno::from_io_error(&error) == Some(Errno::IO) {
             if let Some(failed) = &mut *self.failed_reads.lock() {
                 failed.push(FailedRead { file: file.clone(), offset, len: buffer.len() });
@@ -109,7 +116,7 @@ impl Folder {
         let logs = self.log_numbers()?.into_iter().map(Name::Log);
         for name in [Name::Mark, Name::Snapshot].into_iter().chain(logs) {
             if let Some(file) = self.open(name)?
-                && file.drop_cache().and_then(|()| file.read_at(&mut [0], 0)).is_ok()
+                && file.drop_cache().and_then(|()| read_either_way(&*file, &mut [0], 0)).is_ok()
             {
                 return Ok(true);
             }

@@ -11,6 +11,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// A device fails to read whole sectors, which are at most this large.
+pub(super) const SECTOR_BYTES: usize = 4 << 10;
+
 /// A lock on a folder, which lasts until it is dropped.
 pub type Lock = Box<dyn Any + Send + Sync>;
 
@@ -73,6 +76,11 @@ pub trait File: Send + Sync {
 
     /// Fills `buffer` from `offset` on, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// The same past the page cache, which may fail many good sectors together with a bad one.
+    fn read_uncached(&self, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Whether the byte at `offset` can be read without waiting for the device.
     fn is_cached(&self, _offset: u64) -> bool {

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use larkspur_chain::TrustedHeader;
 use larkspur_simfs::{Holds, SimFs, StoreFile};
-use larkspur_store::Options;
+use larkspur_store::{FileSystem, Options, Store};
 use rayon::prelude::*;
 
 use crate::crashes::is_log;
@@ -76,6 +77,45 @@ fn no_bad_sector_costs_a_root_whose_pages_are_sound() {
             });
         }
     }
+}
+
+#[test]
+fn a_bad_sector_whose_neighbours_fail_in_the_page_cache_costs_no_more_than_one_alone() {
+    let options = Options { page_bytes: 4_096, file_bytes: 30_000, ..options() };
+    let (mut world, sound) = (World::sized(0, 60, 400), SimFs::default());
+    let mut store = world.import(&sound, options.clone());
+    (0..10).for_each(|_| world.follow(&mut store).unwrap());
+    let root_of = |disk: &SimFs, dir: &str| {
+        let store = Store::open_on(Arc::new(disk.clone()), dir, options.clone()).ok()?;
+        store.audit(|_| {}).ok().and(store.head())
+    };
+    let roots_after = |disk: SimFs| {
+        // A name that is taken cannot be linked to, any more than one on another disk.
+        disk.create_dir(Path::new("/backup")).unwrap();
+        for path in disk.files() {
+            let name = path.file_name().unwrap();
+            if is_log(&path) {
+                disk.replace(&Path::new("/backup").join(name), Some(Vec::new()));
+            }
+        }
+        let in_use = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE);
+        let copied = in_use.and_then(|store| store.reader().clone_to(Path::new("/backup")));
+        disk.repair_store(options.clone()).unwrap();
+        [copied.ok().and_then(|()| root_of(&disk, "/backup")), root_of(&disk, SimFs::STORE)]
+    };
+
+    let mut harmless = 0;
+    for (path, at) in sectors(&sound) {
+        let [alone, with_neighbours] = [0..0, 0..usize::MAX].map(|neighbours| {
+            let disk = sound.copy();
+            disk.make_unreadable(&path, at.clone());
+            disk.make_uncacheable(&path, neighbours);
+            roots_after(disk)
+        });
+        assert_eq!(with_neighbours, alone, "{path:?}, {at:?}");
+        harmless += usize::from(is_log(&path) && alone.iter().all(Option::is_some));
+    }
+    assert!(harmless > 0);
 }
 
 /// The first block empties a page, and the others replace all else that the first has written.

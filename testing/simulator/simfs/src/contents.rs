@@ -49,6 +49,13 @@ pub(crate) struct Contents {
     unsynced: Vec<(usize, Arc<[u8]>)>,
     /// The bytes that the device cannot read.
     pub unreadable: Range<usize>,
+    /// The bytes that can be read only past the page cache.
+    pub uncacheable: Range<usize>,
+}
+
+/// Whether a read into `buffer` from `offset` on takes any of `bytes`.
+pub(crate) fn touches(bytes: &Range<usize>, offset: usize, buffer: &[u8]) -> bool {
+    offset.max(bytes.start) < (offset + buffer.len()).min(bytes.end)
 }
 
 impl Contents {
@@ -67,7 +74,7 @@ impl Contents {
 
     pub(crate) fn read(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
         let end = offset + buffer.len();
-        if offset.max(self.unreadable.start) < end.min(self.unreadable.end) {
+        if touches(&self.unreadable, offset, buffer) {
             return Err(Errno::IO.into());
         }
         buffer.copy_from_slice(self.bytes.get(offset..end).ok_or(ErrorKind::UnexpectedEof)?);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rustix::io::Errno;
 
-use crate::contents::{Contents, Survives};
+use crate::contents::{Contents, Survives, touches};
 use crate::disk::{Disk, Node};
 use crate::faults::{Call, Fate, Faults};
 
@@ -204,6 +204,12 @@ impl SimFs {
         self.with_file(path, |contents| contents.unreadable = bytes);
     }
 
+    /// Makes reads of these bytes fail too, unless they bypass the page cache. The kernel fills that
+    /// in large units, which one bad sector fails whole.
+    pub fn make_uncacheable(&self, path: &Path, bytes: Range<usize>) {
+        self.with_file(path, |contents| contents.uncacheable = bytes);
+    }
+
     /// Flips a bit in place, so that whoever has the file open, or a link to it, meets that.
     pub fn flip_bit(&self, path: &Path, offset: usize) {
         self.with_file(path, |contents| contents.flip_bit(offset));
@@ -352,8 +358,22 @@ impl File for SimFile {
             if faults.failing_reads.contains(&(faults.reads - 1)) {
                 return Err(Errno::IO.into());
             }
-            disk.contents(self.file).read(offset as usize, buffer)
+            let (contents, offset) = (disk.contents(self.file), offset as usize);
+            if touches(&contents.uncacheable, offset, buffer) {
+                return Err(Errno::IO.into());
+            }
+            contents.read(offset, buffer)
         })
+    }
+
+    /// Every other failure of a read is the device's own, and counts once.
+    fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let disk = &mut self.fs.0.lock().disk;
+        let (contents, offset) = (disk.contents(self.file), offset as usize);
+        if !touches(&contents.uncacheable, offset, buffer) {
+            return Err(Errno::IO.into());
+        }
+        contents.read(offset, buffer)
     }
 
     fn drop_cache(&self) -> io::Result<()> {
