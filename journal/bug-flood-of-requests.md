@@ -19,12 +19,15 @@ a node is behind and waits for a reply, nothing counts as earned. In both cases 
 
 A fixed rate for each subnet was not built: a few subnets would fill a thin link, or else honest heals would be slowed.
 What a new connection sends before it is no longer read is a plain flood of the port, which no rule here can prevent.
+On a link of 8 Mbit/s, 130 connections that dialled again whenever they ended kept a node unready at 11 of 30 looks, and at 16 if they also earned their bytes with ranges.
+On 20 Mbit/s it was none, and one.
 
 ## Cost
 
 A node that is behind and waits for a reply reads at most 128 kB of requests a second, so it serves heals and small storage tries more slowly.
 
-A request for very small codes that are alike can be ten times as large as its compressed answer, and so is not earned. Half a million such codes from one server take 22 to 25 s, where they took 7.
+A request for very small codes that are alike can be ten times as large as its compressed answer, and so was not earned. Half a million such codes from one server took 22 to 25 s instead of 7.
+[Each code now earns its hash](bug-small-codes-pass-for-a-flood.md), for four connections at a time.
 
 ## Test
 

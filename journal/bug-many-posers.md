@@ -25,6 +25,8 @@ None is built. These were tried:
 - *All that dialled us have together no more chance than the dialled peers in line.* The hundred still kept followers 6 to 19 behind after 60 roots.
 - *A turn that is not taken counts as a whole root interval.* With less chance for those that dialled us, that held the lag near 10. But ten peers that fetch every block then put followers up to 18 behind, against 9.
 - *After such a turn, only peers that took their last are drawn.* The hundred were overcome, with lags of 3 to 6 after 60 roots. But the ten then put followers 12 to 17 behind, and they are the cheaper attack.
+- *A peer that has never taken or sent a block has a quarter of the time to ask.* The hundred were overcome, with lags of 7, 6, 5, 5; and 5, 6, 5, 4. But with no gang and round trips of 200 ms, the lag after a cold start was 6 to 8, against 3 or 4.
+  The rule can be kept to nodes that many have dialled, but those are honest cases too. And a hundred that fetch in their turns kept followers over 30 behind after 40 roots, with it and without.
 
 ## Cost
 

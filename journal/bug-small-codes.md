@@ -32,5 +32,5 @@ The repair then names the place and not the hash.
 `a_state_of_small_codes_stays_within_its_size_limit` and `an_opening_misses_no_small_code_that_has_rotted_and_a_repair_loses_only_that_one` in `crates/store/tests/store/codes.rs`.
 The audit's test of a forged code now uses a large one, since a forged small one fails the opening, which has a test beside it.
 
-The first case allows 120 s for the join, and at `f1696a1c` it took 184 s on a busy machine, where `f90de9f` took 92 and 118. The disk is not the cause: the server [reads its requests slowly](bug-flood-of-requests.md#cost).
-Left to go on for as long as it gains, the joiner ends in a folder of 524 MB. The old code still says `disk_full`.
+The first case allows 120 s for the join, and at `f1696a1c` it took 184 s on a busy machine, where `f90de9f` took 92 and 118. The disk is not the cause: the server [read its requests slowly](bug-small-codes-pass-for-a-flood.md).
+Since that was fixed it takes 54 s, and ends in a folder of 535 MB. The old code still says `disk_full`.

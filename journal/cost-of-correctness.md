@@ -44,7 +44,7 @@ And for `d0a5a73a`, at full scale:
 | `treadmill` | before | 0.925, 0.924, 0.924 | 23.4, 23.9, 24.1 | 126, 127, 124 |
 | | after | 0.931, 0.925, 0.924 | 24.5, 25.7, 25.7 | 106, 101, 102 |
 
-So the standard join takes about 0.4% longer, and `treadmill` 6% more processor time. One kind of state pays far more: [millions of tiny codes](bug-small-codes.md#test) take 170 to 184 s, where `f90de9f` took 92 and 118.
+So the standard join takes about 0.4% longer, and `treadmill` 6% more processor time. One kind of state paid far more: millions of tiny codes took 170 to 184 s, where `f90de9f` took 92 and 118. They [now take 54](bug-small-codes-pass-for-a-flood.md).
 
 ## Following
 

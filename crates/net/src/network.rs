@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
-use larkspur_wire::{PeerId, Raw, Reputation, eth};
+use larkspur_wire::{Encoding, PeerId, Raw, Reputation, Request, Response, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::mpsc;
@@ -81,6 +82,23 @@ impl NetworkHandle {
     pub fn send(&self, peer: PeerId, raw: Raw) {
         if let Some(handle) = self.hub.handle(peer) {
             handle.send(raw);
+        }
+    }
+
+    /// [Sends](Self::send) `response` to the `request` that came under `id` and in `encoding`. A server
+    /// should answer so, or a peer that asks for very small codes is read as slowly as a flood.
+    pub fn answer(
+        &self,
+        peer: PeerId,
+        id: u64,
+        encoding: Encoding,
+        request: &Request,
+        response: &Response,
+    ) {
+        if let Some(handle) = self.hub.handle(peer) {
+            let bonus_bytes = self.hub.code_bonus.take(peer, request, response);
+            handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
+            handle.send(response.encode(id, encoding));
         }
     }
 

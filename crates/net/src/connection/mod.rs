@@ -182,7 +182,12 @@ async fn read(
         }
         // The request has gone ahead, and it is the next message that waits.
         if kind == MessageKind::Request {
-            let paid = requests.pay(bytes, handle.traffic.sent(), hub.needs_downlink());
+            let needs_downlink = hub.needs_downlink();
+            if needs_downlink {
+                hub.code_bonus.suspend();
+            }
+            let sent_bytes = handle.traffic.sent() + handle.bonus_bytes.load(Ordering::Relaxed);
+            let paid = requests.pay(bytes, sent_bytes, needs_downlink);
             handle.traffic.pause_for(paid).await;
         }
     }

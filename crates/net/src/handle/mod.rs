@@ -4,7 +4,7 @@ mod outbox;
 mod traffic;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use larkspur_wire::{Class, Raw, Request};
 
@@ -23,6 +23,8 @@ pub(crate) struct ConnectionHandle {
     pub(crate) budget: Arc<PeerBudget>,
     /// Whether the network's owner has reported it as a liar.
     pub(crate) has_lied: AtomicBool,
+    /// What its answers so far [count for](crate::limits::CodeBonus) beyond their bytes.
+    pub(crate) bonus_bytes: AtomicU64,
 }
 
 impl ConnectionHandle {
@@ -33,7 +35,8 @@ impl ConnectionHandle {
         budget: Arc<PeerBudget>,
     ) -> Self {
         let outbox = Outbox::new(budget.clone());
-        Self { info, layout, outbox, traffic, budget, has_lied: AtomicBool::new(false) }
+        let (has_lied, bonus_bytes) = (AtomicBool::new(false), AtomicU64::new(0));
+        Self { info, layout, outbox, traffic, budget, has_lied, bonus_bytes }
     }
 
     /// Queues `raw`, unless the peer does not speak its protocol.

@@ -16,4 +16,4 @@ pub(crate) mod uplink;
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
 pub(crate) use self::cap::{Cap, Meter};
 pub use self::memory::Charge;
-pub(crate) use self::requests::{RequestAllowance, UNEARNED_RATE};
+pub(crate) use self::requests::{CodeBonus, RequestAllowance, UNEARNED_RATE};

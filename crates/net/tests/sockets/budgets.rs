@@ -6,7 +6,7 @@ use std::net::{IpAddr, Shutdown, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
 use larkspur_wire::{Encoding, Floor, Gossip, Protocol, Raw, Request, Response};
@@ -215,6 +215,24 @@ fn requests_that_no_answer_has_earned_are_read_slowly_even_without_a_download_ca
         node.message();
     }
     assert!(start.elapsed() > Duration::from_secs(1));
+}
+
+/// As a flood, these requests would take three times our patience.
+#[test]
+fn requests_for_very_small_codes_are_not_taken_for_a_flood() {
+    let node = Node::start(Config { needs_peers: false, ..config() });
+    let (mut joiner, (peer, _)) = (Client::in_subnet(1, &node), node.connected());
+    let codes: Vec<Bytes> = (0..1000u16).map(|n| n.to_be_bytes().into()).collect();
+    let hashes = codes.iter().map(keccak256).collect();
+    let request = Request::GetByteCodes { hashes, bytes: MIB as u64 };
+    let (response, start) = (Response::ByteCodes(codes), Instant::now());
+    for id in 0..1000 {
+        joiner.send_raw(&request.encode(id, Encoding::Snap));
+        node.message();
+        node.network.answer(peer, id, Encoding::Snap, &request, &response);
+        joiner.raw();
+        assert!(start.elapsed() < PATIENCE, "request {id} is the last that was read");
+    }
 }
 
 #[test]

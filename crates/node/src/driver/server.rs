@@ -145,7 +145,7 @@ impl Server {
                     let response = self.answer(peer, &request, encoding);
                     charge = cost(&request, &response, began.elapsed());
                     self.record(peer, &request, &response);
-                    net.send(peer, response.encode(id, encoding));
+                    net.answer(peer, id, encoding, &request, &response);
                     if self.shared.chain.on_answered(peer, &response) {
                         self.shared.inbox.wake();
                     }
