@@ -486,9 +486,18 @@ impl Syncer {
             None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
             None => match reached {
                 Some(header) => self.declare(header, context),
-                None => self.sync(lowest, complete, context),
+                None => self.sync(lowest.max(self.past_rival(chain)), complete, context),
             },
         }
+    }
+
+    /// The number after the base's, if the store can still go on from there and the header that is known for that
+    /// number has another root. Otherwise zero. An unfinished heal is no reason to change to that rival.
+    fn past_rival(&self, chain: &Chain) -> u64 {
+        let is_base = |tip: &&TrustedHeader| self.held.has_base && self.base() == Some(tip);
+        let Some(base) = self.follower.tip().filter(is_base) else { return 0 };
+        let has_rival = chain.headers().get(base.number).is_some_and(|it| it.root != base.root);
+        if has_rival { base.number.saturating_add(1) } else { 0 }
     }
 
     /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
@@ -500,9 +509,11 @@ impl Syncer {
         let lowest = if has_tip { lowest } else { lowest.max(self.roller.applied_to()) };
         // A tip from the disk may be of a chain that was given up, and the base is then still needed.
         let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
+        // Damage costs a store its tip, but not its base.
+        let own = tip.or(self.base().filter(|base| chain.may_read(base)));
         let known = chain.headers().with_root(root);
         let known =
-            known.filter(|it| !tip.is_some_and(|tip| chain.headers().is_mere_twin(it, tip)));
+            known.map(|it| own.filter(|own| chain.headers().is_mere_twin(it, own)).unwrap_or(it));
         let mut headers = known.into_iter().chain(tip);
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)

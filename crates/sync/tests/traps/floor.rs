@@ -13,6 +13,7 @@ use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::blocks::{left_behind, submit, submit_real};
 use crate::chain::Chain;
+use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
 
 /// Long enough for any heal here.
@@ -228,6 +229,48 @@ fn a_node_that_heals_back_to_its_block_does_not_declare_another_that_it_only_hea
     joiner.gossip(5, &Gossip::Holding { roots: Some(4..=4), blocks: None, state_bytes: None });
     joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_none());
     joiner.disconnect(5);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_keeps(&joiner, &chain.headers[1]);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+/// A node that has confirmed block 1, and had first heard of another with the root of block `root_of`. Both are stale.
+fn beside_a_loser(root_of: usize) -> (Joiner, Chain, TrustedHeader) {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[1_000, 2_000, 3_000, 200_000]);
+    (joiner.unix_ms, chain.offers_blocks) = (200_000, true);
+    let root = chain.headers[root_of].root;
+    let loser = chain.sign(Header { timestamp_ms: 999, root, ..*chain.headers[1] });
+    let heard = [chain.head().signed().clone(), loser.signed().clone()];
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(heard.into()));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None });
+    joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    (joiner, chain, loser)
+}
+
+#[test]
+fn a_node_in_a_heal_does_not_give_up_its_block_for_another_root_that_it_only_heard_of_first() {
+    let (mut joiner, mut chain, loser) = beside_a_loser(2);
+    joiner.gossip(5, &Gossip::Holding { roots: Some(4..=4), blocks: None, state_bytes: None });
+    joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_none());
+    joiner.disconnect(5);
+    let winner = std::mem::replace(&mut chain.headers[1], loser);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.store().base(), Some(winner));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_heard_of_first() {
+    let (mut joiner, mut chain, _) = beside_a_loser(1);
+    joiner.disconnect(5);
+    let is_damaged = (0..PLACES).any(|place| {
+        joiner.repair_after(|disk| rot(disk, place));
+        joiner.store().has_lost_records()
+    });
+    assert!(is_damaged && joiner.store().base().as_ref() == Some(&chain.headers[1]));
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_keeps(&joiner, &chain.headers[1]);
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));

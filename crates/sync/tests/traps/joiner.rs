@@ -202,6 +202,14 @@ impl Joiner {
         self.reopen();
     }
 
+    /// Has the store repaired after `harm` to its files. The engine goes on.
+    pub(crate) fn repair_after(&mut self, harm: impl FnOnce(&SimFs)) {
+        self.store = None;
+        harm(&self.disk);
+        self.disk.repair_store(self.options.clone()).unwrap();
+        self.reopen();
+    }
+
     /// Opens the closed store again. The engine goes on.
     fn reopen(&mut self) {
         (self.for_disk, self.ready) = Default::default();
