@@ -18,7 +18,7 @@ And it knew its own header only as its tip, which a store that has lost records 
 
 ## Fix
 
-A store that still has its base takes no pivot of that number with another root (`past_rival` in `crates/sync/src/phase/syncer.rs`). Without a tip, the base counts as its own header.
+A store that still has its base takes no pivot of that number with another root (`past_rival` in `crates/sync/src/phase/syncer.rs`). Its own header is now the base, and not the tip.
 
 ## Cost
 

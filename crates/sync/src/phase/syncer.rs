@@ -509,11 +509,11 @@ impl Syncer {
         let lowest = if has_tip { lowest } else { lowest.max(self.roller.applied_to()) };
         // A tip from the disk may be of a chain that was given up, and the base is then still needed.
         let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
-        // Damage costs a store its tip, but not its base.
-        let own = tip.or(self.base().filter(|base| chain.may_read(base)));
+        // Only the base comes before its twin. A later tip's block has not been checked, and may be wrong.
+        let base = self.base().filter(|base| chain.may_read(base));
         let known = chain.headers().with_root(root);
-        let known =
-            known.map(|it| own.filter(|own| chain.headers().is_mere_twin(it, own)).unwrap_or(it));
+        let known = known
+            .map(|it| base.filter(|base| chain.headers().is_mere_twin(it, base)).unwrap_or(it));
         let mut headers = known.into_iter().chain(tip);
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)

@@ -10,6 +10,7 @@ use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
+use crate::floor::meet_peer_at;
 use crate::joiner::{Exchange, Joiner, options};
 
 pub(crate) fn submit(
@@ -233,6 +234,17 @@ fn a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wr
         (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
         assert_eq!(joiner.store().head().as_ref(), Some(chain.head()), "block {wrong} has stayed");
     }
+}
+
+#[test]
+fn a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root() {
+    let (mut joiner, mut chain) = restarted_without_its_root();
+    let block = Block::default().encode();
+    let wrong = chain.sign(chain.headers[1].with_block(&block));
+    assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
 /// Answers as a peer that has the blocks up to `last`, and no root.
