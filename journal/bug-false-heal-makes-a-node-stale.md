@@ -18,7 +18,7 @@ Such a heal keeps its pivot once it has written, until a second and four root in
 
 A pivot that is really lost in that time is left only at its end.
 
-A heal that is begun and not served still doubles the lag for a moment. With blocks that are four roots late, the node is [still stale for a moment](bug-false-heal-on-later-blocks.md), where it had been for two seconds.
+A heal that is begun and not served still doubles the lag for a moment. With blocks that are four roots late, the node was [still stale for a moment](bug-false-heal-on-later-blocks.md), where it had been for two seconds. Such a heal has since been kept to three roots.
 
 ## Test
 

@@ -1,6 +1,6 @@
-# Laggards' blocks can keep a node a whole short window behind
+# Laggards' blocks could keep a node a whole short window behind
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -9,16 +9,19 @@ Seed 300752, with the same window, ends five roots behind and looks like it.
 
 ## Cause
 
-Not traced. The node does try [to get ahead of late blocks](bug-late-blocks-hold-a-node-back.md), but only briefly and seldom.
+The node did [get ahead of the late blocks](bug-late-blocks-hold-a-node-back.md), in a tenth of a second. But these laggards watch it. When it was about to heal again they offered just its next block, which made it wait,
+and so they led it back to five roots behind. The next try was over a minute away, since a try that had worked was followed by the same pause as one that had failed.
 
 ## Fix
 
-None. The seed passes without those limits on such tries, but then a false claim to the head can make a node stale, which is worse.
+[A try that gains on the chain](bug-slow-blocks-pass-for-a-jam.md) is followed by the next as soon as the node is two roots behind. Over ten minutes the mean lag in both seeds is now 0.6 roots.
+
+To drop the limits on all tries also cured the first seed. But a false claim to the head could then make a node stale.
 
 ## Cost
 
-None.
+That of the other fix.
 
 ## Test
 
-`known_issue_laggards_with_blocks_do_not_keep_a_node_a_short_window_behind` in `testing/simulator/src/tests.rs`.
+`laggards_with_blocks_do_not_keep_a_node_a_short_window_behind` in `testing/simulator/src/tests.rs`.

@@ -1,6 +1,6 @@
-# Where no honest peer has blocks, peers that send theirs slowly can keep a node behind
+# Where no honest peer has blocks, peers that send theirs slowly could keep a node behind
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -16,15 +16,38 @@ Blocks come just often enough for that wait to begin again. The first two seeds 
 
 ## Fix
 
-None has worked.
+[The heal that gets ahead of late blocks](bug-late-blocks-hold-a-node-back.md) is now a *try* that risks little, and so can be made on an uplink that seems thin (`phase/overtaking.rs`).
 
-- *Doubt a jam for as long as heals are quick, even after more blocks.* With heals of up to one root interval it changed nothing. With up to three it cured 106055929 alone, of four seeds. Not kept.
-- *Heal whenever a peer without blocks is far ahead.* Not built: one false claim could then turn a network that is really jammed to healing, from which it does not come back.
+- **It goes by the node's own lag,** and not by what the peers with blocks announce. The first try comes when a peer without blocks has been two roots ahead for a second and four root intervals on end.
+  On a thin uplink it takes three, and most peers with blocks must say that they are within a root of the head. In a real jam they are not. A node that is gaining by blocks does not try.
+- **Peers that have the blocks which the node waits for do not serve it,** so it takes nothing from the uplinks of a jam.
+- **Its pivot is at most three roots on, and never moves.** If its server stops, the blocks soon get there.
+- **A try that gains on the chain is followed by the next at a lag of two.** No claim can fake a finished heal. One that is served and does not gain is followed by a pause, which doubles up to sixteen such waits.
+  One that nobody serves writes nothing, and needs no pause.
+
+All six seeds pass. They were also run on for the whole ten minutes:
+
+| seed | mean lag, in roots | not synced |
+|---|---|---|
+| 105271678 | 0.8 | only at the start |
+| 106055929 | 1.4 | 6.4% of the time, all within the first 70 s |
+| 106024460 | 1.8 | 0.3% of the time |
+| 106020000, 106047545, 106067847 | 0.5, 0.0, 1.4 | only at the start |
+
+**What failed.**
+
+- *Doubt a jam for as long as heals are quick, even after more blocks.* With heals of up to one root interval it changed nothing. With up to three it cured 106055929 alone, of four seeds.
+- *A first try on any thin uplink.* It cures the seeds too. But beside a peer that served a few heals and stopped, one of 18 networks on thin uplinks then ended seven roots behind, and not two.
 
 ## Cost
 
-None.
+A node that has got ahead in this way heals whenever it is two roots behind, for sixteen such waits after its last try. It does not hold the roots that it skips, and cannot pass on their blocks.
+
+A gang that has most of the blocks, sends them slowly *and* announces roots that are two to four late, looks just like a jam. It can still put the first try off, as it does for a minute in 106055929.
+
+A peer that holds none of the roots two or three after the node's own is not tried.
 
 ## Test
 
-`known_issue_peers_that_send_their_blocks_slowly_do_not_keep_a_node_behind` in `testing/simulator/src/tests.rs`.
+`peers_that_send_their_blocks_slowly_do_not_keep_a_node_behind` in `testing/simulator/src/tests.rs`. In `crates/sync/tests/traps`, `peers_that_send_their_blocks_slowly_do_not_keep_a_node_from_one_that_has_the_head`,
+whose node was up to 14 roots behind and must now stay within three. `a_peer_that_claims_the_head_and_begins_heals_does_not_turn_a_jam_to_healing` guards the real jam.

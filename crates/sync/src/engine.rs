@@ -480,6 +480,9 @@ impl Engine {
         if let Some(ready) = syncer.update_readiness(context) {
             self.actions.push(Action::Ready(ready));
         }
+        for (_, peer) in self.peers.iter_mut() {
+            peer.set_spared(syncer.spares(peer));
+        }
     }
 
     fn announce(&mut self) {

@@ -54,6 +54,11 @@ impl Holdings {
         self.state_bytes
     }
 
+    pub(crate) fn has_root(&self, number: u64) -> bool {
+        self.roots().is_some_and(|roots| roots.contains(&number))
+            || self.earlier_roots.contains(number)
+    }
+
     pub(crate) fn has_block(&self, number: u64) -> bool {
         self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }

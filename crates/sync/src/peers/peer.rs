@@ -43,6 +43,8 @@ pub(crate) struct Peer {
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
     is_suspended: bool,
+    /// Whether it is asked for no state, so that its uplink is left to blocks.
+    is_spared: bool,
     is_late_with_blocks: bool,
     /// Whether it sent the last block that it was asked for within the patience that blocks get.
     is_punctual: bool,
@@ -73,6 +75,7 @@ impl Peer {
             delivered_bytes: 0,
             allowance,
             is_suspended: false,
+            is_spared: false,
             is_late_with_blocks: false,
             is_punctual: false,
             was_prompt: false,
@@ -225,6 +228,10 @@ impl Peer {
         self.is_suspended = is_suspended;
     }
 
+    pub(crate) fn set_spared(&mut self, is_spared: bool) {
+        self.is_spared = is_spared;
+    }
+
     /// Whether it has sent anything that verified.
     pub(crate) fn has_delivered(&self) -> bool {
         self.pace.round_trip().is_some()
@@ -270,9 +277,10 @@ impl Peer {
     /// What it can take on, with `seconds_left` of the download to go.
     pub(crate) fn capacity(&self, seconds_left: f64, now: Duration) -> Capacity {
         let holdings = if self.is_suspended { &Holdings::default() } else { &self.holdings };
+        let state = if self.is_spared { &Holdings::default() } else { holdings };
         Capacity {
-            roots: holdings.roots(),
-            earlier_roots: holdings.earlier_roots().clone(),
+            roots: state.roots(),
+            earlier_roots: state.earlier_roots().clone(),
             blocks: holdings.blocks().filter(|_| !self.is_late_with_blocks),
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),

@@ -9,7 +9,8 @@ use std::time::Duration;
 use larkspur_chain::TrustedHeader;
 
 use super::Context;
-use crate::chain::{Blocks, Chain, Headers, MERGED_BYTES};
+use super::overtaking::Overtaking;
+use crate::chain::{Blocks, Headers, MERGED_BYTES};
 use crate::jobs::SavedBlock;
 use crate::peers::{Peer, Peers};
 
@@ -24,18 +25,10 @@ pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where uplinks are thin it waits this many times as long. A heal would come over the same uplinks, and is
 /// larger than the blocks, so a network that turned to healing would never catch up.
-const JAM_PATIENCE_FACTOR: u32 = 8;
+pub(super) const JAM_PATIENCE_FACTOR: u32 = 8;
 
 /// A jam loses ground before it clears. So it is waited for again if the lag is this far below its worst.
 const JAM_GAIN_ROOTS: u64 = 3;
-
-/// Blocks that are always this many roots behind what a heal could reach are given up, once the patience is over.
-const TRAILING_ROOTS: u64 = 2;
-
-/// Such blocks do keep a node synced, and the heal may rest on a false claim. So it has only this many root
-/// intervals in which to begin, and is tried again only after this many times the patience.
-const OVERTAKING_ROOTS: u32 = 2;
-const OVERTAKING_PAUSE_FACTOR: u32 = 16;
 
 /// Blocks whose roots nobody needs are applied together up to this size, which is five usual blocks. That saves
 /// most of the work for small ones, and the write is no larger than a follower must expect.
@@ -57,10 +50,7 @@ pub(super) struct Follower {
     worst_lag: u64,
     /// The lag at which a jam was last waited for again, unless the store has caught up or healed since.
     excused_lag: Option<u64>,
-    /// Since when the peers that have blocks have all been `TRAILING_ROOTS` behind one that has none.
-    trailing_since: Option<Duration>,
-    /// When a heal was last tried for that reason.
-    overtaking_at: Option<Duration>,
+    overtaking: Overtaking,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -90,8 +80,7 @@ impl Follower {
             least_lag: None,
             worst_lag: 0,
             excused_lag: None,
-            trailing_since: None,
-            overtaking_at: None,
+            overtaking: Overtaking::new(root_interval, patience(root_interval)),
             bad_block_after,
             caught_up: false,
             served_at: None,
@@ -108,18 +97,18 @@ impl Follower {
 
     /// Takes the `head` that the store is complete at, if it is, as the tip. A tip that the chain
     /// has abandoned is given up.
-    pub(super) fn review_tip(&mut self, head: Option<&TrustedHeader>, chain: &Chain) {
+    pub(super) fn review_tip(&mut self, head: Option<&TrustedHeader>, context: Context<'_>) {
         if head.is_some() {
             self.tip = head.cloned();
             self.healed_to = Some(0);
         } else {
             self.least_lag = None;
             self.excused_lag = None;
-            self.trailing_since = None;
         }
-        if self.tip.as_ref().is_some_and(|tip| chain.is_abandoned(tip)) {
+        if self.tip.as_ref().is_some_and(|tip| context.chain.is_abandoned(tip)) {
             self.tip = None;
         }
+        self.overtaking.review(self.tip.as_ref().map(|tip| tip.number), head.is_some(), context);
     }
 
     /// Notes that state may be written from the pivot with this number.
@@ -174,6 +163,7 @@ impl Follower {
     /// a store that `has_lost_records` gives up its tip: a replay would only waste the replies on their way.
     pub(super) fn on_served(&mut self, has_lost_records: bool, now: Duration) {
         self.served_at = Some(now);
+        self.overtaking.on_served();
         if has_lost_records {
             self.tip = None;
         }
@@ -189,11 +179,7 @@ impl Follower {
 
     /// Whether a peer has lately sent state that verified.
     pub(super) fn is_served(&self, now: Duration) -> bool {
-        self.served_at.is_some_and(|at| now < at + self.patience())
-    }
-
-    fn patience(&self) -> Duration {
-        SHORT_PATIENCE + self.root_interval * PATIENCE_ROOTS
+        self.served_at.is_some_and(|at| now < at + patience(self.root_interval))
     }
 
     /// Notes that blocks are being applied to the tip, so the next ones are worth waiting for.
@@ -203,8 +189,9 @@ impl Follower {
         self.has_left_jam = false;
     }
 
-    /// Notes that a heal has ended at a root of this `age`. No real jam lets one end before the next root.
-    pub(super) fn on_healed(&mut self, age: Duration) {
+    /// Notes that a heal has ended at root `number`, of this `age`. No real jam lets one end before the next root.
+    pub(super) fn on_healed(&mut self, number: u64, age: Duration, now: Duration) {
+        self.overtaking.on_healed(number, now);
         self.has_left_jam &= age <= self.root_interval;
     }
 
@@ -212,25 +199,24 @@ impl Follower {
     /// each root that it waits leaves it further behind, and makes the next heal longer.
     pub(super) fn must_heal(&mut self, context: Context<'_>) -> bool {
         let Context { chain, peers, now, is_uplink_thin, .. } = context;
-        let Some(head) = &self.tip else {
+        let Some(tip) = self.tip.clone() else {
             self.behind_since.get_or_insert(now);
             return true;
         };
         // While no root is fresh, a misdated header can be the newest. If every node left its base
         // for that one, none could take the chain's next block.
-        let is_ahead =
-            |it: &&TrustedHeader| it.number > head.number && !chain.is_misdated(it, head);
+        let is_ahead = |it: &&TrustedHeader| it.number > tip.number && !chain.is_misdated(it, &tip);
         let headers = chain.headers();
         let Some(newest) = headers.newest().filter(is_ahead) else {
             self.behind_since = None;
             self.least_lag = None;
             self.excused_lag = None;
-            self.trailing_since = None;
+            self.overtaking.on_caught_up();
             self.caught_up = true;
             return false;
         };
         let waited = now - *self.behind_since.get_or_insert(now);
-        let (head, next) = (head.number, head.number.saturating_add(1));
+        let (head, next) = (tip.number, tip.number.saturating_add(1));
         // A single slow peer can make the uplink seem thin. It is no jam if the others have no block to send.
         let is_jam = is_uplink_thin && !peers.many_have_skipped(next);
         let offered = if self.caught_up || is_jam {
@@ -248,17 +234,16 @@ impl Follower {
         let none_will_come = self.is_without_blocks
             && peers.all().any(|peer| peer.holdings().newest_root() >= Some(next))
             && peers.all().all(|peer| peer.holdings().newest_block() < Some(head));
-        let patience = self.patience() * if is_jam { JAM_PATIENCE_FACTOR } else { 1 };
+        let patience = patience(self.root_interval) * if is_jam { JAM_PATIENCE_FACTOR } else { 1 };
         let lag = newest.number - head;
         let mut not_gaining_for = self.not_gaining_for(lag, now);
         if is_jam && not_gaining_for > patience && self.waits_again(lag) {
             not_gaining_for = Duration::ZERO;
         }
         let shortfall = blocks_shortfall(head, newest.number, peers, now);
-        let overtakes = self.overtakes(shortfall >= TRAILING_ROOTS && !is_uplink_thin, now);
         self.has_waited_in_vain |= waited > patience;
         self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
-        !newest.is_signed()
+        let gives_up = !newest.is_signed()
             || (self.has_waited_in_vain && !is_jam)
             || self.has_left_jam
             || self.bad_block_after == Some(head)
@@ -266,25 +251,17 @@ impl Follower {
             || none_will_come
             || is_skipped
             || (not_gaining_for > SHORT_PATIENCE && shortfall > PATIENCE_ROOTS.into())
-            || overtakes
-            || waited.max(not_gaining_for) > patience
-    }
-
-    /// Whether it is time to try a heal, to get ahead of blocks that `are_trailing`.
-    fn overtakes(&mut self, are_trailing: bool, now: Duration) -> bool {
-        self.trailing_since = are_trailing.then(|| self.trailing_since.unwrap_or(now));
-        let Some(since) = self.trailing_since else { return false };
-        let pause = self.patience() * OVERTAKING_PAUSE_FACTOR;
-        if now > since + self.patience() && self.overtaking_at.is_none_or(|at| now > at + pause) {
-            self.overtaking_at = Some(now);
+            || waited.max(not_gaining_for) > patience;
+        if gives_up {
+            self.overtaking.give_up(now);
+            return true;
         }
-        self.overtaking_at.is_some_and(|at| now < at + self.root_interval * OVERTAKING_ROOTS)
+        let is_gaining = lag > PATIENCE_ROOTS.into() && not_gaining_for <= self.root_interval;
+        self.overtaking.must_try(&tip, is_gaining, context)
     }
 
-    /// Whether a heal that has begun to write keeps its pivot, because it was lately tried to get ahead of late blocks.
-    /// If its server stops, those must reach the pivot before the store is complete again. Each move would add to that wait.
-    pub(super) fn keeps_pivot(&self, now: Duration) -> bool {
-        self.tip.is_some() && self.overtaking_at.is_some_and(|at| now < at + self.patience())
+    pub(super) fn overtaking(&self) -> &Overtaking {
+        &self.overtaking
     }
 
     /// Whether a jam that has outlasted the patience is waited for again, now that the store is `lag` roots behind.
@@ -319,7 +296,8 @@ impl Follower {
     }
 
     /// Notes that the store has become complete at a newer root.
-    pub(super) fn on_advanced(&mut self) {
+    pub(super) fn on_advanced(&mut self, now: Duration) {
+        self.overtaking.give_up(now);
         self.behind_since = None;
     }
 
@@ -339,13 +317,21 @@ impl Follower {
     }
 }
 
+fn patience(root_interval: Duration) -> Duration {
+    SHORT_PATIENCE + root_interval * PATIENCE_ROOTS
+}
+
+/// Whether `peer` may have blocks for a store at root number `head`. On a thin uplink it offers only
+/// the blocks that it knows us to have, and it hears of ours late.
+pub(super) fn has_blocks(peer: &Peer, head: u64) -> bool {
+    peer.holdings().newest_block() >= Some(head.saturating_sub(PATIENCE_ROOTS.into()))
+}
+
 /// By how many roots the peers that have blocks from our `head` on are all behind one that has none. To wait for
 /// their blocks cannot make that up, even in a jam, and that one may lose its slot meanwhile. A root counts only
 /// up to the `newest` header.
 fn blocks_shortfall(head: u64, newest: u64, peers: &Peers, now: Duration) -> u64 {
-    // On a thin uplink a peer offers only the blocks that it knows us to have, and it hears of ours late.
-    let recent = head.saturating_sub(PATIENCE_ROOTS.into());
-    let has_blocks = |peer: &&Peer| peer.holdings().newest_block() >= Some(recent);
+    let has_blocks = |peer: &&Peer| has_blocks(peer, head);
     // One that offers blocks and does not send them must not hide how far behind the others are.
     let senders = peers.all().filter(has_blocks).filter(|peer| peer.is_credible(now));
     // Blocks that a peer has applied are offered when it is our turn.

@@ -23,7 +23,7 @@ use crate::jobs::{
     Backlog, Change, Checkpoint, HealReply, Held, Outbox, Outcome, ReadSketches, Sketches, Usage,
     WaitingBlocks, Write, WriteResult,
 };
-use crate::peers::Peers;
+use crate::peers::{Peer, Peers};
 use crate::requests::Scheduler;
 use crate::snap::{GuessResults, NewWrite, Roll, RollInputs, Roller, SnapSync};
 use crate::task::{Assignment, Capacity, Pivot, Place, Task, TaskSource};
@@ -204,6 +204,11 @@ impl Syncer {
     /// How long a complete store has been waiting for its next block.
     pub(crate) fn behind_for(&self, now: Duration) -> Duration {
         self.follower.behind_for(now)
+    }
+
+    /// Whether `peer` is asked only for blocks, because others serve a heal that is to get ahead of those.
+    pub(crate) fn spares(&self, peer: &Peer) -> bool {
+        self.follower.overtaking().spares(peer)
     }
 
     /// The last header that the store was complete at.
@@ -431,7 +436,7 @@ impl Syncer {
 
     fn on_advanced(&mut self, header: TrustedHeader, now: Duration) {
         self.submissions.on_written(Ok(()));
-        self.follower.on_advanced();
+        self.follower.on_advanced(now);
         self.on_complete(header, now);
     }
 
@@ -458,7 +463,7 @@ impl Syncer {
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
         };
-        self.follower.review_tip(head.as_ref(), chain);
+        self.follower.review_tip(head.as_ref(), context);
         let (tip, complete) = (self.follower.tip().map(|tip| tip.number), head.is_some());
         // A store that has left its tip may have to heal back to it, if a root source returns there.
         let lowest = tip.map_or(0, |tip| tip.saturating_add(complete.into())).max(chain.floor());
@@ -567,9 +572,7 @@ impl Syncer {
             now,
             unix_ms: context.unix_ms,
         };
-        let is_kept =
-            |it: &Pivot| !complete && it.number >= lowest && self.follower.keeps_pivot(now);
-        let pivot = inputs.pivot.filter(is_kept).or_else(|| self.pivot.select(inputs));
+        let pivot = self.follower.overtaking().pivot().or_else(|| self.pivot.select(inputs));
         if let Some(pivot) = pivot {
             self.follower.on_pivot(pivot.number, chain.headers());
         }
@@ -658,7 +661,7 @@ impl Syncer {
     fn declare(&mut self, header: TrustedHeader, context: Context<'_>) {
         let age = Duration::from_millis(context.unix_ms.saturating_sub(header.timestamp_ms));
         self.snap.on_healed_at(age.div_duration_f64(self.freshness.0));
-        self.follower.on_healed(age);
+        self.follower.on_healed(header.number, age, context.now);
         self.pivot.on_healed(age <= self.freshness.0);
         self.commit(Change::Declare(header), context.now);
     }

@@ -23,6 +23,9 @@ const FED: PeerId = 4;
 /// The peer from which each follower joins.
 const SERVER: PeerId = 101;
 
+/// A peer that has no blocks, and claims every root at once.
+const CLAIMER: PeerId = 102;
+
 /// A gang's members come from here on. Each follower has dialled the first few, and the rest have dialled it.
 const FIRST_POSER: PeerId = 200;
 const DIALLED_POSERS: PeerId = 4;
@@ -53,6 +56,8 @@ struct Network {
     posers_answer_after: Option<Duration>,
     /// Whether they also ask without being offered anything, as soon as they have read the last block.
     posers_ask_unoffered: bool,
+    /// The followers that have dialled the claimer, and how many more requests of each it answers.
+    claimer_answers: BTreeMap<PeerId, usize>,
     /// Of so many blocks only one is large.
     large_block_every: usize,
     /// When each message arrives, its sender and its recipient.
@@ -96,6 +101,7 @@ impl Network {
             posers_fake_receipts: false,
             posers_answer_after: None,
             posers_ask_unoffered: false,
+            claimer_answers: BTreeMap::new(),
             large_block_every: 1,
             on_the_way: VecDeque::new(),
             now: Duration::ZERO,
@@ -119,6 +125,13 @@ impl Network {
             for poser in self.posers.clone() {
                 self.connect(follower, poser, poser < FIRST_POSER + DIALLED_POSERS);
             }
+        }
+    }
+
+    fn add_claimer(&mut self, followers: impl Iterator<Item = PeerId>, answers: usize) {
+        for follower in followers {
+            self.connect(follower, CLAIMER, true);
+            self.claimer_answers.insert(follower, answers);
         }
     }
 
@@ -172,6 +185,11 @@ impl Network {
             self.send(VALIDATOR, to, headers.encode());
             self.send(VALIDATOR, to, holding.encode());
         }
+        let roots = Some(self.chain.window.clone());
+        let claim = Gossip::Holding { roots, blocks: None, state_bytes: None };
+        for to in Vec::from_iter(self.claimer_answers.keys().copied()) {
+            self.send(CLAIMER, to, claim.encode());
+        }
     }
 
     fn deliver(&mut self, from: PeerId, to: PeerId, raw: Raw) {
@@ -183,6 +201,11 @@ impl Network {
                 follower.node.handle(Event::Message(from, raw));
             }
             return;
+        }
+        if to == CLAIMER {
+            let answers = self.claimer_answers.get_mut(&from).unwrap();
+            let Some(left) = answers.checked_sub(1) else { return };
+            *answers = left;
         }
         let (id, encoding, request) = Request::decode(&raw).unwrap();
         let Some(Follower { node, queues, .. }) = self.followers.get_mut(to as usize) else {
@@ -464,4 +487,25 @@ fn followers_that_were_a_block_behind_at_an_outage_of_all_go_on() {
     network.restart_after(10);
     network.worst_lag(20);
     assert!(network.followers.iter().all(|it| it.reached > head), "a follower has not moved");
+}
+
+/// The uplinks become thin, and every third follower has a peer that claims the head and gives so many `answers`.
+fn assert_jam_clears_beside_a_claimer(answers: usize) {
+    let mut network = Network::drawn(1, 3);
+    network.add_claimer((0..FOLLOWERS).step_by(3), answers);
+    network.assert_lag(10, 0);
+    network.load_percent = 33;
+    network.worst_lag(40);
+    network.assert_lag(5, 3);
+}
+
+#[test]
+fn a_peer_that_claims_the_head_and_begins_heals_does_not_turn_a_jam_to_healing() {
+    assert_jam_clears_beside_a_claimer(2);
+}
+
+#[test]
+#[should_panic(expected = "behind by root 56")]
+fn known_issue_a_peer_that_serves_a_few_heals_and_stops_does_not_prolong_a_jam() {
+    assert_jam_clears_beside_a_claimer(12);
 }
