@@ -109,8 +109,8 @@ These are **open**. None gives a wrong answer or loses data.
 | 1000105118287 | [It left its block for a stale rival](bug-stale-loser-of-the-same-root.md). |
 | 105271678 | [Behind, beside a slow peer](bug-slow-blocks-pass-for-a-jam.md). |
 | 2000105081364 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
-| 105076354 | The check asks for more than the promise: on a full disk the store opens at its mark, and the disk has a later root. The check is unchanged. |
-| 105132828 | The check wants reads while two headers of one number are fresh, which a node must refuse. The check is unchanged. |
+| 105076354 | [The check asked for more than the promise](bug-check-wants-the-mark-at-the-end.md): on a full disk the store opens at its mark, and the disk has a later root. |
+| 105132828 | [The check wanted reads](bug-check-wants-reads-beside-rivals.md) while two headers of one number were fresh, which a node must refuse. |
 
 ## New seeds at `a4639336`
 
@@ -119,5 +119,5 @@ These are **open**. None gives a wrong answer or loses data.
 | seed | |
 |---|---|
 | 106020000, 106024460, 106047545, 106055929, 106067847 | [Behind, where no honest peer has blocks](bug-slow-blocks-pass-for-a-jam.md). |
-| 1000106008258, 1000106012007 | Heals take nearly all of the ten minutes, as [through a thin link](bug-heal-through-a-thin-link.md). Not traced. |
+| 1000106008258, 1000106012007 | [A heal through a thin link](bug-heal-through-a-thin-link.md): its first cause, and its second. |
 | 2000106001796 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |

@@ -378,7 +378,7 @@ fn own(replica: &mut Arc<Replica>) -> &mut Replica {
 }
 
 /// A disk that holds `state` as `header`'s, and the bytes that it counts.
-fn import(
+pub(crate) fn import(
     state: &State,
     header: &TrustedHeader,
     options: &Options,

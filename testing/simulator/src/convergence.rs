@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_adversary::Behaviour;
 
 use crate::chain::Chain;
-use crate::joiner::Joiner;
+use crate::joiner::{FRESH_ROOTS, Joiner};
 use crate::links::End;
 use crate::promises::{Verdict, Violation};
 use crate::setup::Setup;
@@ -35,6 +35,8 @@ pub(crate) struct Convergence {
     steady_roots: u32,
     /// For each joiner, at how many of the roots since it was last disturbed it has kept up.
     followed_roots: Vec<u32>,
+    /// When each joiner was last seen synced.
+    synced_at: Vec<Duration>,
 }
 
 impl Convergence {
@@ -48,6 +50,7 @@ impl Convergence {
             calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
             steady_roots: 0,
             followed_roots: vec![0; setup.joiners.len()],
+            synced_at: vec![Duration::ZERO; setup.joiners.len()],
         }
     }
 
@@ -77,7 +80,21 @@ impl Convergence {
         // Otherwise the peers that it keeps at random may all be of no use.
         let must_find_good = good.len() * 3 >= setup.peers.len() * 2;
         for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
-            let lag = joiner.synced(now).map(|header| env.chain.age(&header));
+            let mut root = joiner.synced(now);
+            if root.is_some() {
+                self.synced_at[index] = now;
+            } else if *roots >= FOLLOWER_ROOTS
+                && let Some(rivals) = joiner.rivals(now, env.chain)
+            {
+                let made = [rivals.first, rivals.second].map(|it| it.timestamp_ms);
+                let fresh = setup.root_interval * FRESH_ROOTS;
+                if must_refuse(made.map(Duration::from_millis), fresh, self.synced_at[index], now) {
+                    // Its store must keep up all the same.
+                    root = joiner.store().and_then(|it| it.reader().latest()).map(|(it, _)| it);
+                    env.time.count("roots at which a follower had to refuse reads", 1);
+                }
+            }
+            let lag = root.map(|header| env.chain.age(&header));
             let has_good = good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
             let is_cut_off =
                 now < dial_hangs_until[index] && env.links.of(End::Joiner(index)).is_empty();
@@ -122,5 +139,29 @@ impl Convergence {
         };
         let is_steady = now >= self.calm && joiners.iter().all(is_steady);
         self.steady_roots = if is_steady { self.steady_roots + 1 } else { 0 };
+    }
+}
+
+/// Whether two rival headers of these times keep a node from answering reads `now`: both have been `fresh`
+/// since it was last synced, and one still is.
+fn must_refuse(made: [Duration; 2], fresh: Duration, synced_at: Duration, now: Duration) -> bool {
+    let (older, newer) = (made[0].min(made[1]), made[0].max(made[1]));
+    synced_at <= older + fresh && newer.abs_diff(now) <= fresh
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rivals_excuse_a_refusal_only_if_it_began_while_both_were_fresh_and_until_neither_is() {
+        let seconds = Duration::from_secs;
+        for made in [[10, 12], [12, 10]] {
+            let is_excused = |(synced_at, now)| {
+                must_refuse(made.map(seconds), seconds(8), seconds(synced_at), seconds(now))
+            };
+            let times = [(17, 18), (17, 20), (17, 21), (19, 20)];
+            assert_eq!(times.map(is_excused), [true, true, false, false]);
+        }
     }
 }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur::supervisor::{Folder, Trust};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{Distrust, Equivocation, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
 use larkspur_store::{Options, Store};
 use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
@@ -35,6 +35,7 @@ use self::validator::Validator;
 use self::waste::Waste;
 pub(crate) use self::watch::FRESH_ROOTS;
 use self::watch::{Subject, Watch};
+use crate::chain::Chain;
 use crate::links::End;
 use crate::promises::{self, Verdict, Violation};
 use crate::setup::{Kind, Setup};
@@ -137,6 +138,15 @@ impl Joiner {
         Some(self.process.as_ref()?.access().synced(self.active_faults.clock_ms(now))?.0)
     }
 
+    /// The two headers for which it refuses reads, if it does and they are a reason to.
+    pub(crate) fn rivals(&self, now: Duration, chain: &Chain) -> Option<Equivocation> {
+        let known = self.process.as_ref()?.engine().chain();
+        match known.distrust(self.active_faults.clock_ms(now))? {
+            Distrust::Equivocated(pair) if operator::are_rivals(&pair, chain) => Some(pair),
+            _ => None,
+        }
+    }
+
     pub(crate) fn progress(&self) -> Option<Progress> {
         Some(Progress { map: Vec::new(), ..self.process.as_ref()?.engine().report().progress })
     }
@@ -193,7 +203,7 @@ impl Joiner {
             JoinerEvent::Inspect => {
                 let pause = env.time.some_millis(100..8_000);
                 self.plan(pause, event, env);
-                self.check(env, |_, it, env| Watch::inspect(it, env))
+                self.check(env, |watch, it, env| watch.inspect(it, env))
             }
         }
     }
@@ -203,12 +213,12 @@ impl Joiner {
         if self.has_validator(env.setup) {
             self.submit_head(env)?;
         }
-        self.check(env, |_, it, env| Watch::inspect(it, env))
+        self.check(env, |watch, it, env| watch.inspect(it, env))
     }
 
     /// The last checks, and the count of what it has done.
     pub(crate) fn finish(&mut self, env: &mut Env<'_>) -> Verdict {
-        self.check(env, |_, it, env| Watch::finish(it, env))?;
+        self.check(env, |watch, it, env| watch.finish(it, env))?;
         self.count_work(env);
         env.time.count("writes", self.disk.changes());
         self.drop_process(env)
@@ -383,7 +393,9 @@ impl Joiner {
         env: &mut Env<'_>,
         check: impl FnOnce(&mut Watch, &Subject<'_>, &mut Env<'_>) -> Verdict,
     ) -> Verdict {
-        let (synced, is_sound) = (self.synced(env.time.now()), self.active_faults.is_sound());
+        let now = env.time.now();
+        let (synced, is_sound) = (self.synced(now), self.active_faults.is_sound());
+        let is_full = self.active_faults.is_full(now) || self.active_faults.is_nearly_full(now);
         if let Some(process) = &self.process
             && let Some(store) = process.store().filter(|_| env.setup.timed.is_none())
         {
@@ -395,6 +407,7 @@ impl Joiner {
                     known: process.engine().chain(),
                     is_sound,
                     may_lose_roots: self.active_faults.may_lose_roots(),
+                    is_full,
                     synced,
                 },
                 env,

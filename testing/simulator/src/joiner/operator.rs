@@ -43,10 +43,9 @@ impl Operator {
             self.synced_ms = self.synced_ms.max(synced.as_ref().map(|header| header.timestamp_ms));
         }
         let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
-        if let Distrust::Equivocated(Equivocation { first, second }) = &distrust {
+        if let Distrust::Equivocated(pair @ Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
-            let are_made = env.chain.has_made(first) && env.chain.has_made(second);
-            promise(4, are_made && are_in_conflict(first, second, env.chain), || {
+            promise(4, are_rivals(pair, env.chain), || {
                 format!("it halts on {} and {}", name(first), name(second))
             })?;
             // Two handovers are two histories, and a person has to choose.
@@ -71,9 +70,12 @@ impl Operator {
 }
 
 /// Whether two headers are a reason to halt. Two of the chain's own never are.
-fn are_in_conflict(first: &TrustedHeader, second: &TrustedHeader, chain: &Chain) -> bool {
+pub(super) fn are_rivals(Equivocation { first, second }: &Equivocation, chain: &Chain) -> bool {
+    let are_made = chain.has_made(first) && chain.has_made(second);
     let is_in_chain = |it: &TrustedHeader| chain.state_of(it).is_some() && !chain.is_replaced(it);
     let may_end_twice =
         first.epoch == second.epoch && (first.is_handover() || second.is_handover());
-    (first.contradicts(second) || may_end_twice) && !(is_in_chain(first) && is_in_chain(second))
+    are_made
+        && (first.contradicts(second) || may_end_twice)
+        && !(is_in_chain(first) && is_in_chain(second))
 }

@@ -29,6 +29,8 @@ pub(super) struct Subject<'a> {
     pub(super) is_sound: bool,
     /// Whether such rot may cost it a root that it has held.
     pub(super) may_lose_roots: bool,
+    /// Whether its disk has little or no room.
+    pub(super) is_full: bool,
     /// The root at which it says that it is synced.
     pub(super) synced: Option<TrustedHeader>,
 }
@@ -43,6 +45,8 @@ pub(super) struct Watch {
     was_complete: bool,
     /// The last root that it has held, unless a fault has destroyed data since.
     confirmed: Option<TrustedHeader>,
+    /// Whether it opened on a full disk, and has held no new root since.
+    may_be_at_mark: bool,
     /// How many writes have healed the store while it held a root.
     writes_in_heals: u64,
 }
@@ -64,10 +68,14 @@ impl Watch {
         (self.durable_bytes, self.undurable_since) = (store.stored_bytes(), None);
         self.latest = store.reader().latest().map(|(header, _)| header);
         self.was_complete = store.head().is_some();
+        self.may_be_at_mark = it.is_full;
         if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
         }
         self.is_not_back(store.base().as_ref(), env)?;
+        if self.latest.is_some() {
+            self.confirmed = self.latest.clone();
+        }
         if !is_sound {
             return Ok(());
         }
@@ -89,6 +97,15 @@ impl Watch {
         promise(3, is_kept, || {
             format!("it is back from {} at {:?}", name(confirmed), base.map(name))
         })
+    }
+
+    /// Promise 1: the newest root that it holds is on its disk.
+    fn is_stored(&self, it: &Subject<'_>, held: &TrustedHeader, env: &Env<'_>) -> Verdict {
+        if self.may_be_at_mark {
+            promises::is_stored_at_mark(it.disk, &env.setup.store, held, env.chain)
+        } else {
+            promises::is_stored(it.disk, &env.setup.store, held.root, env.chain)
+        }
     }
 
     /// Promise 3, in time. Its checkpoints have gone through since `healthy_since`.
@@ -122,7 +139,7 @@ impl Watch {
         it: &Subject<'_>,
         env: &mut Env<'_>,
     ) -> Verdict {
-        let Subject { store, disk, is_sound, .. } = *it;
+        let Subject { store, is_sound, .. } = *it;
         let is_durable = self.note_durability(it);
         if has_written && !is_durable {
             self.undurable_since.get_or_insert(env.time.now());
@@ -134,6 +151,7 @@ impl Watch {
 
         let latest = store.reader().latest().map(|(header, _)| header);
         let before = std::mem::replace(&mut self.latest, latest.clone());
+        self.may_be_at_mark &= before == latest;
         let was_complete = std::mem::replace(&mut self.was_complete, store.head().is_some());
         if has_written && is_sound && env.time.rng().random_ratio(1, 64) {
             promises::is_consistent(store, env.chain)?;
@@ -142,7 +160,7 @@ impl Watch {
         promise(1, is_durable, || "a held root is at risk".into())?;
         if has_written && !self.was_complete {
             if is_sound && self.writes_in_heals.is_multiple_of(16) {
-                promises::is_stored(disk, &env.setup.store, header.root, env.chain)?;
+                self.is_stored(it, &header, env)?;
             }
             self.writes_in_heals += 1;
         }
@@ -161,7 +179,7 @@ impl Watch {
         // A full check takes longer than all else, so most roots get one only by chance.
         let odds = if was_complete { 16 } else { 4 };
         if is_sound && (before.is_none() || env.time.rng().random_ratio(1, odds)) {
-            promises::is_stored(disk, &env.setup.store, header.root, env.chain)?;
+            self.is_stored(it, &header, env)?;
             promises::reads_truly(&store.reader(), &header, env.chain)?;
         }
         Ok(())
@@ -177,7 +195,7 @@ impl Watch {
     }
 
     /// Reads from it as a client or a peer might, and now and then makes a check of its whole state.
-    pub(super) fn inspect(it: &Subject<'_>, env: &mut Env<'_>) -> Verdict {
+    pub(super) fn inspect(&self, it: &Subject<'_>, env: &mut Env<'_>) -> Verdict {
         let (reader, chain, rng) = (it.store.reader(), env.chain, env.time.rng());
         promises::serves_truly(&reader, chain, rng)?;
         if let Some(flat_bytes) = chain.peak_flat_bytes.filter(|_| env.setup.has_tight_disk()) {
@@ -193,22 +211,20 @@ impl Watch {
         match (rng.random_range(0..24), reader.held().choose(rng), reader.latest()) {
             (0, ..) => promises::is_consistent(it.store, chain),
             (1, Some(held), _) => promises::reads_truly(&reader, held, chain),
-            (2, _, Some((latest, _))) if it.is_sound => {
-                promises::is_stored(it.disk, &env.setup.store, latest.root, chain)
-            }
+            (2, _, Some((latest, _))) if it.is_sound => self.is_stored(it, &latest, env),
             _ => Ok(()),
         }
     }
 
     /// The last, full checks.
-    pub(super) fn finish(it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+    pub(super) fn finish(&self, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
         promises::is_consistent(it.store, env.chain)?;
         let (reader, held) = (it.store.reader(), it.store.reader().held());
         for header in held.first().into_iter().chain(held.last()) {
             promises::reads_truly(&reader, header, env.chain)?;
         }
         match held.last().filter(|_| it.is_sound) {
-            Some(latest) => promises::is_stored(it.disk, &env.setup.store, latest.root, env.chain),
+            Some(latest) => self.is_stored(it, latest, env),
             None => Ok(()),
         }
     }
