@@ -22,6 +22,19 @@ To get near it a node would have to know what has changed without asking, which 
 **A second cause** is the limit on what a heal may write while the last root stays readable (`Options::heal_bytes`). That is 64 MiB in a real node, and down to 2 kB in the simulator. A node whose heals pass it is
 syncing for the rest of each, however fresh the root at which it ends. In seed 1000060022357 they end at 5.3 intervals on average, and the node is never synced three times in a row.
 
+**Telling them apart.** Each of these networks was run five times, with other blocks and draws, and then with one thing changed. The figures are the runs that settled.
+
+| seed | as drawn | `heal_bytes` of 64 MiB | four times the rate | a quarter of the round trip | only the first peer | cause |
+|---|--:|--:|--:|--:|--:|---|
+| 1000106008258 | 3 | 1 | 5 | 5 | 2 | the first |
+| 1000106012007 | 1 | 5 | 4 | 5 | 2 | the second |
+| 1000060022357 | 2 | 5 | | | | the second |
+
+In 1000106008258 a pass takes 3.9 s on average and the peer is 0.6 s late, and a root is fresh for 4 s. In 1000106012007 a pass takes 4.9 s of the 11.3 s for which a root is fresh, but may write only 3 kB, and the next begins at once.
+
+So the second cause still is one. Such a heal [leaves the root on the disk](bug-large-heal-costs-the-root.md), but to read that root takes memory to undo the heal, and these two nodes are given 4 and 6 kB for that in all.
+To keep the undo data on the disk would take a new format, and was not tried.
+
 ## Fix
 
 None. These are the mean ages of a root when it had been healed, in intervals, in the first two or three minutes of the seed. Two runs of nearly the same code differ by up to one.
