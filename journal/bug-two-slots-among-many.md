@@ -1,27 +1,46 @@
 # A node with two slots can be slow to find the one honest peer among dozens
 
-Open.
+Open. It now keeps that peer, and mostly finds it in time.
 
 ## How it showed
 
-In seed 1000100000871 two nodes have two slots each. One of 44 peers is honest, and far away. The others lag, answer in part, or use up the node's processor time. After ten minutes both nodes were still syncing.
-They said so, and gave no wrong answer.
+In seed 1000100000871 two nodes have two slots each. One of 44 peers is honest, far away and two roots late. The others lag, answer in part, or use up the node's processor time. After ten minutes both nodes were still syncing.
+They said so, and gave no wrong answer. The seed later came to pass by chance: with other blocks and draws, its network failed 31 times of 40.
 
 ## Cause
 
-A node swaps a peer every few seconds, and draws the next at random. Each of the two had about 220 peers in fifteen minutes. The first never drew the honest one. The second drew it twice, and swapped it out after about 16 s,
-before it had caught up. A node that has been passed over for ten minutes is dialled first, but these nodes are restarted sooner than that, whenever their trust ends.
+**It did not keep the peer.** Beside a peer that late, a node needs peers for a moment before each root, and dials another. The newcomer's header ends the need. A second later the node kept whichever had delivered last,
+and a near peer won that with one reply of a few hundred bytes.
 
-With 50 slots the seed settles in 5 s, and with gossip that costs no processor time in 8 s.
+**It drew at random,** every 6 s, so that no time was sure to be enough.
+
+**What is left.** A round of 44 subnets takes over four minutes, and a restart begins it anew. The far peer can also lose its turn: its dial takes a second, and a peer that dials us can take the slot meanwhile.
+That counts as a failed dial, and the next came five minutes later. To give it another at once would let a gang earn dials by refusing its own members the slot.
 
 ## Fix
 
-None, and none was tried. To dial first whoever has waited longest would find that peer within one round, but a gang that keeps making new identities has always been tried least.
+A follower that dials only one peer keeps the one that it has beside a newcomer for 5 s, or for 10 s if it delivers again. Then the one that delivered last stays, as before.
+
+While a node is behind, subnets take turns: of the first few in its order, it dials one that has waited longest, in whole minutes. A new subnet goes to the back, and a new key changes nothing.
+
+These are the runs of 40 that settled within ten minutes. Without handovers the nodes are not restarted whenever their trust ends, and a late peer has fewer requests.
+
+| | as drawn | without handovers | |
+|---|--:|--:|---|
+| before | 9 | 24 | |
+| turns alone | 9 | | The peer is dropped again. |
+| keep whichever has delivered more since the newcomer came | 18 | | One second shows too little. |
+| dial a dropped peer first when the node falls behind | 35 | | Two of a gang could take turns, and put off every draw. |
+| 10 s for a peer that delivers again | 37 | | With turns as well, the median of 100 runs fell from 154 s to 67 s, and as many failed. |
+| that, and turns | 39 | 22 | The newcomer is given every request at first. |
+| **that, turns, and 5 s in any case** | 40 | 39 | Chosen. |
 
 ## Cost
 
-None.
+A node with two or three slots frees one for an inbound peer up to 10 s later. While a node is behind, the peer that it has just swapped out waits for a whole round, where chance might have brought it back sooner.
 
 ## Test
 
-`known_issue_two_nodes_with_two_slots_find_and_keep_the_one_honest_peer_of_44` in `testing/simulator/src/tests.rs`.
+In `crates/net/src/peer_manager/tests/tenure.rs`: `one_reply_does_not_win_a_newcomer_the_only_dialled_slot_from_a_peer_that_still_delivers`, `a_node_that_is_behind_tries_every_subnet_in_one_round_however_many_keys_a_gang_makes`, and the test after each.
+
+In `testing/simulator/src/tests.rs`: `two_nodes_with_two_slots_find_and_keep_the_one_honest_peer_of_44`, and for what is left `known_issue_two_nodes_with_two_slots_always_have_the_one_honest_peer_within_ten_minutes`.

@@ -5,12 +5,14 @@
 //! fewest of our slots. A peer that disappointed us still counts against its subnet once it is gone,
 //! and a node that we know only by hearsay counts for the subnet that told us of it. Ties are broken at
 //! random among the first few in our [order](crate::order). A gang may have most of the nodes that we
-//! know, but only its share of those.
+//! know, but only its share of those. While we are behind, the subnets among those few take turns, so that
+//! chance cannot pass over the only one that is of use.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_wire::Host;
+use larkspur_wire::{Host, Subnet};
 
 use super::FEW_ROUND_TRIPS;
 use super::bans::Banned;
@@ -37,6 +39,10 @@ const FAIR_TURN: u64 = 4;
 /// Another one in as many goes to a server that has been passed over for this long, bootnodes first. A gang
 /// that is all the first few that we know, and is never found useless, would otherwise get every dial.
 const PASSED_OVER: Duration = Duration::from_secs(600);
+
+/// Subnets that began to wait in the same period of this length have waited equally long, and the draw
+/// decides between them. So a gang cannot arrange its order, and gains little by being heard of first.
+const ROTA_PERIOD: Duration = Duration::from_secs(60);
 
 /// A joiner that has servers in a quarter of its slots dials a node that is not known to hold state
 /// only this often. In a crowd those are other joiners, and each try costs both sides a handshake.
@@ -76,6 +82,46 @@ pub(super) struct DialScheduler {
     dials: u64,
     /// When a node that is not known to hold state may next be dialled, if we have servers enough.
     next_stranger: Duration,
+    rota: Rota,
+}
+
+/// For each subnet, the [period](ROTA_PERIOD) since which it has waited for a dial. A new subnet goes to the back,
+/// and a new key changes nothing. It is empty unless we are behind.
+#[derive(Default)]
+struct Rota(BTreeMap<Subnet, u64>);
+
+impl Rota {
+    fn update(&mut self, round: &Round, candidates: &[Candidate]) {
+        if !round.demand.is_behind() {
+            return self.0.clear();
+        }
+        let hosts = round.table.nodes().filter_map(|(_, node)| node.host());
+        let known: BTreeSet<_> = hosts.map(Host::subnet).collect();
+        self.0.retain(|subnet, _| known.contains(subnet));
+        for subnet in candidates.iter().filter_map(Self::subnet) {
+            self.0.entry(subnet).or_insert(Self::period(round.now));
+        }
+    }
+
+    /// The lowest is the first.
+    fn place(&self, candidate: &Candidate) -> Option<u64> {
+        self.0.get(&Self::subnet(candidate)?).copied()
+    }
+
+    fn on_dialled(&mut self, now: Duration, candidate: &Candidate) {
+        if let Some(place) = Self::subnet(candidate).and_then(|it| self.0.get_mut(&it)) {
+            *place = Self::period(now);
+        }
+    }
+
+    /// Hearsay and nodes that have failed are left out, or others could use up a subnet's turns with them.
+    fn subnet(candidate: &Candidate) -> Option<Subnet> {
+        (!candidate.is_hearsay && candidate.failures == 0).then(|| candidate.sponsor.subnet())
+    }
+
+    fn period(now: Duration) -> u64 {
+        now.as_secs() / ROTA_PERIOD.as_secs()
+    }
 }
 
 impl DialScheduler {
@@ -84,12 +130,12 @@ impl DialScheduler {
         let Round { now, demand, .. } = round;
         let has_servers = demand.needs_peers && round.slots.servers() > demand.max_peers / 4;
         let under_way = reserve_for_dials_under_way(&mut round);
-        let (mut candidates, mut chosen) = (candidates(&round), Vec::new());
+        let (mut candidates, mut chosen) = (candidates(&round, &mut self.rota), Vec::new());
         self.promote_passed_over(&round, &mut candidates);
         while under_way + chosen.len() < MAX_DIALS + RESERVED_DIALS
-            && let Some(Candidate { contact, newcomer, turn, turned_away_at, .. }) =
-                self.pick(demand, &mut candidates)
+            && let Some(candidate) = self.pick(demand, &mut candidates)
         {
+            let Candidate { contact, newcomer, turn, turned_away_at, .. } = candidate;
             let is_paced = has_servers && !newcomer.holds_state;
             let may_use_reserve = newcomer.rank == Rank::Static || turn.subnet == 0;
             let lacks_dial = under_way + chosen.len() >= MAX_DIALS && !may_use_reserve;
@@ -105,6 +151,7 @@ impl DialScheduler {
             if turned_away_at.is_none() {
                 self.dials += 1;
             }
+            self.rota.on_dialled(now, &candidate);
             chosen.push(contact);
             self.promote_passed_over(&round, &mut candidates);
         }
@@ -148,7 +195,7 @@ impl DialScheduler {
 }
 
 /// The nodes that may be dialled, the best last.
-fn candidates(round: &Round) -> Vec<Candidate> {
+fn candidates(round: &Round, rota: &mut Rota) -> Vec<Candidate> {
     // Most rounds find no room, and should not cost more in a large network.
     let has_room = round.slots.has_room_for_any();
     let has_own_slot =
@@ -193,9 +240,12 @@ fn candidates(round: &Round) -> Vec<Candidate> {
     let merit = |it: &Candidate| (it.newcomer.rank, Reverse((it.turn, it.failures, it.is_hearsay)));
     let order = round.table.order();
     candidates.sort_by_cached_key(|it| (merit(it), Reverse(order.place(it.sponsor))));
+    rota.update(round, &candidates);
     for few in candidates.rchunks_mut(FIRST_FEW) {
         // The ticket is the subnet's, or the best of its many would put a crowded one first in every turn.
-        few.sort_by_cached_key(|it| (merit(it), round.draw.ticket(it.sponsor.subnet())));
+        few.sort_by_cached_key(|it| {
+            (merit(it), Reverse(rota.place(it)), round.draw.ticket(it.sponsor.subnet()))
+        });
     }
     candidates
 }

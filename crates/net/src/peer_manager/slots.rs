@@ -12,7 +12,8 @@
 //!   only slot which past service wins, so a gang gains none by leaving and coming back.
 //! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
 //!   exempt. That is all that speed earns, and a synced node takes no notice of it. That exempts only the
-//!   one that delivered last, which may be the only one with new blocks.
+//!   one that delivered last, which may be the only one with new blocks. If it dials only one, a newcomer must
+//!   first stand a trial beside it.
 //! - We dialled it before discovery had seen much of the network, and all such slots are drawn again.
 //!   So is that of a peer that has delivered its quota. Peers that share a subnet are left to the first rule.
 //! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
@@ -42,6 +43,10 @@ const IDLE_TIME: Duration = Duration::from_secs(30);
 /// A peer that has waited for its slot, and uses it, is the last to be rotated out for this long, and then
 /// only for another that has waited.
 const AWAITED_STAY: Duration = Duration::from_secs(60);
+
+/// A newcomer's trial lasts this long if the peer beside it still delivers, and otherwise until it has settled.
+/// It is well under the time between swaps, so inbound peers get the slot back.
+const LONG_TRIAL: Duration = Duration::from_secs(10);
 
 /// One in this many of the inbound slots stays with the peers that have been connected longest.
 const SENIOR_DIVISOR: usize = 4;
@@ -166,6 +171,7 @@ impl PeerSlots {
             slots.protect_the_fastest();
         } else {
             slots.protect_the_last_to_deliver();
+            slots.protect_those_beside_a_newcomer();
             slots.protect_the_inbound_source();
         }
         slots.recount();
@@ -338,7 +344,7 @@ impl PeerSlots {
             (slot.is_protected, slot.rank > Rank::Useless, Reverse(nth), slot.ticket)
         });
         surplus.truncate(surplus.len().saturating_sub(self.demand.dials()));
-        surplus.into_iter().map(|(slot, _)| slot).collect()
+        surplus.into_iter().map(|(slot, _)| slot).filter(|slot| !slot.is_protected).collect()
     }
 
     /// The peer whose turn is over. It is never of a subnet with no more slots than the newcomer's.
@@ -440,6 +446,22 @@ impl PeerSlots {
         let delivered_at = last.connection.delivered_at;
         if dialled.last().is_none_or(|other| other.connection.delivered_at < delivered_at) {
             last.is_protected = true;
+        }
+    }
+
+    /// Protects the useful dialled peers while a later one is on trial, if only one of them can stay. Otherwise one
+    /// reply would win it that slot, and the peer that had it may be hard to find again.
+    fn protect_those_beside_a_newcomer(&mut self) {
+        let is_dialled = |slot: &PeerSlot| !slot.connection.inbound && slot.rank != Rank::Static;
+        let dialled = self.occupied.iter().filter(|slot| is_dialled(slot));
+        let newest = dialled.map(|slot| slot.connection.since).max();
+        let Some(newest) = newest.filter(|_| self.demand.dials() == 1) else { return };
+        for slot in self.occupied.iter_mut().filter(|slot| is_dialled(slot)) {
+            let Connection { since, delivered_at, .. } = slot.connection;
+            let Some(delivered_at) = delivered_at else { continue };
+            let trial = if delivered_at > newest { LONG_TRIAL } else { MIN_STAY };
+            slot.is_protected |=
+                slot.rank == Rank::Useful && since < newest && self.now < newest + trial;
         }
     }
 
