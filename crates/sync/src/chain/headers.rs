@@ -166,7 +166,7 @@ impl Headers {
         self.by_number = self.by_number.split_off(&self.oldest_number());
     }
 
-    pub(super) fn fresh_head(&self, unix_ms: u64) -> Option<&TrustedHeader> {
+    pub(crate) fn fresh_head(&self, unix_ms: u64) -> Option<&TrustedHeader> {
         self.newest().filter(|newest| self.freshness.admits(newest, unix_ms))
     }
 }

@@ -58,6 +58,8 @@ pub(super) struct Follower {
     caught_up: bool,
     /// When a peer last sent state that verified.
     served_at: Option<Duration>,
+    /// The number of the tip that was [left](Self::leave_tip), or zero once the store is complete.
+    left_tip: u64,
     /// Whether it has waited out its patience for a block, and none has come since.
     has_waited_in_vain: bool,
     /// Whether its peers have gone on without offering a block, and none has come since, from them or a validator.
@@ -84,6 +86,7 @@ impl Follower {
             bad_block_after,
             caught_up: false,
             served_at: None,
+            left_tip: 0,
             has_waited_in_vain: false,
             is_without_blocks: false,
             has_left_jam: false,
@@ -101,6 +104,7 @@ impl Follower {
         if head.is_some() {
             self.tip = head.cloned();
             self.healed_to = Some(0);
+            self.left_tip = 0;
         } else {
             self.least_lag = None;
             self.excused_lag = None;
@@ -127,7 +131,14 @@ impl Follower {
         if let (Some(tip), Some(healed_to)) = (&self.tip, self.healed_to)
             && tip.number >= healed_to
         {
-            self.tip = None;
+            self.leave_tip();
+        }
+    }
+
+    /// Gives up a tip from which no blocks make the store complete.
+    fn leave_tip(&mut self) {
+        if let Some(tip) = self.tip.take() {
+            self.left_tip = tip.number;
         }
     }
 
@@ -165,8 +176,13 @@ impl Follower {
         self.served_at = Some(now);
         self.overtaking.on_served();
         if has_lost_records {
-            self.tip = None;
+            self.leave_tip();
         }
+    }
+
+    /// A pivot before this number would undo blocks that have been applied.
+    pub(super) fn left_tip(&self) -> u64 {
+        self.left_tip
     }
 
     /// Whether the blocks that are here may end a heal toward root number `pivot`. While peers serve

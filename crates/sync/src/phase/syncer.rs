@@ -570,10 +570,12 @@ impl Syncer {
     fn sync(&mut self, lowest: u64, complete: bool, context: Context<'_>) {
         let Context { chain, peers, now, .. } = context;
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
+        // While the chain stands still, an earlier root may be all that any peer will ever have.
+        let fresh_head = chain.headers().fresh_head(context.unix_ms).map_or(0, |head| head.number);
         let inputs = PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
-            rolled_to: self.roller.applied_to(),
+            rolled_to: self.roller.applied_to().max(self.follower.left_tip().min(fresh_head)),
             healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
