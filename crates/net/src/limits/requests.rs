@@ -132,6 +132,17 @@ mod tests {
         assert_eq!(seconds(5000, true).await, 78);
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "were read at once")]
+    async fn known_issue_a_host_gains_nothing_by_spreading_its_requests_over_new_connections() {
+        let (cap, start) = (Cap::new(Some(UNEARNED_RATE)), Instant::now());
+        for _ in 0..100 {
+            let meter = cap.meter(Host::of([10, 0, 0, 1].into()));
+            RequestAllowance::new(meter).pay(100_000, 0, false).await;
+        }
+        assert!(start.elapsed().as_secs() >= 60, "10 MB that nothing had earned were read at once");
+    }
+
     fn small_codes(bytes: usize) -> (Vec<B256>, Vec<Bytes>) {
         let code = |n: u16| [&vec![7; bytes - 2][..], &n.to_be_bytes()].concat().into();
         let codes: Vec<Bytes> = (0..1000).map(code).collect();
