@@ -11,6 +11,7 @@ use larkspur_sync::{Now, Phase};
 
 use super::shared::Shared;
 use crate::Reason;
+use crate::source_client::SourceError;
 
 /// A checkpoint does no computing, so one that takes this long is waiting for the disk.
 const STALLED_CHECKPOINT: Duration = Duration::from_secs(4);
@@ -43,6 +44,14 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     if let Some(head) = stale {
         let age = Duration::from_millis(Now::unix_ms().saturating_sub(head.timestamp_ms));
         return Reason::NoFreshRoot { age: Some(age) };
+    }
+    // After a start, only the disk knows how far the source had come.
+    let floor = shared.chain.floor(Now::unix_ms());
+    if let Some(head) =
+        report.head.as_ref().filter(|it| it.is_from_root_source() && it.number < floor)
+    {
+        let behind = SourceError::Behind { now: head.number, before: floor };
+        return Reason::RootSource(format!("it {behind}"));
     }
     match report.progress.phase {
         Phase::Follow if !shared.store.is_checked() => {

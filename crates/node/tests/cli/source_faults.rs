@@ -125,6 +125,7 @@ fn a_source_that_lags_never_takes_the_node_back() {
         });
         it.node.wait_until("the polls", |_| polls.load(SeqCst) > 10);
         assert_eq!(it.balance_at("latest")["error"]["code"], -32002);
+        it.node.wait_until("the true reason", |status| status["reason_code"] == "root_source");
         assert!(it.place.output("verify --datadir data").contains("block 4"));
         it.source.blocks.lock().extend(newer);
         it.node.wait_for_block(4);

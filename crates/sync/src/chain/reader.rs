@@ -184,6 +184,11 @@ impl ChainReader {
     pub fn may_read(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         self.snapshot.read().may_read(header, unix_ms)
     }
+
+    /// The least number that the store may be taken to.
+    pub fn floor(&self, unix_ms: u64) -> u64 {
+        self.snapshot.read().floor(unix_ms)
+    }
 }
 
 #[cfg(test)]
