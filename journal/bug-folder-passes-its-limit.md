@@ -31,10 +31,10 @@ a record's frame and tree alone are larger than a lone leaf. Of eleven such stat
 No format changes.
 
 - A block that does not fit is planned up to four times. Joining branches and repacking may cost the older held roots.
-- Whoever chooses the keys can make a page of up to 2 MiB, where it was 256 KiB. Each lookup in it reads all of it, and each change or proof hashes all of it.
+- Whoever chooses the keys can make a page of up to 2 MiB, where it was 256 KiB. Each lookup or change in it reads all of it, and each proof hashes all of it.
 - With hashed keys, pages of 33 to about 70 leaves of the smallest values are hashed whole for each change.
 
-A change in such a page can take 30 ms, which is [a bug of its own](bug-chosen-keys-make-blocks-slow.md). The time of the others has not been measured.
+A change in such a page takes milliseconds, which is [a bug of its own](bug-chosen-keys-make-blocks-slow.md). The time of the others has not been measured.
 
 ## Test
 

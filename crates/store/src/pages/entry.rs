@@ -127,6 +127,8 @@ pub(super) fn unpack(
         let slots = if kind == Kind::Account { take_bytes(&mut rest)?.len() } else { 0 };
         entries.push(Entry { key, value, slots: Extent::before(rest, end, slots) });
     }
+    #[cfg(test)]
+    super::work::count_decoded(entries.len() - first);
     require(lie_under(path, &entries[first..]))
 }
 

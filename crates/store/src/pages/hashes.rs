@@ -66,12 +66,41 @@ impl<'a> Piece<'a> {
             }
         }
     }
+
+    /// Adds its largest subtrees that are small or have at most `most_bytes` to `outlines`.
+    /// It takes its own small subtrees off the start of `small`.
+    fn outline<'s>(
+        &self,
+        most_bytes: usize,
+        small: &mut &'s [Subtree],
+        outlines: &mut Vec<Outline<'s>>,
+    ) {
+        if self.at.len() <= SMALL_SUBTREE || self.bytes() <= most_bytes {
+            let subtrees;
+            (subtrees, *small) =
+                small.split_at(small.partition_point(|it| self.path.leads_to(&it.path)));
+            outlines.push(Outline { path: self.path, subtrees });
+        } else {
+            for child in self.children() {
+                child.outline(most_bytes, small, outlines);
+            }
+        }
+    }
+
+    /// Its largest subtrees that are small or have at most `most_bytes`, from its `small` ones.
+    pub(super) fn coarse_subtrees(&self, mut small: &[Subtree], most_bytes: usize) -> Vec<Subtree> {
+        let mut outlines = Vec::new();
+        self.outline(most_bytes, &mut small, &mut outlines);
+        let nodes = hash_outlines(&outlines);
+        outlines.iter().zip(nodes).map(|(it, node)| Subtree { path: it.path, node }).collect()
+    }
 }
 
 impl Page {
-    /// For a page that may keep no hashes. A proof would hash its leaves again at each depth.
+    /// For a page that may keep no hashes of small subtrees. A proof would hash its leaves again at each depth.
     pub(crate) fn learn_hashes_if_it_has_none(&mut self) {
-        if self.known().len() <= 1 && self.entries().len() > SMALL_SUBTREE {
+        let is_coarse = std::mem::take(&mut self.is_coarse);
+        if is_coarse || self.known().len() <= 1 && self.entries().len() > SMALL_SUBTREE {
             let subtrees = small_subtrees(&[Piece::whole(self)]).remove(0);
             self.learn(subtrees);
         }
@@ -89,6 +118,8 @@ pub(crate) struct PageHashes {
 
 /// The node at the top of each piece, computed from its leaves.
 pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
+    #[cfg(test)]
+    super::work::count_hashed(pieces.iter().map(|piece| piece.at.len()).sum());
     let mut nodes = Vec::with_capacity(pieces.len());
     let mut leaves = Leaves::default();
     for pieces in pieces.chunks(HASHED_TOGETHER) {
@@ -167,6 +198,8 @@ impl<'a> Outline<'a> {
 /// The node at the top of each outline. The inner nodes of all are hashed a level at a time.
 pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
     let inner = || outlines.iter().filter(|outline| outline.subtrees.len() > 1);
+    #[cfg(test)]
+    super::work::count_hashed(inner().count());
     let mut below = Vec::new();
     for outline in inner() {
         let branch = outline.branch();

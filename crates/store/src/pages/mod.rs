@@ -7,6 +7,7 @@
 mod changes;
 mod entry;
 mod hashes;
+mod large;
 mod overhead;
 mod page;
 mod patch;
@@ -18,7 +19,8 @@ mod stored;
 pub(crate) use self::changes::encode_changes;
 pub(crate) use self::entry::{Entry, pack_slots};
 pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small_subtrees};
-pub(crate) use self::overhead::{Weight, keeps_hashes};
+pub(crate) use self::large::LargePatch;
+pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, put_new_base, read_delta};
@@ -29,3 +31,5 @@ pub(crate) use self::stored::{IndexedPage, Stored};
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod work;

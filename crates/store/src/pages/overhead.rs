@@ -3,9 +3,11 @@
 //! Keys that share long prefixes can put fifteen lone leaves beside each nibble of a path. As pages, and
 //! even as small subtrees, those would take several times their size. So a branch with too many tiny pages
 //! is one page instead, and a page with too many small subtrees keeps none of their hashes.
+//! A [large](super::large) one keeps those of coarser subtrees.
 
-use larkspur_trie::Path;
+use larkspur_trie::{Path, Subtree};
 
+use super::hashes::{PageHashes, Piece};
 use crate::Options;
 
 /// What any page takes: its heading, and its part of the snapshot, the inventories and the reserve.
@@ -25,9 +27,40 @@ pub(crate) fn keeps_hashes<'a>(
     leaf_bytes: usize,
     subtrees: impl Iterator<Item = &'a Path>,
 ) -> bool {
-    let bytes = |subtree: &Path| SUBTREE_BYTES + subtree.depth().div_ceil(2) - path.depth() / 2;
     let eighths = if path.depth() > HASHED_DEPTH { 1 } else { 3 };
-    PAGE_BYTES + subtrees.map(bytes).sum::<usize>() <= leaf_bytes * eighths / 8
+    overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
+}
+
+fn overhead_bytes<'a>(path: &Path, subtrees: impl Iterator<Item = &'a Path>) -> usize {
+    let bytes = |subtree: &Path| SUBTREE_BYTES + subtree.depth().div_ceil(2) - path.depth() / 2;
+    PAGE_BYTES + subtrees.map(bytes).sum::<usize>()
+}
+
+/// The subtrees that the base of `piece` lists.
+///
+/// Coarse ones may take three eighths at any depth. Each 128 KiB of leaves has at most one path with lone leaves
+/// beside it, so in pages of the real size they always fit. And the less of a key is left for that path
+/// inside the page, the less they take: a quarter at nine nibbles, a seventh at thirty.
+pub(crate) fn kept_subtrees(
+    piece: &Piece<'_>,
+    PageHashes { node, subtrees }: PageHashes,
+    options: &Options,
+) -> Vec<Subtree> {
+    let path = piece.path;
+    let bytes = piece.bytes();
+    let mut most_bytes = options.coarse_subtree_bytes();
+    // Above 512 KiB there could be too many branches between the small subtrees, which each change hashes.
+    if bytes <= 4 * most_bytes && keeps_hashes(&path, bytes, subtrees.iter().map(|it| &it.path)) {
+        return subtrees;
+    }
+    while bytes > 2 * most_bytes {
+        let coarse = piece.coarse_subtrees(&subtrees, most_bytes);
+        if overhead_bytes(&path, coarse.iter().map(|it| &it.path)) <= bytes * 3 / 8 {
+            return coarse;
+        }
+        most_bytes *= 2;
+    }
+    vec![Subtree { path, node }]
 }
 
 /// The pages under a branch.
@@ -63,6 +96,16 @@ impl Options {
     /// Whether a page is so small that others have to make up for it: under 1 KiB, or 4 KiB far down.
     pub(crate) fn is_tiny_page(&self, depth: usize, bytes: u64) -> bool {
         bytes < self.page_bytes as u64 / if depth > HASHED_DEPTH { 8 } else { 32 }
+    }
+
+    /// The most that a coarse subtree has: 128 KiB. Only a page of more than twice that has any.
+    fn coarse_subtree_bytes(&self) -> usize {
+        self.page_bytes.max(1) * 4
+    }
+
+    /// The least size of a base with coarse subtrees: 192 KiB, since packing saves at most a quarter.
+    pub(crate) fn least_coarse_base_bytes(&self) -> u64 {
+        self.coarse_subtree_bytes() as u64 * 3 / 2
     }
 
     /// The size above which a page is split whatever that gives: 2 MiB.

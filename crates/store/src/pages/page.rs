@@ -78,11 +78,13 @@ pub(crate) struct Page {
     /// Subtrees whose hashes need not be computed, ascending. Each is right for the present
     /// leaves: whatever changes a leaf forgets the subtrees above it.
     known: Vec<Subtree>,
+    /// Whether its base has hashes of larger subtrees in place of some small ones, which are yet to be learned.
+    pub(super) is_coarse: bool,
 }
 
 impl Page {
     pub(crate) fn empty(kind: Kind, path: Path) -> Self {
-        Self { kind, path, buffer: Vec::new(), entries: Vec::new(), known: Vec::new() }
+        Self::new((kind, path), Vec::new(), Vec::new(), Vec::new())
     }
 
     /// A page of `entries`, whose values are in `buffer`, with the hashes that are `known` of them.
@@ -92,7 +94,7 @@ impl Page {
         entries: Vec<Entry>,
         known: Vec<Subtree>,
     ) -> Self {
-        Self { kind, path, buffer, entries, known }
+        Self { kind, path, buffer, entries, known, is_coarse: false }
     }
 
     /// An account's inline storage, as a page.

@@ -11,7 +11,8 @@
 //! its page: the subtrees that it lists take the place of those of the base that they overlap, and
 //! those that it leaves empty are gone.
 //!
-//! A base that has no room for the hashes of its small subtrees lists only itself, however large it is.
+//! A base that has no room for the hashes of its small subtrees lists only itself. If it is
+//! [large](super::large), it lists coarser subtrees in their place.
 //!
 //! Stores that come from one backup have the same salt, so a checksum does not show whose a record
 //! is. Each record that is read must therefore have the node that the index names, and the
@@ -19,7 +20,9 @@
 
 use std::ops::Range;
 
-use larkspur_trie::{Leaves, Malformed, NodeRef, Path, ProvenSubtree, Subtree, Tree, precedes};
+use larkspur_trie::{
+    Leaves, Malformed, NodeRef, Path, ProvenSubtree, SMALL_SUBTREE, Subtree, Tree, precedes,
+};
 
 use super::changes::apply_changes;
 use super::entry::{TYPICAL_LEAF_BYTES, lie_under, pack_accounts, pack_slots, unpack};
@@ -126,6 +129,14 @@ impl Delta<'_> {
             return Ok(None);
         }
         take_subtree(&mut self.listed, &self.heading).map(Some)
+    }
+
+    fn all_listed(&mut self) -> Result<Vec<Subtree>, Malformed> {
+        let mut listed = Vec::new();
+        while let Some(subtree) = self.next_listed()? {
+            listed.push(subtree);
+        }
+        Ok(listed)
     }
 }
 
@@ -294,6 +305,28 @@ impl RawPage {
         Ok(self.bytes(self.parsed_delta()?.changes))
     }
 
+    /// The subtrees that its delta lists.
+    pub(super) fn listed(&self) -> Result<Vec<Subtree>, Malformed> {
+        self.parsed_delta()?.all_listed()
+    }
+
+    /// Whether its base has a subtree that is not small.
+    pub(crate) fn is_coarse(&self) -> Result<bool, Malformed> {
+        let kind = Heading::take(&mut self.base())?.tree.kind();
+        let mut is_coarse = false;
+        let mut entries = Vec::new();
+        self.for_each_in_base(|subtree, leaves| {
+            // No packed leaf is shorter than 24 bytes of its key.
+            if !is_coarse && leaves.len() > 24 * SMALL_SUBTREE {
+                entries.clear();
+                unpack((kind, &subtree.path), &self.buffer, leaves, &mut entries)?;
+                is_coarse = entries.len() > SMALL_SUBTREE;
+            }
+            Ok(())
+        })?;
+        Ok(is_coarse)
+    }
+
     /// Whether its small subtrees are no longer those of its base.
     pub(crate) fn is_reshaped(&self) -> Result<bool, Malformed> {
         Ok(self.parsed_delta()?.reshapes)
@@ -305,7 +338,7 @@ impl RawPage {
 
     /// Shows `visit` the small subtrees of its base in ascending order, each with where its leaves are.
     #[inline]
-    fn for_each_in_base(
+    pub(super) fn for_each_in_base(
         &self,
         mut visit: impl FnMut(Subtree, Range<usize>) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
@@ -358,22 +391,25 @@ impl RawPage {
             subtrees: Vec::with_capacity(16),
             entries: Vec::with_capacity(leaves),
         };
+        let mut is_coarse = false;
         self.for_each_in_base(|subtree, leaves| {
             base.subtrees.push(subtree);
-            unpack((kind, &subtree.path), &self.buffer, leaves, &mut base.entries)
+            let before = base.entries.len();
+            unpack((kind, &subtree.path), &self.buffer, leaves, &mut base.entries)?;
+            is_coarse |= base.entries.len() - before > SMALL_SUBTREE;
+            Ok(())
         })?;
         let mut delta = self.parsed_delta()?;
-        let mut listed = Vec::new();
-        while let Some(subtree) = delta.next_listed()? {
-            listed.push(subtree);
-        }
+        let listed = delta.all_listed()?;
         let Delta { heading: Heading { path, .. }, reshapes, changes, .. } = delta;
 
         let mut buffer = self.buffer;
         let entries = apply_changes(kind, &mut buffer, &base.entries, changes, &mut |_, _| true)?;
         require(!entries.is_empty() && lie_under(&path, &entries))?;
         let known = overlay(&base.subtrees, &listed, reshapes.then_some(&entries[..]))?;
-        Ok((Page::new((kind, path), buffer, entries, known), base))
+        let mut page = Page::new((kind, path), buffer, entries, known);
+        page.is_coarse = is_coarse;
+        Ok((page, base))
     }
 }
 

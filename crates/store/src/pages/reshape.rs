@@ -39,6 +39,20 @@ impl Base {
         let whole = [Subtree { path: heading.path, node: heading.node }];
         let keeps_no_hashes = self.subtrees.len() == 1 && self.entries.len() > SMALL_SUBTREE;
         let subtrees = if keeps_no_hashes { &whole } else { subtrees };
+        self.put_delta_with(heading, subtrees, records, |out| {
+            let entries = (&self.entries[..], page.entries());
+            encode_changes(page.kind(), page.buffer(), entries, out)
+        })
+    }
+
+    /// Adds a delta that leads from it to a page of `subtrees`, by the changes that `fill` appends.
+    pub(super) fn put_delta_with(
+        &self,
+        heading: &Heading,
+        subtrees: &[Subtree],
+        records: &mut Records,
+        fill: impl FnOnce(&mut Vec<u8>) -> Result<(), Malformed>,
+    ) -> Result<Range<usize>, Malformed> {
         let is_in_base = |subtree: &Subtree| {
             let at = self.subtrees.binary_search_by_key(&subtree.path, |it| it.path);
             at.is_ok_and(|at| self.subtrees[at] == *subtree)
@@ -48,8 +62,7 @@ impl Base {
             !subtrees.iter().map(|it| it.path).eq(self.subtrees.iter().map(|it| it.path));
         let mut encoded = Ok(());
         let record = put_delta(heading, self.tag, reshapes, listed, records, |out| {
-            let entries = (&self.entries[..], page.entries());
-            encoded = encode_changes(page.kind(), page.buffer(), entries, out);
+            encoded = fill(out);
         });
         encoded.map(|()| record)
     }

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Subtree, Tree};
+use larkspur_trie::{Path, Tree};
 use twox_hash::XxHash3_64;
 
 use super::changes::{Changes, Content, PageChange};
@@ -17,8 +17,8 @@ use super::set::Layout;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
-    Base, Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, Weight,
-    encode_changes, keeps_hashes, page_hashes, put_base,
+    Base, Edit, Entry, Heading, LargePatch, Page, PageHashes, Patch, Piece, RawPage, Stored,
+    Weight, encode_changes, kept_subtrees, page_hashes, put_base,
 };
 use crate::{Options, Result};
 
@@ -41,6 +41,8 @@ enum Origin {
     Patched(IndexedPage, Patch),
     /// A page that is decoded whole, and gets a new delta.
     Reshaped(IndexedPage, Base),
+    /// A page with coarse subtrees that is decoded in part, and gets a new delta.
+    Large(IndexedPage, LargePatch),
     /// A page that gets a new base.
     Page,
     /// The same, even if its leaves do not change. It is not split.
@@ -85,6 +87,11 @@ impl Draft {
             (std::mem::take(raw).decode()?, Origin::Rewritten)
         } else if !takes_delta(planner, indexed, target.new_bytes()) {
             (std::mem::take(raw).decode()?, Origin::Page)
+        } else if indexed.stored.base().bytes() >= planner.options.least_coarse_base_bytes()
+            && raw.is_coarse()?
+        {
+            let (page, patch) = LargePatch::decode(raw, target.reaches())?;
+            (page, Origin::Large(*indexed, patch))
         } else if raw.is_reshaped()? {
             let (page, base) = std::mem::take(raw).decode_with_base()?;
             (page, Origin::Reshaped(*indexed, base))
@@ -98,7 +105,10 @@ impl Draft {
     /// Decides, once its accounts' inline storage has been edited too, whether it does get a delta.
     /// A page that was decoded in part is read again if it needs more than a patch.
     pub(super) fn choose_record(&mut self, planner: &Planner<'_>) -> Result<()> {
-        let (Origin::Patched(indexed, _) | Origin::Reshaped(indexed, _)) = self.origin else {
+        let (Origin::Patched(indexed, _)
+        | Origin::Reshaped(indexed, _)
+        | Origin::Large(indexed, _)) = self.origin
+        else {
             return Ok(());
         };
         let mut changes = Vec::new();
@@ -112,6 +122,25 @@ impl Draft {
             Layout::Usual => indexed.stored.base().bytes() as usize / LOST_DIVISOR,
             Layout::Sparing => usize::MAX,
         };
+        if let Origin::Large(_, patch) = &self.origin {
+            let keeps_base = is_small
+                && !patch.is_emptied(&self.page)
+                && patch.lost_bytes(&self.page) <= most_lost_bytes;
+            let moved = patch.moved(&self.page);
+            if keeps_base && moved.is_empty() {
+                return Ok(());
+            }
+            let raw = RawPage::read(planner.log, &indexed)?;
+            let (mut page, origin) = if keeps_base {
+                let (page, patch) = patch.decode_with(&raw, &moved)?;
+                (page, Origin::Large(indexed, patch))
+            } else {
+                (raw.decode()?, Origin::Page)
+            };
+            let before = page.entries().to_vec();
+            page.apply(&changes)?;
+            *self = Self { tree: self.tree, page, origin, before };
+        }
         if let Origin::Patched(_, patch) = &self.origin {
             if is_small && patch.fits(&self.page) && patch.lost_bytes(&self.page) <= most_lost_bytes
             {
@@ -253,6 +282,7 @@ pub(crate) fn write_drafts(
 ) -> Result<()> {
     write_patched(drafts, out)?;
     write_reshaped(drafts, out)?;
+    write_large(drafts, out)?;
     write_bases(drafts, options, out)
 }
 
@@ -312,6 +342,22 @@ fn write_reshaped(drafts: &[Draft], out: &mut Changes) -> Result<()> {
     Ok(())
 }
 
+fn write_large(drafts: &[Draft], out: &mut Changes) -> Result<()> {
+    for Draft { page, origin, before, .. } in drafts {
+        if let Origin::Large(indexed, patch) = origin
+            && let Some(revert) = put_revert(page, before, out)?
+        {
+            let PageHashes { node, subtrees } = patch.rehash(page)?;
+            let IndexedPage { tree, path, stored, .. } = *indexed;
+            let heading = Heading { tree, path, node, base: Some(stored.base()) };
+            let record = patch.put_delta(&heading, page, &subtrees, &mut out.records)?;
+            let content = Content::Page { node, base: heading.base, record };
+            out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
+        }
+    }
+    Ok(())
+}
+
 fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
     let mut pieces = Vec::new();
     let mut owners = Vec::new();
@@ -322,7 +368,7 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
             put_revert(page, before, out)?;
         }
         match origin {
-            Origin::Patched(..) | Origin::Reshaped(..) => continue,
+            Origin::Patched(..) | Origin::Reshaped(..) | Origin::Large(..) => continue,
             Origin::Page if put_revert(page, before, out)?.is_none() => continue,
             Origin::Rewritten | Origin::Moved | Origin::Joined => pieces.push(Piece::whole(page)),
             _ if page.entries().is_empty() => {}
@@ -340,11 +386,9 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
         owners.resize(pieces.len(), (*tree, reverts.then_some(start..out.reverts.len())));
     }
     for ((piece, hashes), (tree, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
-        let PageHashes { node, mut subtrees } = hashes;
+        let node = hashes.node;
         let path = piece.path;
-        if !keeps_hashes(&path, piece.bytes(), subtrees.iter().map(|subtree| &subtree.path)) {
-            subtrees = vec![Subtree { path, node }];
-        }
+        let subtrees = kept_subtrees(piece, hashes, options);
         let heading = Heading { tree, path, node, base: None };
         let record = put_base(&heading, &subtrees, piece, &mut out.records);
         let content = Content::Page { node, base: None, record };

@@ -1,12 +1,16 @@
 //! States whose keys were chosen to take the most room, in pages of the real size.
 
 use alloy_primitives::B256;
+use larkspur_chain::AccountChange;
 use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Options, Store};
-use larkspur_trie::{Span, Tree, verify_range};
+use larkspur_trie::{Span, Tree, shared_nibbles, verify_range};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::crashes::is_log;
 use crate::layout::{change, commit, key};
+use crate::world::in_case;
 
 /// About the flat size of each state.
 const FLAT_BYTES: usize = 6 << 20;
@@ -110,6 +114,96 @@ fn lone_slots_beside_pages_with_as_many_hashes_as_they_may_keep_fit_the_size_lim
     for (depth, depths, full) in [(2, 1, 2_400), (5, 4, 12_000), (58, 58, 60_000)] {
         let path = vec![0; depth];
         assert_fits(&[spread(&path, full), beside(&path, depths)]);
+    }
+}
+
+#[test]
+fn pages_with_as_many_coarse_subtrees_as_they_can_have_fit_the_size_limit() {
+    for (depth, paths) in [(3, 2), (7, 5), (12, 2), (30, 7)] {
+        let mut steps = [beside(&vec![0; depth], depth), Vec::new()];
+        for nibble in 0..paths {
+            let mut path = [0; 60];
+            path[depth] = nibble;
+            steps[1].extend(beside(&path, 59 - depth));
+            steps[1].extend(spread(&path, 3_980));
+        }
+        assert_fits(&steps);
+    }
+}
+
+#[test]
+fn large_pages_give_the_roots_and_proofs_of_small_ones_whatever_is_changed() {
+    for seed in 0..6 {
+        in_case(format!("seed {seed}"), || change_large_pages(seed));
+    }
+}
+
+/// Makes the same changes in two stores, to accounts and to the slots of one. Only the first has large pages.
+fn change_large_pages(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let disk = SimFs::default();
+    let small = || Options { page_bytes: 4_000, ..Options::default() };
+    let twin = SimFs::default().open_store(Options::default()).unwrap();
+    let mut stores = [disk.open_store(small()).unwrap(), twin];
+    let path = vec![0; 24 + 7 * seed as usize];
+    let mut all = [spread(&path, 600), beside(&path[..17], 8), beside(&path, 2)].concat();
+    // Each of these is the last beside a branch, which goes with it.
+    all.extend((17..path.len() - 2).map(|depth| under(&[&path[..depth], &[1]].concat(), 0)));
+    // A page that is there already takes all of a write.
+    for store in &mut stores {
+        commit(store, [change(B256::repeat_byte(0xff), [all[0]], &[1])]);
+    }
+    let mut keys = all.clone();
+    let mut value = vec![1; 32];
+    for round in 0..150 {
+        keys.sort();
+        keys.dedup();
+        let account = |key: &B256| match value.is_empty() {
+            true => AccountChange { state: None, ..change(*key, [], &[]) },
+            false => change(*key, [B256::with_last_byte(round % 3)], &value),
+        };
+        for store in &mut stores {
+            let contract = change(B256::repeat_byte(0xff), keys.clone(), &value);
+            commit(store, keys.iter().map(account).chain([contract]));
+        }
+        assert_eq!(stores[0].root(), stores[1].root(), "round {round}");
+        assert_eq!(stores[0].stored_bytes(), stores[1].stored_bytes(), "round {round}");
+        if round == 0 {
+            let logs = disk.files().into_iter().filter(|path| is_log(path));
+            let records = logs.flat_map(|path| StoreFile::read(&disk, &path).records);
+            assert!(records.filter(|it| it.at.len() > 8 * small().page_bytes).count() >= 2);
+        }
+        if round % 10 == 9 {
+            for tree in [Tree::Accounts, Tree::Storage(B256::repeat_byte(0xff))] {
+                let prove = |store: &Store| store.reader().working().cursor().prove(tree, &keys);
+                assert_eq!(prove(&stores[0]).unwrap(), prove(&stores[1]).unwrap());
+            }
+            stores[0].audit(|_| {}).unwrap();
+        }
+        // With the usual size the same pages are not large, and get the bases and deltas of any other.
+        if seed % 2 == 1 && round % 25 >= 23 {
+            let [first, twin] = stores;
+            drop(first);
+            let options = if round % 25 == 23 { Options::default() } else { small() };
+            stores = [disk.open_store(options).unwrap(), twin];
+        }
+
+        value = if rng.random() { Vec::new() } else { vec![1 + round] };
+        keys.clear();
+        for _ in 0..rng.random_range(1..4) {
+            let among = if rng.random_bool(0.3) { 0 } else { 700 };
+            let mut key = all[rng.random_range(among..all.len())];
+            if rng.random_bool(0.3) {
+                key[rng.random_range(0..32)] ^= 1 << rng.random_range(0..8);
+                all.push(key);
+            }
+            keys.push(key);
+        }
+        if rng.random_bool(0.1) {
+            // All that lie beside one nibble of the path.
+            let depth = path.len() - rng.random_range(1..=3);
+            keys.extend(all.iter().filter(|key| shared_nibbles(key, &B256::ZERO) == depth));
+        }
     }
 }
 
