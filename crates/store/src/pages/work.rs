@@ -175,3 +175,27 @@ fn a_change_above_thousands_of_small_subtrees_takes_no_more_than_in_a_page_of_ha
     }
     Contract::with(&[beside(&[0; 14], 0..14, 15), keys]).assert_changes_are_cheap();
 }
+
+#[test]
+fn a_coarse_subtree_that_loses_its_last_sibling_is_decoded_with_it_and_no_other_is() {
+    let mut steps = [beside(&[0; 7], 0..7, 15), Vec::new()];
+    let path = |nibble| [&[0; 7][..], &[nibble], &[0; 50]].concat();
+    for nibble in 0..5 {
+        // The lone slots are just too many for one subtree with the others.
+        steps[1].extend(spread(&path(nibble), 3_971));
+        steps[1].extend(beside(&path(nibble), 8..40, 15));
+        steps[1].extend(beside(&path(nibble), 50..51, 1));
+    }
+    let mut contract = Contract::with(&steps);
+    for nibble in 0..5 {
+        for value in [&[][..], &[1]] {
+            let before = contract.log_bytes();
+            DECODED_LEAVES.set(0);
+            contract.set(&beside(&path(nibble), 50..51, 1), value);
+            if contract.log_bytes() - before < 192 << 10 {
+                assert!((3_971..=2 * MOST_SLOTS).contains(&DECODED_LEAVES.get()));
+            }
+            contract.assert_is_right();
+        }
+    }
+}
