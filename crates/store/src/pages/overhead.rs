@@ -98,6 +98,11 @@ impl Options {
         bytes < self.page_bytes as u64 / if depth > HASHED_DEPTH { 8 } else { 32 }
     }
 
+    /// The size above which a page is split whatever that gives: 2 MiB.
+    pub(crate) fn largest_page_bytes(&self) -> usize {
+        self.page_bytes * 64
+    }
+
     /// The most that a coarse subtree has: 128 KiB. Only a page of more than twice that has any.
     fn coarse_subtree_bytes(&self) -> usize {
         self.page_bytes.max(1) * 4
@@ -106,10 +111,5 @@ impl Options {
     /// The least size of a base with coarse subtrees: 192 KiB, since packing saves at most a quarter.
     pub(crate) fn least_coarse_base_bytes(&self) -> u64 {
         self.coarse_subtree_bytes() as u64 * 3 / 2
-    }
-
-    /// The size above which a page is split whatever that gives: 2 MiB.
-    pub(crate) fn largest_page_bytes(&self) -> usize {
-        self.page_bytes * 64
     }
 }

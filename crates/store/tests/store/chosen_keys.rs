@@ -138,6 +138,33 @@ fn large_pages_give_the_roots_and_proofs_of_small_ones_whatever_is_changed() {
     }
 }
 
+/// Brings `store` to the head of `source`, by ranges around the accounts and slots with `keys`.
+fn heal([store, source]: &mut [Store; 2], keys: &[B256]) {
+    let contract = B256::repeat_byte(0xff);
+    let around = |key: &B256| Span { first: *key, last: *key | B256::with_last_byte(0xff) };
+    let accounts = keys.iter().chain([&contract]).map(|key| (Tree::Accounts, around(key)));
+    let inline = keys.iter().map(|key| (Tree::Storage(*key), Span::ALL));
+    let slots = keys.iter().map(|key| (Tree::Storage(contract), around(key)));
+    let view = source.reader().working();
+    for (tree, span) in accounts.chain(inline).chain(slots) {
+        let root = match tree.account().map(|key| view.account(&key).unwrap()) {
+            None => source.root(),
+            Some(None) => continue,
+            Some(Some(account)) => account.storage_root,
+        };
+        let mut leaves = larkspur_trie::Leaves::default();
+        let keep = |key: &B256, value: &[u8]| {
+            leaves.push(*key, value);
+            *key < span.last
+        };
+        view.cursor().scan(tree, &span.first, keep).unwrap();
+        let ends = Vec::from_iter([&span.first].into_iter().chain(leaves.keys().last()).copied());
+        let proof = view.cursor().prove(tree, &ends).unwrap();
+        store.write(&verify_range(tree, root, span, leaves, &proof).unwrap()).unwrap();
+    }
+    store.declare(source.head().unwrap()).unwrap();
+}
+
 /// Makes the same changes in two stores, to accounts and to the slots of one. Only the first has large pages.
 fn change_large_pages(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -162,9 +189,14 @@ fn change_large_pages(seed: u64) {
             true => AccountChange { state: None, ..change(*key, [], &[]) },
             false => change(*key, [B256::with_last_byte(round % 3)], &value),
         };
-        for store in &mut stores {
+        let root_before = stores[0].root();
+        let heals = round % 5 == 2;
+        for store in &mut stores[usize::from(heals)..] {
             let contract = change(B256::repeat_byte(0xff), keys.clone(), &value);
             commit(store, keys.iter().map(account).chain([contract]));
+        }
+        if heals {
+            heal(&mut stores, &keys);
         }
         assert_eq!(stores[0].root(), stores[1].root(), "round {round}");
         assert_eq!(stores[0].stored_bytes(), stores[1].stored_bytes(), "round {round}");
@@ -175,8 +207,15 @@ fn change_large_pages(seed: u64) {
         }
         if round % 10 == 9 {
             for tree in [Tree::Accounts, Tree::Storage(B256::repeat_byte(0xff))] {
-                let prove = |store: &Store| store.reader().working().cursor().prove(tree, &keys);
-                assert_eq!(prove(&stores[0]).unwrap(), prove(&stores[1]).unwrap());
+                for root in [stores[0].root(), root_before] {
+                    let [Some(ours), Some(twins)] =
+                        stores.each_ref().map(|it| it.reader().at(&root))
+                    else {
+                        panic!("round {round} has lost a root");
+                    };
+                    let proof = ours.cursor().prove(tree, &keys).unwrap();
+                    assert_eq!(proof, twins.cursor().prove(tree, &keys).unwrap());
+                }
             }
             stores[0].audit(|_| {}).unwrap();
         }
