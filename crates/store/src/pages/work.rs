@@ -2,11 +2,15 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_trie::{EMPTY_CODE, Kind, Leaves, root};
 
+use crate::files::{File, FileSystem, Lock, OsFileSystem};
 use crate::{Options, Store};
 
 /// The slots of the largest page that hashed keys can make.
@@ -48,6 +52,51 @@ fn beside(path: &[u8], depths: impl Iterator<Item = usize>, count: u8) -> Vec<B2
     depths.flat_map(at).collect()
 }
 
+/// The real file system, on which every store has the same salt. That decides when a delta is full.
+struct FixedSalt;
+
+impl FileSystem for FixedSalt {
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        OsFileSystem.create_dir(dir)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        OsFileSystem.list(dir)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        OsFileSystem.sync_dir(dir)
+    }
+
+    fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>> {
+        OsFileSystem.lock(dir, shared)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        OsFileSystem.create(path)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        OsFileSystem.open(path)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        OsFileSystem.rename(from, to)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        OsFileSystem.link(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        OsFileSystem.remove(path)
+    }
+
+    fn random(&self) -> u64 {
+        1
+    }
+}
+
 /// A store with one contract, and the slots that this should have.
 struct Contract {
     store: Store,
@@ -58,7 +107,7 @@ struct Contract {
 impl Contract {
     fn with(steps: &[Vec<B256>]) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), Options::default()).unwrap();
+        let store = Store::open_on(Arc::new(FixedSalt), dir.path(), Options::default()).unwrap();
         let mut contract = Self { store, slots: BTreeMap::new(), dir };
         let header = contract.next_header(contract.store.root());
         contract.store.declare(header).unwrap();
