@@ -27,6 +27,14 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         return reason;
     }
     let report = shared.report.lock();
+    // After a start, only the disk knows how far the source had come.
+    let floor = shared.chain.floor(Now::unix_ms());
+    if let Some(head) =
+        report.head.as_ref().filter(|it| it.is_from_root_source() && it.number < floor)
+    {
+        let behind = SourceError::Behind { now: head.number, before: floor };
+        return Reason::RootSource(format!("it {behind}"));
+    }
     let stale = report.head.as_ref().filter(|head| !shared.is_fresh(head));
     if let Some(reason) = stale.and_then(|head| clock_trouble(shared, head)) {
         return reason;
@@ -44,14 +52,6 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     if let Some(head) = stale {
         let age = Duration::from_millis(Now::unix_ms().saturating_sub(head.timestamp_ms));
         return Reason::NoFreshRoot { age: Some(age) };
-    }
-    // After a start, only the disk knows how far the source had come.
-    let floor = shared.chain.floor(Now::unix_ms());
-    if let Some(head) =
-        report.head.as_ref().filter(|it| it.is_from_root_source() && it.number < floor)
-    {
-        let behind = SourceError::Behind { now: head.number, before: floor };
-        return Reason::RootSource(format!("it {behind}"));
     }
     match report.progress.phase {
         Phase::Follow if !shared.store.is_checked() => {
