@@ -728,3 +728,27 @@ fn a_pinned_state_gives_what_it_has_saved_while_its_source_is_down() {
     let block = pinned.call("eth_getBlockByNumber", json!(["latest", true]));
     assert_eq!(block["result"]["transactions"][0]["hash"], json!(TRANSACTION), "{block}");
 }
+
+#[test]
+fn the_saved_transactions_of_a_block_are_not_given_for_its_rival_that_lists_the_same() {
+    let (it, line) = with_a_transaction();
+    let mined = json!({ "hash": TRANSACTION, "blockHash": B256::repeat_byte(0xa2) });
+    it.source.reply_to("eth_getBlockByHash", json!({ "result": { "transactions": [mined] } }));
+    it.place.output("backup --datadir data --to backup");
+    let whole = || it.place.pin(&line).call("eth_getBlockByNumber", json!(["latest", true]));
+    assert_eq!(whole()["result"]["transactions"], json!([mined]));
+
+    it.source.set_fault(|_, _| None);
+    let mut b2 = block((0xb2, 0xa1, it.root));
+    b2["transactions"] = json!([TRANSACTION]);
+    it.reach_block(b2.clone());
+    let node = it.place.start(&format!(
+        "{RUN} --datadir backup --root-source {} --fresh-intervals 1000",
+        it.source.url
+    ));
+    let latest = || node.call("eth_getBlockByNumber", json!(["latest"]));
+    node.wait_until("B2", |_| latest()["result"]["hash"] == b2["hash"]);
+    node.stop();
+    let answer = whole();
+    assert_eq!(answer["error"]["code"], -32001, "{answer}");
+}

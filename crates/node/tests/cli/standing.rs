@@ -8,20 +8,33 @@ use larkspur_store::{Options, Store};
 use serde_json::json;
 
 use crate::RUN;
-use crate::handovers::write_edited;
-use crate::harness::files;
+use crate::handovers::{extend, write_edited};
+use crate::harness::{Place, files};
 use crate::validating::{KEPT, SUBMIT, make_block, network, set_balance};
+
+/// Leaves the store on its way to a later root.
+fn begin_a_heal(place: &Place) {
+    let mut store = Store::open(place.path("data/state"), Options::default()).unwrap();
+    let later = store.head().unwrap().child(0, B256::ZERO, &[]);
+    let block = Block { codes: vec![Bytes::from([1])], ..Block::default() };
+    store.replay(&[block], TrustedHeader::vouched(later, later.hash())).unwrap();
+    store.close().unwrap();
+}
+
+/// Takes from the store's log all that a node wrote before it was killed.
+fn lose_the_last_run(place: &Place) {
+    let state = place.path("data/state");
+    let is_log = |path: &PathBuf| path.extension() == Some("log".as_ref());
+    std::fs::remove_file(files(&state).into_keys().rfind(is_log).unwrap()).unwrap();
+    Store::repair(&state, Options::default(), || true).unwrap();
+}
 
 #[test]
 fn block_signs_no_number_again_on_a_node_that_was_healing_and_a_restart_goes_on_from_it() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
-    let mut store = Store::open(place.path("data/state"), Options::default()).unwrap();
-    let later = store.head().unwrap().child(0, B256::ZERO, &[]);
-    let block = Block { codes: vec![Bytes::from([1])], ..Block::default() };
-    store.replay(&[block], TrustedHeader::vouched(later, later.hash())).unwrap();
-    store.close().unwrap();
+    begin_a_heal(&place);
 
     place.write("changes.json", "[]");
     place.refuses("block changes.json --datadir data --key a.key", 1, &["was healing", "after 1"]);
@@ -54,14 +67,69 @@ fn no_command_goes_by_an_earlier_block_when_damage_has_cost_a_confirmed_one() {
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 20);
     drop(node);
-    let state = place.path("data/state");
-    let is_log = |path: &PathBuf| path.extension() == Some("log".as_ref());
-    std::fs::remove_file(files(&state).into_keys().rfind(is_log).unwrap()).unwrap();
-    Store::repair(&state, Options::default(), || true).unwrap();
+    lose_the_last_run(&place);
 
     place.refuses("block changes.json --datadir data --key a.key", 1, &["block 2", "confirmed"]);
     place.refuses("backup --datadir data --to copy", 1, &["block 2", "confirmed"]);
     let node = place.start(RUN);
     node.wait_until("block 2", |status| status["number"] == 2);
     assert!(place.output("backup --datadir data --to copy").contains("block 2"));
+}
+
+#[test]
+fn export_gives_no_earlier_state_when_damage_has_cost_a_confirmed_block() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let node = place.start(RUN);
+    set_balance(&place, "data", KEPT, 20);
+    let exported = place.output("export --datadir data");
+    drop(node);
+    lose_the_last_run(&place);
+
+    assert!(place.output("verify --datadir data").contains("block 1"));
+    place.refuses("export --datadir data", 1, &["block 2", "confirmed"]);
+    let node = place.start(RUN);
+    node.wait_until("block 2", |status| status["number"] == 2);
+    assert_eq!(place.output("export --datadir data"), exported);
+}
+
+#[test]
+fn block_takes_no_handover_for_a_restart_and_signs_no_number_again_after_it() {
+    let (place, node) = network();
+    extend(&place, "data", "ab", Some("c"));
+    node.stop();
+    let node = place.start(RUN);
+    make_block(&place, &json!([{ "address": KEPT, "balance": 20 }]), "--key c.key");
+    place.output(SUBMIT);
+    place.output("network current --datadir data --to current.toml");
+    drop(node);
+    lose_the_last_run(&place);
+
+    // A node's settings give the command its network file.
+    let line = "LARKSPUR_NETWORK=current.toml block changes.json --datadir data --key c.key";
+    place.refuses(line, 1, &["block 2", "confirmed"]);
+    std::fs::remove_file(place.path("data/state/submitted")).unwrap();
+    begin_a_heal(&place);
+    place.refuses(line, 1, &["was healing", "after 1"]);
+}
+
+#[test]
+fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let restart = "network restart --network network.toml --datadir data --to network.toml";
+    let flags = "--network network.toml --key a.key --key b.key";
+    place.output(restart);
+    make_block(&place, &json!([{ "address": KEPT, "balance": 20 }]), flags);
+    let node = place.start(RUN);
+    place.output(SUBMIT);
+    drop(node);
+    lose_the_last_run(&place);
+
+    let line = format!("block changes.json --datadir data {flags}");
+    place.refuses(&line, 1, &["block 2", "confirmed"]);
+    place.output(restart);
+    place.output(&line);
 }

@@ -12,7 +12,7 @@ use alloy_primitives::{Address, Bytes};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
 use larkspur::units;
-use larkspur_chain::{MAX_BLOCK_BYTES, MAX_VALIDATORS, SignedHeader, address_of};
+use larkspur_chain::{Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, address_of};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +68,14 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
-        let is_restarted = network.as_ref().is_some_and(|it| it.epoch().parent() == parent.hash());
-        if !is_restarted {
+        let epoch = network.as_ref().map(Network::epoch).unwrap_or_default();
+        if epoch.restarted_from == Some(parent.hash()) {
+            // A restart gives up the blocks that were signed before it, and none of its own.
+            let is_since = |it: &Header| it.handover == epoch.handover || it.epoch > epoch.number;
+            if store.submitted()?.is_some_and(|submitted| is_since(&submitted.header)) {
+                ensure_has_confirmed(store)?;
+            }
+        } else {
             ensure_has_confirmed(store)?;
             ensure!(
                 !store.is_healing_over_base(),

@@ -61,7 +61,7 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
     let mut block = block_json(&header)?;
     if full_transactions && !transaction_hashes(&block).is_empty() {
         let saved = source.extras().map_or(&[][..], |extras| &extras.transactions);
-        if !saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(&block)) {
+        if !are_transactions_of(saved, &block) {
             let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
             let ask = move || with_transactions(&root_source, header.hash(), block);
             return Ok(Answer::PassedOn(Box::new(ask)));
@@ -69,6 +69,13 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
         block.insert("transactions".into(), saved.into());
     }
     Ok(Value::from(block).into())
+}
+
+/// After a reorganisation, another block may list the very same transactions.
+fn are_transactions_of(saved: &[Value], block: &Map<String, Value>) -> bool {
+    let names_it =
+        |it: &Value| it["blockHash"].is_null() || it.get("blockHash") == block.get("hash");
+    saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(block)) && saved.iter().all(names_it)
 }
 
 /// A block that is not held. A receipt that was passed on can name any block of the chain, and null
