@@ -63,6 +63,8 @@ impl Unfinished {
     pub(super) fn take_back_if_unwanted(&mut self, log: &Log, on_damage: OnDamage) -> Result<()> {
         if self.is_unwanted {
             let is_in_last_file = self.pending.first_file == Some(self.start.file);
+            // A file gives up its room only when it is no longer open.
+            self.pending = Pending::default();
             let is_damaged = on_damage == OnDamage::GoOn;
             match log.cut(is_in_last_file, is_damaged) {
                 // Until they are gone the store can be neither opened nor cleaned.

@@ -161,6 +161,17 @@ fn a_wrong_block_is_taken_back_on_a_disk_that_is_full() {
 }
 
 #[test]
+fn the_files_of_a_block_that_is_taken_back_make_room_for_the_rest_of_that_opening() {
+    let story = Story::new();
+    let disk = story.disk.copy();
+    let mut store = story.with_wrong_block(&disk).unwrap();
+    store.take_back().unwrap();
+    drop(store);
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert_eq!(Summary::of(&disk.open_store(options()).unwrap()), story.before);
+}
+
+#[test]
 fn a_disk_that_something_else_has_filled_does_not_make_a_wrong_block_final() {
     let story = Story::new();
     let disk = story.disk.copy();
