@@ -186,7 +186,9 @@ impl Recorder {
     }
 
     fn progress(&self, snap: &SnapSync, is_complete: bool, state_bytes: Option<u64>) -> Progress {
-        let remaining = self.remaining_bytes(snap, state_bytes);
+        // Keys that were chosen to lie close together make a tree seem of any size.
+        let within_whole = |bytes: u64| state_bytes.map_or(bytes, |whole| bytes.min(whole));
+        let remaining = self.remaining_bytes(snap, state_bytes).map(|all| all.map(within_whole));
         let heal = snap.heal();
         let phase = match heal.pivot() {
             Some(_) => Phase::Heal,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{B256, U256, keccak256};
 use larkspur_sync::Reputation;
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
@@ -210,4 +210,23 @@ fn a_heal_that_brings_many_contracts_waits_for_their_debts_to_be_paid() {
     println!("{limited} debts, and {control} without the limit");
     // The answers that are on their way can bring about 800 accounts, however many there are.
     assert!(limited < 1_000 && control > 2_000);
+}
+
+/// The store has more than the peers say, as it may if the state has shrunk.
+#[test]
+fn keys_that_lie_close_together_do_not_make_more_seem_left_than_the_whole_state() {
+    const SAID_BYTES: u64 = 10_000;
+    let slots = (1..=2000).map(|number| (B256::from(U256::from(number)), number)).collect();
+    let chain = Chain::with(|state| state.get_mut(&GIANT).unwrap().slots = slots);
+    let mut joiner = Joiner::with(&chain, 0, |_| {});
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    let state_bytes = Some(SAID_BYTES);
+    joiner.gossip(5, &Gossip::Holding { roots: Some(0..=0), blocks: None, state_bytes });
+    let is_done = |joiner: &Joiner| {
+        let left = joiner.engine.report().progress.remaining_bytes;
+        assert!(left <= state_bytes, "{left:?}");
+        joiner.store().head().is_some()
+    };
+    joiner.run(&chain, |_| true, is_done);
 }
