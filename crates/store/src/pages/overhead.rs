@@ -11,6 +11,9 @@ use crate::Options;
 /// What any page takes: its heading, and its part of the snapshot, the inventories and the reserve.
 const PAGE_BYTES: usize = 300;
 
+/// A store of smaller pages only models the shape of a large one. They are mostly their own headings.
+const MODEL_PAGE_BYTES: usize = 4_000;
+
 /// What a small subtree takes beside its path: its hash, and three lengths.
 const SUBTREE_BYTES: usize = 36;
 
@@ -34,12 +37,14 @@ pub(crate) fn keeps_hashes<'a>(
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Weight {
     pub bytes: u64,
+    pages: u64,
     tiny_pages: u64,
 }
 
 impl Weight {
     pub(crate) fn add_page(&mut self, depth: usize, bytes: u64, options: &Options) {
         self.bytes += bytes;
+        self.pages += 1;
         self.tiny_pages += u64::from(options.is_tiny_page(depth, bytes));
     }
 
@@ -48,14 +53,19 @@ impl Weight {
         self.bytes >= options.page_bytes as u64 * 32
     }
 
-    /// Whether they are to become one page, as they are with less than 4 KiB for each that is tiny.
+    /// Whether they are to become one page, as they are with less than 4 KiB for each that is tiny, or
+    /// with less than 1.5 KiB for each of them all.
     pub(crate) fn must_merge(&self, options: &Options) -> bool {
-        !self.is_heavy(options) && self.bytes < self.tiny_pages * options.page_bytes as u64 / 8
+        let for_tiny_bytes = self.tiny_pages * options.page_bytes as u64 / 8;
+        let for_all_bytes = self.pages * options.least_page_bytes();
+        !self.is_heavy(options) && self.bytes < for_tiny_bytes.max(for_all_bytes)
     }
 
     /// Whether one page may become these. It takes twice as much, so that none goes back and forth.
+    /// For their number it takes only a quarter more, which the sixteen children of a full page always have.
     pub(crate) fn allows_split(&self, options: &Options) -> bool {
-        !Self { bytes: self.bytes / 2, ..*self }.must_merge(options)
+        !Self { bytes: self.bytes / 2, pages: (self.pages * 5).div_ceil(8), ..*self }
+            .must_merge(options)
     }
 }
 
@@ -63,6 +73,25 @@ impl Options {
     /// Whether a page is so small that others have to make up for it: under 1 KiB, or 4 KiB far down.
     pub(crate) fn is_tiny_page(&self, depth: usize, bytes: u64) -> bool {
         bytes < self.page_bytes as u64 / if depth > HASHED_DEPTH { 8 } else { 32 }
+    }
+
+    /// The average size below which the pages of a branch become one: 1.5 KiB. With its delta, a second
+    /// snapshot and the garbage that waits for that, a page can take nearly half as much beside its leaves.
+    pub(crate) fn least_page_bytes(&self) -> u64 {
+        self.page_bytes as u64 * 3 / 64
+    }
+
+    /// The same with pages of at least the usual size.
+    pub(crate) fn with_usual_pages(&self) -> Self {
+        Self { page_bytes: self.page_bytes.max(Self::default().page_bytes), ..self.clone() }
+    }
+
+    /// Whether a state has too many `pages` for its size limit. Small ones cost as much as the usual.
+    pub(crate) fn has_too_many(&self, pages: u64, flat_bytes: u64) -> bool {
+        let least_bytes = pages * Self::default().least_page_bytes();
+        self.can_keep_limit()
+            && self.page_bytes >= MODEL_PAGE_BYTES
+            && least_bytes > flat_bytes + self.slack_bytes / 2
     }
 
     /// The size above which a page is split whatever that gives: 2 MiB.

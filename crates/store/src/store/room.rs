@@ -160,13 +160,17 @@ impl Store {
 
     fn cost_of(&self, blocks: &[impl BlockChanges]) -> Result<Cost> {
         let mut cost = Cost::default();
+        let mut pieces = 0u64;
         self.for_each_portion(blocks, |set| {
             self.plan_pieces(set, |changes| {
                 cost.bytes += changes.records.len() as u64;
+                pieces += 1;
                 cost.added_bytes += changes.added_bytes;
                 cost.merged.extend(changes.merged);
             })
         })?;
+        // Each piece has a commit of its own, and may write the page again in which the one before it ended.
+        cost.bytes += pieces.saturating_sub(1) * self.writer.options().page_bytes as u64;
         Ok(cost)
     }
 

@@ -174,8 +174,10 @@ impl<'a> Top<'a> {
         if census.branches == 0 && (census.children < 2 || is_small) {
             return Some(census.page_bytes);
         }
-        let is_tiny = |bytes| self.options.is_tiny_page(depth + 1, bytes);
-        if !may_merge || !census.least_page_bytes.is_some_and(is_tiny) {
+        let is_too_small = |bytes| {
+            bytes < self.options.least_page_bytes() || self.options.is_tiny_page(depth + 1, bytes)
+        };
+        if !may_merge || !census.least_page_bytes.is_some_and(is_too_small) {
             return None;
         }
         let mut weight = Weight::default();

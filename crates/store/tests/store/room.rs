@@ -485,9 +485,7 @@ fn trees_whose_keys_share_long_prefixes_fit_the_size_limit() {
 
 /// The pages have their real size. The slack is to the state as 128 MiB are to 10 GB.
 #[test]
-#[should_panic(expected = "the folder has passed its size limit")]
-fn known_issue_trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks()
- {
+fn trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks() {
     const TREES: u64 = 500;
     let options = Options { file_bytes: 16_000, slack_bytes: 100_000, ..Options::default() };
     let disk = SimFs::default();
@@ -510,4 +508,84 @@ fn known_issue_trees_that_are_just_too_large_to_merge_keep_within_the_size_limit
             has_more = store.maintain().unwrap();
         }
     }
+}
+
+/// A store with `trees` that have each had `grown` slots, and have `kept` of them left.
+fn shrunken_trees(options: Options, trees: u64, grown: u64, kept: u64) -> (SimFs, Store) {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options).unwrap();
+    for some in Vec::from_iter((0..trees).map(key)).chunks(1_000 / grown as usize) {
+        commit(&mut store, some.iter().map(|tree| change(*tree, (0..grown).map(key), &[1])));
+        commit(&mut store, some.iter().map(|tree| change(*tree, (kept..grown).map(key), &[])));
+    }
+    while store.maintain().unwrap() {}
+    (disk, store)
+}
+
+/// Changes each of `trees` in `rounds` of its slots, and checks the size of the folder at every step.
+fn change_within_limit(disk: &SimFs, store: &mut Store, trees: u64, rounds: u64) {
+    let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
+    for round in 0..rounds {
+        for some in Vec::from_iter((0..trees).map(key)).chunks(20) {
+            commit(store, some.iter().map(|tree| change(*tree, [key(round)], &[2])));
+            let mut has_more = true;
+            while has_more {
+                assert!(disk.used_bytes() <= limit_bytes, "the folder has passed its size limit");
+                has_more = store.maintain().unwrap();
+            }
+        }
+    }
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn trees_of_any_size_keep_within_the_size_limit_under_small_blocks() {
+    // Sixteen pages of the least size, a lone page with many hashes, and the same with smaller pages.
+    let shapes = [(32 << 10, 250, 1_000, 705), (32 << 10, 2_000, 200, 92)];
+    let smaller = [(4_000, 300, 130, 130), (4_000, 2_000, 17, 17), (4_000, 1_000, 70, 48)];
+    [&shapes[..], &smaller].concat().into_par_iter().for_each(
+        |(page_bytes, trees, grown, kept)| {
+            let options = Options {
+                page_bytes,
+                file_bytes: 16_000,
+                slack_bytes: 100_000,
+                ..Options::default()
+            };
+            let (disk, mut store) = shrunken_trees(options, trees, grown, kept);
+            change_within_limit(&disk, &mut store, trees, 8);
+        },
+    );
+}
+
+#[test]
+fn pages_that_were_written_too_small_are_merged_when_they_change() {
+    let smaller = Options { page_bytes: 16 << 10, ..Options::default() };
+    let (disk, store) = shrunken_trees(smaller, 50, 1_000, 500);
+    store.close().unwrap();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    commit(&mut store, (0..50).map(|tree| change(key(tree), [key(0)], &[2])));
+    // A tree that had stayed as it was would have a delta of over 100 bytes.
+    assert!(store.reader().sizes().unwrap().deltas < 50 * 100);
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit() {
+    let options = Options { page_bytes: 4_000, write_bytes: 14_000, ..options() };
+    let mut kept_blocks = 0;
+    for slots in (200..1_000).step_by(50) {
+        let (disk, mut store) = shrunken_trees(options.clone(), 1, 10, 5);
+        let adding = [change(key(1), (0..slots).map(key), &[1])];
+        let (_, mut roomy) = shrunken_trees(Options::default(), 1, 10, 5);
+        commit(&mut roomy, adding.clone());
+        let blocks = [Block { accounts: adding.to_vec(), codes: Vec::new() }];
+        let bytes = slots as usize * 34;
+        if store.make_room_to_keep(&blocks, bytes).unwrap() {
+            kept_blocks += 1;
+            store.try_blocks(&blocks, next_header(&store, roomy.root())).unwrap();
+            let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
+            assert!(disk.used_bytes() + bytes as u64 <= limit_bytes, "with {slots} slots");
+        }
+    }
+    assert!(kept_blocks > 0);
 }
