@@ -1,13 +1,13 @@
 # A state of many small pages can take the folder past its limit
 
-Open.
+Fixed.
 
 ## How it showed
 
 In seed 2000105081364 a validator's node had files of 808,732 bytes, where 805,277 are allowed. Its slack is 142 kB, and that of a real node 128 MiB.
 That was only the moment at which the simulator looked. Three blocks earlier the folder had 917 kB, at the end of a snapshot.
 
-Seed 2000106001796 has pages as small, and 697 kB where 510 are allowed, while a dozen blocks are submitted in a row. That one has not been traced.
+Seed 2000106001796 has pages as small, and 697 kB where 510 are allowed, while a dozen blocks are submitted in a row.
 
 ## Cause
 
@@ -42,29 +42,50 @@ above the 16 KiB at which it is merged. Any keys will do. With pages of the real
 The last run did not finish. It had made half a change for each page, where the second needed one and a half to reach its largest. So the real slack has not been seen to be passed.
 At 1.56 it would be from a flat size of about 2.3 GB on, and the 128 MiB that the advised disk has beyond the limit would be used up from twice that.
 
+**Pages with many hashes** came as near by another way. Trees of one page with 92 slots took 1.501 times their flat size, of which 0.11 were deltas. Repacking began too late, since it counted on
+cleaning the garbage that waits for the next snapshot.
+
+**The second seed** is a submitted block of 84 kB, for a state of 92 kB, that is written in pieces of 16 changes. Each piece was planned against the store as it was before the first. But each has
+a commit, and writes the page again in which the one before it ended. So the block was taken, and wrote 397 kB, of which about 300 were garbage. A real node's pieces have thousands of changes.
+
 ## Fix
 
-None yet. These were tried, and none was kept:
+- The pages under a branch become one if they have less than 1.5 KiB on average, and a page is split only into such as have a quarter more (`pages/overhead.rs`). So sixteen pages are merged at 24 KiB.
+  The average also holds along a path, where chosen keys can put fifteen small pages beside each branch. Hashed keys are split as before.
+- Repacking begins earlier by the size of a snapshot.
+- The plan of a block allows a page for each piece after the first.
+- A store that is set to smaller pages, from 4,000 bytes up, lays them out at the usual size while it has more than its limit can pay for. That changes nothing in a node, whose pages have that size.
 
-| | the seed | 48 MB in real pages, 1.7 MB over |
+The reserve, and all that happens on a full disk, is as it was.
+
+With pages of the real size, a slack of 100 kB and states of 8 MB or more, no folder passed its limit at any step, with 480, 560, 705, 750 or 1,400 slots in each tree, with trees of 92, or with chosen keys. Nor did
+48 MB of the trees of 480. The least room is left by pages of which three eighths are hashes. That was not run at gigabytes.
+
+With pages of 4,000 and 8,000 bytes three states stayed within it too. With 16,000, which no node has, 600 trees that shrank to 360 slots passed it by 26 kB of 2.5 MB while they were added.
+
+These were tried, and not kept:
+
+| | the first seed | real pages |
 |---|---|---|
-| repacking waits while a snapshot is written | fails | the same |
-| the reserve is given up while a snapshot is written | fails | 0.14 MB over |
-| both | fails | 0.14 MB over |
-| no repacking | fails | not run |
-| no reserve at all | passes, but is 49 kB over the store's own count of the limit | not run |
-
-The last two would undo other fixes. The second gains most, but would have to show that a disk which fills during a snapshot can still be cleaned and repaired.
-
-What is left to try is that, together with a reserve that goes by the real size of a snapshot, and with larger least pages: merging at 24 KiB, and a higher size for tiny pages.
-Trees of 720 slots, which are about that large, stayed within the limit. That changes how often pages are split and merged, and [how large chosen keys can make one](bug-chosen-keys-make-blocks-slow.md).
-For the seed, the least size of a page would also have to be a number of bytes, and not a share.
+| repacking waits while a snapshot is written | fails | no gain |
+| the reserve is given up while a snapshot is written | fails | 0.14 MB over in 48 MB, where it was 1.7. A disk that fills just then would have no reserve |
+| a reserve with less to spare, and a snapshot for a quarter of its size in garbage | fails | 1.498, which leaves nothing to spare |
+| no reserve at all | passes | not run, since it would undo another fix |
+| a least size in bytes wherever the slack is small | passes | the same as now, but it leaves few small pages in the tests of a tight disk |
+| small pages give way to usual ones much sooner | passes, and so does the state with pages of 16,000 | the same as now, but with pages of 8,000 a heal gave up the last root sooner |
 
 ## Cost
 
-None.
+No format changes.
+
+- A tree that shrinks is merged at 24 KiB and not at 16. One that goes up and down by a quarter, where it took a half, is split and merged each time.
+- In a store that was written before, a branch of 16 to 24 KiB is merged when it next changes. That change writes all of it, once, also in a heal.
+- Chosen keys have one more way to keep a page from being split. The largest is 2 MiB, as before.
+- A store near its limit repacks more often. Of three such states, none wrote more in all.
+- A block in pieces is reckoned at 32 KiB more for each, so on a nearly full disk it is refused that much sooner.
 
 ## Test
 
-`known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` in `testing/simulator/src/tests.rs`, and with pages of the real size
-`known_issue_trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks` in `crates/store/tests/store/room.rs`.
+`a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` in `testing/simulator/src/tests.rs`. In `crates/store/tests/store/room.rs`:
+`trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks`, `trees_of_any_size_keep_within_the_size_limit_under_small_blocks`,
+`pages_that_were_written_too_small_are_merged_when_they_change` and `a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit`.
