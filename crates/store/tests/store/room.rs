@@ -573,7 +573,7 @@ fn pages_that_were_written_too_small_are_merged_when_they_change() {
 fn a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit() {
     let options = Options { page_bytes: 4_000, write_bytes: 14_000, ..options() };
     let mut kept_blocks = 0;
-    for slots in (200..1_000).step_by(50) {
+    for slots in (200..2_000).step_by(100) {
         let (disk, mut store) = shrunken_trees(options.clone(), 1, 10, 5);
         let adding = [change(key(1), (0..slots).map(key), &[1])];
         let (_, mut roomy) = shrunken_trees(Options::default(), 1, 10, 5);
@@ -582,9 +582,11 @@ fn a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit() {
         let bytes = slots as usize * 34;
         if store.make_room_to_keep(&blocks, bytes).unwrap() {
             kept_blocks += 1;
-            store.try_blocks(&blocks, next_header(&store, roomy.root())).unwrap();
+            let header = next_header(&store, roomy.root());
+            let (_, disks) = disk.record(|| store.try_blocks(&blocks, header).unwrap());
+            let most_bytes = disks.iter().map(SimFs::used_bytes).max().unwrap();
             let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
-            assert!(disk.used_bytes() + bytes as u64 <= limit_bytes, "with {slots} slots");
+            assert!(most_bytes + bytes as u64 <= limit_bytes, "with {slots} slots");
         }
     }
     assert!(kept_blocks > 0);
