@@ -1,6 +1,6 @@
 # A state of many small pages can take the folder past its limit
 
-Fixed.
+Fixed, for pages of the size that a node uses. With [smaller ones](bug-smaller-pages-pass-the-limit.md), as in the first seed below, it is still open.
 
 ## How it showed
 
@@ -54,25 +54,19 @@ a commit, and writes the page again in which the one before it ended. So the blo
   The average also holds along a path, where chosen keys can put fifteen small pages beside each branch. Hashed keys are split as before.
 - Repacking begins earlier by the size of a snapshot.
 - The plan of a block allows a page for each piece after the first.
-- A store that is set to smaller pages, from 4,000 bytes up, lays them out at the usual size while it has more than its limit can pay for. That changes nothing in a node, whose pages have that size.
 
 The reserve, and all that happens on a full disk, is as it was.
 
 With pages of the real size, a slack of 100 kB and states of 8 MB or more, no folder passed its limit at any step, with 480, 560, 705, 750 or 1,400 slots in each tree, with trees of 92, or with chosen keys. Nor did
 48 MB of the trees of 480. The least room is left by pages of which three eighths are hashes. That was not run at gigabytes.
 
-With pages of 4,000 and 8,000 bytes three states stayed within it too. With 16,000, which no node has, 600 trees that shrank to 360 slots passed it by 26 kB of 2.5 MB while they were added.
+The second seed passes. The first still fails, since the least page is still a share of the page size.
 
-These were tried, and not kept:
+These were tried with pages of the real size, and not kept:
 
-| | the first seed | real pages |
-|---|---|---|
-| repacking waits while a snapshot is written | fails | no gain |
-| the reserve is given up while a snapshot is written | fails | 0.14 MB over in 48 MB, where it was 1.7. A disk that fills just then would have no reserve |
-| a reserve with less to spare, and a snapshot for a quarter of its size in garbage | fails | 1.498, which leaves nothing to spare |
-| no reserve at all | passes | not run, since it would undo another fix |
-| a least size in bytes wherever the slack is small | passes | the same as now, but it leaves few small pages in the tests of a tight disk |
-| small pages give way to usual ones much sooner | passes, and so does the state with pages of 16,000 | the same as now, but with pages of 8,000 a heal gave up the last root sooner |
+- Repacking waits while a snapshot is written. That gained nothing.
+- The reserve is given up while a snapshot is written. That was 0.14 MB over in 48 MB, where it had been 1.7, and a disk that fills just then would have no reserve.
+- A reserve with less to spare, and a snapshot for a quarter of its size in garbage. That gave 1.498, which leaves nothing to spare.
 
 ## Cost
 
@@ -80,12 +74,13 @@ No format changes.
 
 - A tree that shrinks is merged at 24 KiB and not at 16. One that goes up and down by a quarter, where it took a half, is split and merged each time.
 - In a store that was written before, a branch of 16 to 24 KiB is merged when it next changes. That change writes all of it, once, also in a heal.
+  Near the limit that can cost held roots. A store of 16 MB with only such branches and a slack of 1 MiB, whose blocks changed nearly all of them, stayed within its limit and gave up three roots more than before.
 - Chosen keys have one more way to keep a page from being split. The largest is 2 MiB, as before.
 - A store near its limit repacks more often. Of three such states, none wrote more in all.
 - A block in pieces is reckoned at 32 KiB more for each, so on a nearly full disk it is refused that much sooner.
 
 ## Test
 
-`a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` in `testing/simulator/src/tests.rs`. In `crates/store/tests/store/room.rs`:
+`submitted_blocks_of_many_pieces_keep_a_node_within_its_size_limit` in `testing/simulator/src/tests.rs`. In `crates/store/tests/store/room.rs`:
 `trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks`, `trees_of_any_size_keep_within_the_size_limit_under_small_blocks`,
 `pages_that_were_written_too_small_are_merged_when_they_change` and `a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit`.

@@ -108,7 +108,7 @@ These are **open**. None gives a wrong answer or loses data.
 | 1000105040603, 1000105203428 | [A heal through a thin link](bug-heal-through-a-thin-link.md). |
 | 1000105118287 | [It left its block for a stale rival](bug-stale-loser-of-the-same-root.md). |
 | 105271678 | [Behind, beside a slow peer](bug-slow-blocks-pass-for-a-jam.md). |
-| 2000105081364 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
+| 2000105081364 | [The folder passed its limit](bug-smaller-pages-pass-the-limit.md). |
 | 105076354 | The check asks for more than the promise: on a full disk the store opens at its mark, and the disk has a later root. The check is unchanged. |
 | 105132828 | The check wants reads while two headers of one number are fresh, which a node must refuse. The check is unchanged. |
 

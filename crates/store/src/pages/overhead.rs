@@ -11,9 +11,6 @@ use crate::Options;
 /// What any page takes: its heading, and its part of the snapshot, the inventories and the reserve.
 const PAGE_BYTES: usize = 300;
 
-/// A store of smaller pages only models the shape of a large one. They are mostly their own headings.
-const MODEL_PAGE_BYTES: usize = 4_000;
-
 /// What a small subtree takes beside its path: its hash, and three lengths.
 const SUBTREE_BYTES: usize = 36;
 
@@ -79,19 +76,6 @@ impl Options {
     /// snapshot and the garbage that waits for that, a page can take nearly half as much beside its leaves.
     pub(crate) fn least_page_bytes(&self) -> u64 {
         self.page_bytes as u64 * 3 / 64
-    }
-
-    /// The same with pages of at least the usual size.
-    pub(crate) fn with_usual_pages(&self) -> Self {
-        Self { page_bytes: self.page_bytes.max(Self::default().page_bytes), ..self.clone() }
-    }
-
-    /// Whether a state has too many `pages` for its size limit. Small ones cost as much as the usual.
-    pub(crate) fn has_too_many(&self, pages: u64, flat_bytes: u64) -> bool {
-        let least_bytes = pages * Self::default().least_page_bytes();
-        self.can_keep_limit()
-            && self.page_bytes >= MODEL_PAGE_BYTES
-            && least_bytes > flat_bytes + self.slack_bytes / 2
     }
 
     /// The size above which a page is split whatever that gives: 2 MiB.

@@ -20,7 +20,7 @@ const EDIT_BYTES: usize = 256;
 
 /// The changes that make `set` true of the store, and the store's state after them.
 pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
-    plan_with(writer.page_options().merge_limit(), usize::MAX, &BTreeSet::new(), writer, set)
+    plan_with(writer.options().merge_limit(), usize::MAX, &BTreeSet::new(), writer, set)
 }
 
 /// The same for a set that can be cut. It fails with [`Error::TooLarge`](crate::Error::TooLarge) as soon as it
@@ -49,9 +49,8 @@ fn plan_piece_with(
     set: &WriteSet<'_>,
 ) -> Result<(Changes, Meta)> {
     let options = writer.options();
-    let merge_limit = writer.page_options().merge_limit();
     let limit_bytes = if set.edits.len() > 2 { options.piece_bytes() } else { usize::MAX };
-    let merge_bytes = if set.layout == Layout::Sparing { 0 } else { merge_limit };
+    let merge_bytes = if set.layout == Layout::Sparing { 0 } else { options.merge_limit() };
     plan_with(merge_bytes, limit_bytes, rewrites, writer, set)
 }
 

@@ -49,7 +49,7 @@ pub(super) struct Planner<'a> {
 impl<'a> Planner<'a> {
     pub(super) fn new(writer: &'a Writer, index: &'a Index, roots: StorageRoots) -> Self {
         Self {
-            options: writer.page_options(),
+            options: writer.options(),
             log: &writer.shared().log,
             index,
             debts: writer.debts(),
@@ -58,7 +58,7 @@ impl<'a> Planner<'a> {
             layout: Layout::Usual,
             rewrites: BTreeSet::new(),
             new_codes: B256Set::default(),
-            merge_bytes: writer.page_options().merge_limit(),
+            merge_bytes: writer.options().merge_limit(),
             merges: BTreeSet::new(),
             limit_bytes: usize::MAX,
             drafted_bytes: AtomicUsize::new(0),

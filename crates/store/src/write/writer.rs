@@ -39,7 +39,6 @@ pub(crate) enum Durability {
 /// The state of a store that only its writing thread changes.
 pub(crate) struct Writer {
     options: Options,
-    with_usual_pages: Options,
     shared: Arc<Shared>,
     meta: Meta,
     /// See [`Commit::previous`].
@@ -76,7 +75,6 @@ impl Writer {
             .any(|(number, file)| number == end.file && file.bytes > end.offset.into());
         let shared = Arc::new(shared);
         Ok(Self {
-            with_usual_pages: options.with_usual_pages(),
             options,
             shared,
             meta,
@@ -94,13 +92,6 @@ impl Writer {
 
     pub(crate) fn options(&self) -> &Options {
         &self.options
-    }
-
-    /// The options by which pages are split and merged now.
-    pub(super) fn page_options(&self) -> &Options {
-        let pages = self.space.entries() - self.space.small_codes();
-        let has_too_many = self.options.has_too_many(pages, self.meta.stored_bytes);
-        if has_too_many { &self.with_usual_pages } else { &self.options }
     }
 
     pub(crate) fn shared(&self) -> &Arc<Shared> {

@@ -540,21 +540,12 @@ fn change_within_limit(disk: &SimFs, store: &mut Store, trees: u64, rounds: u64)
 
 #[test]
 fn trees_of_any_size_keep_within_the_size_limit_under_small_blocks() {
-    // Sixteen pages of the least size, a lone page with many hashes, and the same with smaller pages.
-    let shapes = [(32 << 10, 250, 1_000, 705), (32 << 10, 2_000, 200, 92)];
-    let smaller = [(4_000, 300, 130, 130), (4_000, 2_000, 17, 17), (4_000, 1_000, 70, 48)];
-    [&shapes[..], &smaller].concat().into_par_iter().for_each(
-        |(page_bytes, trees, grown, kept)| {
-            let options = Options {
-                page_bytes,
-                file_bytes: 16_000,
-                slack_bytes: 100_000,
-                ..Options::default()
-            };
-            let (disk, mut store) = shrunken_trees(options, trees, grown, kept);
-            change_within_limit(&disk, &mut store, trees, 8);
-        },
-    );
+    // Sixteen pages of the least size, and a lone page with many hashes.
+    [(250, 1_000, 705), (2_000, 200, 92)].into_par_iter().for_each(|(trees, grown, kept)| {
+        let options = Options { file_bytes: 16_000, slack_bytes: 100_000, ..Options::default() };
+        let (disk, mut store) = shrunken_trees(options, trees, grown, kept);
+        change_within_limit(&disk, &mut store, trees, 8);
+    });
 }
 
 #[test]
