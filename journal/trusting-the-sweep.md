@@ -108,7 +108,7 @@ These are **open**. None gives a wrong answer or loses data.
 | 1000105040603, 1000105203428 | [A heal through a thin link](bug-heal-through-a-thin-link.md). |
 | 1000105118287 | [It left its block for a stale rival](bug-stale-loser-of-the-same-root.md). |
 | 105271678 | [Behind, beside a slow peer](bug-slow-blocks-pass-for-a-jam.md). |
-| 2000105081364 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
+| 2000105081364 | [The folder passed its limit](bug-smaller-pages-pass-the-limit.md). |
 | 105076354 | [The check asked for more than the promise](bug-check-wants-the-mark-at-the-end.md): on a full disk the store opens at its mark, and the disk has a later root. |
 | 105132828 | [The check wanted reads](bug-check-wants-reads-beside-rivals.md) while two headers of one number were fresh, which a node must refuse. |
 
