@@ -21,7 +21,7 @@ Blocks come just often enough for that wait to begin again. The first two seeds 
 - **It goes by the node's own lag,** and not by what the peers with blocks announce. The first try comes when a peer without blocks has been two roots ahead for a second and four root intervals on end.
   On a thin uplink it takes three, and most peers with blocks must say that they are within a root of the head. In a real jam they are not. A node that is gaining by blocks does not try.
 - **Peers that have the blocks which the node waits for do not serve it,** so it takes nothing from the uplinks of a jam.
-- **Its pivot is at most three roots on, and never moves.** If its server stops, the blocks soon get there.
+- **Its pivot is at most three roots on, and never moves.** If its server stops, the blocks soon get there. It is never before a block that the node has confirmed: a node that had lost such blocks at first healed to a root that it could not declare.
 - **A try that gains on the chain is followed by the next at a lag of two.** No claim can fake a finished heal. One that is served and does not gain is followed by a pause, which doubles up to sixteen such waits.
   One that nobody serves writes nothing, and needs no pause.
 
@@ -45,9 +45,13 @@ A node that has got ahead in this way heals whenever it is two roots behind, for
 
 A gang that has most of the blocks, sends them slowly *and* announces roots that are two to four late, looks just like a jam. It can still put the first try off, as it does for a minute in 106055929.
 
+Honest peers whose blocks end up to four roots before the one that the node needs are spared too, since on a thin uplink any offer may look so. If they have no more blocks, a gang can stall a try.
+In 242 drawn runs beside one or two bad peers, the node was stale at some time in 43, and in 60 before this fix. In six it was stale for longer than before, by up to 2.3 roots. All six had such honest peers and two bad ones.
+
 A peer that holds none of the roots two or three after the node's own is not tried.
 
 ## Test
 
 `peers_that_send_their_blocks_slowly_do_not_keep_a_node_behind` in `testing/simulator/src/tests.rs`. In `crates/sync/tests/traps`, `peers_that_send_their_blocks_slowly_do_not_keep_a_node_from_one_that_has_the_head`,
 whose node was up to 14 roots behind and must now stay within three. `a_peer_that_claims_the_head_and_begins_heals_does_not_turn_a_jam_to_healing` guards the real jam.
+`a_try_to_get_ahead_of_slow_blocks_does_not_end_before_a_confirmed_block` guards the floor.

@@ -181,10 +181,11 @@ fn senders_are_behind(head: u64, newest: u64, peers: &Peers) -> bool {
     quantile(roots.collect(), 0.5).flatten() <= Some(newest.saturating_sub(TRAILING_ROOTS))
 }
 
-/// The furthest root within a stride of `head` that one of the `servers` holds.
+/// The furthest root within a stride of `head` that one of the `servers` holds, and that the store may be taken to.
 fn target(head: &TrustedHeader, servers: &[&Peer], chain: &Chain) -> Option<Pivot> {
     let is_held = |number| servers.iter().any(|peer| peer.holdings().has_root(number));
     let numbers = (TRAILING_ROOTS..=STRIDE_ROOTS).filter_map(|it| head.number.checked_add(it));
+    let numbers = numbers.filter(|number| *number >= chain.floor());
     let mut headers = numbers.filter_map(|number| chain.headers().get(number));
     headers.rfind(|it| is_held(it.number) && !chain.is_misdated(it, head)).map(Pivot::of)
 }

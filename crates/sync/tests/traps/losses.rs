@@ -11,7 +11,7 @@ use crate::chain::{Chain, GIANT, SMALL};
 use crate::floor::meet_peer_at;
 use crate::joiner::{Exchange, Joiner, options};
 
-fn log_files(disk: &SimFs) -> Vec<PathBuf> {
+pub(crate) fn log_files(disk: &SimFs) -> Vec<PathBuf> {
     let is_log = |path: &PathBuf| path.extension() == Some("log".as_ref());
     disk.files().into_iter().filter(is_log).collect()
 }
@@ -61,6 +61,15 @@ fn a_new_block_does_not_make_a_node_drop_the_ranges_that_it_is_fetching_after_da
     joiner.finish(&chain);
 }
 
+/// Removes `mark`, and all files of the log but those `kept`.
+pub(crate) fn lose_the_end_of_the_log(joiner: &mut Joiner, kept: &[PathBuf]) {
+    repair_after(joiner, |disk| {
+        let lost = log_files(disk).into_iter().filter(|path| !kept.contains(path));
+        lost.for_each(|path| disk.replace(&path, None));
+        disk.replace(Path::new("/state/mark"), None);
+    });
+}
+
 /// After the loss of `mark` and of all files of the log but those `kept`, it knows of block `confirmed`.
 fn assert_does_not_go_back(
     joiner: &mut Joiner,
@@ -69,11 +78,7 @@ fn assert_does_not_go_back(
     confirmed: u64,
 ) {
     (0..2).for_each(|peer| joiner.disconnect(peer));
-    repair_after(joiner, |disk| {
-        let lost = log_files(disk).into_iter().filter(|path| !kept.contains(path));
-        lost.for_each(|path| disk.replace(&path, None));
-        disk.replace(Path::new("/state/mark"), None);
-    });
+    lose_the_end_of_the_log(joiner, kept);
     assert_eq!(joiner.store().lost_block(), Ok(Some(confirmed)));
     meet_peer_at(joiner, chain, 0);
     assert!(joiner.synced_at().is_none_or(|synced| synced.number >= confirmed));
