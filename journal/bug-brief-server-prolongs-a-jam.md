@@ -9,6 +9,8 @@ answers 12 or 30 requests of each, and falls silent. In 6 of 18 such networks th
 
 It is older than [the short tries](bug-slow-blocks-pass-for-a-jam.md), with which it is 4 of the same 18, and a fifth is four roots behind. A peer that answers four requests of each did not keep a jam from clearing, in four draws.
 
+The peer need not stop. With an honest one that has no blocks beside three of the followers, the last was still 9 to 20 roots behind after 50, in three draws of three, with and without the short tries.
+
 ## Cause
 
 Not fully traced. It seems that the followers which heal from that peer then lack the blocks that their neighbours need, so that [those heal too](bug-trailing-offers-end-the-wait.md), over the thin uplinks.
