@@ -24,7 +24,8 @@ A store that still has its base takes no pivot of that number with another root 
 
 A node on the loser that is in a small heal now waits for a later root, as a complete one does.
 A store that no longer has all of its base still heals to the header that it heard of first, if that has another root. It has no state to keep, and no later root may be on offer.
+That is [not so for a block that it has confirmed](bug-damaged-node-heals-to-a-rival.md).
 
 ## Test
 
-The two tests that use `beside_a_loser` in `crates/sync/tests/traps/floor.rs`.
+The first two tests that use `beside_a_loser` in `crates/sync/tests/traps/floor.rs`.

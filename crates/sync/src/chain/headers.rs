@@ -140,6 +140,15 @@ impl Headers {
         }
     }
 
+    /// Has a signed `header` count as the first for its number, if another is known.
+    pub(super) fn put_first(&mut self, header: &TrustedHeader, unix_ms: u64) {
+        let is_rival = |known: &&TrustedHeader| known.is_signed() && known.hash() != header.hash();
+        if let Some(rival) = self.get(header.number).filter(is_rival).cloned() {
+            self.insert(header.clone());
+            self.insert_signed(rival, unix_ms);
+        }
+    }
+
     /// If `header` is fresh, drops the stale headers above it, from the highest down to the first
     /// fresh one.
     pub(super) fn drop_impossible(&mut self, header: &Header, unix_ms: u64) {

@@ -64,6 +64,11 @@ impl Chain {
             return;
         }
         self.known.standing.confirmed = header.number;
+        // Heals go to known headers, so a rival that was only heard of first must not keep its place.
+        if self.vouched_base().is_some_and(|base| base.hash() == header.hash()) {
+            self.known.headers.put_first(&header, self.known.unix_ms);
+            self.reader.publish(self.known.clone());
+        }
         // The store may have it with another two thirds of the signatures.
         let known = self.headers().get(header.number).map(TrustedHeader::hash);
         if known == Some(header.hash()) && !block.is_empty() {

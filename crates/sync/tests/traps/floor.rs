@@ -276,6 +276,37 @@ fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_hear
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
+/// The same node without its peer, once damage has cost it records. The loser has another root.
+fn damaged_beside_a_loser() -> (Joiner, Chain, TrustedHeader) {
+    let (mut joiner, chain, loser) = beside_a_loser(2);
+    joiner.disconnect(5);
+    let is_damaged = (0..PLACES).any(|place| {
+        joiner.repair_after(|disk| rot(disk, place));
+        joiner.store().has_lost_records()
+    });
+    assert!(is_damaged && joiner.store().base().as_ref() == Some(&chain.headers[1]));
+    (joiner, chain, loser)
+}
+
+#[test]
+fn a_damaged_node_heals_to_its_confirmed_block_though_it_heard_of_another_root_first() {
+    let (mut joiner, mut chain, _) = damaged_beside_a_loser();
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_keeps(&joiner, &chain.headers[1]);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn a_damaged_node_does_not_give_up_its_confirmed_block_for_a_root_that_it_heard_of_first() {
+    let (mut joiner, mut chain, loser) = damaged_beside_a_loser();
+    let winner = std::mem::replace(&mut chain.headers[1], loser);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.store().base(), Some(winner));
+    joiner.disconnect(5);
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
 #[test]
 fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
     let (mut joiner, mut chain) = left_behind();
