@@ -14,7 +14,7 @@ Nothing said `equivocation`, since a block that is not confirmed is not taken in
 
 ## Fix
 
-Only the base comes before its twin (`reached` in `crates/sync/src/phase/syncer.rs`).
+Only the base comes before its twin (`reached` in `crates/sync/src/phase/syncer.rs`). [A restart](bug-unchecked-twin-declared-after-a-restart.md) needed another fix.
 
 ## Cost
 

@@ -4,6 +4,10 @@
 //! cannot hold both, they take the place of the base, and the store cleans between them. Pieces on trial
 //! never do that.
 
+use std::collections::BTreeSet;
+
+use larkspur_chain::TrustedHeader;
+
 use super::{Store, Written};
 use crate::index::Version;
 use crate::meta::Meta;
@@ -120,11 +124,23 @@ impl Store {
         }
     }
 
-    fn write_proven(&mut self, changes: Changes, meta: Meta) -> Result<Written> {
+    fn write_proven(&mut self, changes: Changes, mut meta: Meta) -> Result<Written> {
+        let is_doubted = |tip: &&TrustedHeader| self.doubted_tip == Some(tip.hash());
+        if meta.replayed.as_ref().filter(is_doubted).is_some_and(|tip| tip.root == meta.root)
+            && self.leaves_no_debt(&changes)
+        {
+            meta.replayed = None;
+        }
         let is_bulk = changes.records.len() >= self.writer.options().bulk_bytes();
         let durability = if is_bulk { Durability::LaterInBulk } else { Durability::Later };
         self.heal_bytes += changes.bytes();
         self.write_unchecked(changes, meta, durability, false)
+    }
+
+    fn leaves_no_debt(&self, changes: &Changes) -> bool {
+        let changed = BTreeSet::from_iter(changes.debts.iter().map(|it| &it.account));
+        changes.debts.iter().all(|it| it.debt.is_none())
+            && self.debts().all(|(account, _)| changed.contains(account))
     }
 
     /// With `is_large` it stands for blocks that one checked write would have applied, had it fitted. It

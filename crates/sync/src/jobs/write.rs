@@ -23,6 +23,8 @@ pub(crate) enum Change {
     Healed(Vec<HealedSpan>),
     /// Nothing changes, but every debt is compared with its account, and reported again.
     ReadDebts,
+    /// Nothing changes yet. See [`Store::doubt_tip`].
+    DoubtTip,
     /// The store is complete at this header's root, which is to be made durable and held.
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
@@ -122,6 +124,7 @@ impl Write {
             Change::Proven(_)
             | Change::Healed(_)
             | Change::ReadDebts
+            | Change::DoubtTip
             | Change::Declare(_)
             | Change::Confirmed(..) => 0,
         }
@@ -135,6 +138,11 @@ impl Write {
             Change::ReadDebts => {
                 store.check_debts()?;
                 Outcome::Stored(all_debts(store))
+            }
+            Change::DoubtTip => {
+                store.doubt_tip();
+                let (root, stored_bytes) = (store.root(), store.stored_bytes());
+                Outcome::Stored(Written { root, debts: Vec::new(), stored_bytes, durable: false })
             }
             Change::Declare(header) => {
                 store.declare(header.clone())?;

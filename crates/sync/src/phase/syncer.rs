@@ -97,6 +97,8 @@ pub(crate) struct Syncer {
     readiness: Readiness,
     /// When ranges and healing last made the store complete.
     declared_at: Option<Duration>,
+    /// The hash of the last tip that the store was told to doubt.
+    doubted_tip: Option<B256>,
     outbox: Outbox,
 }
 
@@ -135,6 +137,7 @@ impl Syncer {
             held,
             healed_since: None,
             declared_at: None,
+            doubted_tip: None,
             freshness: Freshness(config.max_age()),
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
@@ -587,6 +590,7 @@ impl Syncer {
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
         }
+        self.doubt_tip(chain, now);
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
         let heal_lead = rolling.is_none().then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
@@ -602,6 +606,20 @@ impl Syncer {
                 (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
                 (tip, _) => self.fetcher.want_after(tip, chain),
             }
+        }
+    }
+
+    /// Tells the store if another header's heal is about to bring the root that its unchecked tip claims.
+    fn doubt_tip(&mut self, chain: &Chain, now: Duration) {
+        let is_unchecked = |tip: &&TrustedHeader| !self.held.has_base && self.base() != Some(tip);
+        let Some(tip) = self.follower.tip().filter(is_unchecked) else { return };
+        let hash = Some(tip.hash());
+        if self.snap.pivot().is_some_and(|pivot| pivot.root == tip.root)
+            && chain.headers().get(tip.number).map(TrustedHeader::hash) != hash
+            && self.doubted_tip != hash
+        {
+            self.doubted_tip = hash;
+            self.write(NewWrite { change: Change::DoubtTip, bytes: 0, pivot: None }, now);
         }
     }
 

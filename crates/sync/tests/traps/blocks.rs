@@ -247,6 +247,30 @@ fn a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root() {
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
+#[test]
+fn a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root() {
+    let (mut joiner, mut chain) = restarted_without_its_root();
+    let block = Block::default().encode();
+    let wrong = chain.sign(chain.headers[1].with_block(&block));
+    assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
+    joiner.disk_stalled = true;
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    for _ in 0..1_000 {
+        if !joiner.store().is_complete_at(chain.headers[1].root) {
+            joiner.turn(&chain, |_| true);
+            joiner.do_one_disk_job(&chain);
+        }
+    }
+    assert!(joiner.store().is_complete_at(chain.headers[1].root));
+    joiner.store().reader().checkpoint().unwrap();
+    joiner.disk_stalled = false;
+    joiner.crash();
+    joiner.turn(&chain, |_| true);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
 /// Answers as a peer that has the blocks up to `last`, and no root.
 fn serve_only_blocks(chain: &Chain, last: usize, exchange: &mut Exchange) -> bool {
     let Request::GetBlocks { first, count, bytes } = exchange.request else { return false };
