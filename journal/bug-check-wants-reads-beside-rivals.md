@@ -16,6 +16,9 @@ so it refused reads until neither was, as it [promises to](../docs/design/promis
 A follower may be unready if it names two rivals that the validators did sign, both were fresh when it was last synced, and one still is. Its store must keep as near to the head as ever meanwhile.
 It stays a follower, so it must be synced again at the first block at which neither is fresh.
 
+**Checked by a second person.** The old check was wrong, since it demanded reads that the promise forbids. With a refusal planted that lasts a quarter too long, this seed fails the new check at 8.5 s.
+The check looks once a block, so it can excuse a refusal that began up to one root after the older header went stale. Neither check caught that plant in 210 random seeds, nor one that takes stale headers for rivals in 99.
+
 ## Cost
 
 None.

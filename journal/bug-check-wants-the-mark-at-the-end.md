@@ -17,6 +17,10 @@ The check is the same, except from an opening on a full disk until the next new 
 
 One check is stricter. A root that an opening holds now counts as held, so that no later opening may go back from it. Before, only a root that was reached while running did.
 
+**Checked by a second person.** The old check was wrong: nobody had been told of 29, and the promise allows a later complete root. The new one excuses only a held root that is at the mark, and a step back
+from a held root is refused as before. Three bugs were planted in the store. A mark that lags by one sync failed 30 seeds of 91, the same under both checks. An opening at the mark that removes
+the mark, or the last log file, failed this seed at the very moment that is now excused. A fourth, an opening that ends at the mark although it has room, was caught by neither check in 217 seeds.
+
 ## Cost
 
 None.

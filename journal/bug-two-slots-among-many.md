@@ -21,7 +21,7 @@ That counts as a failed dial, and the next came five minutes later. To give it a
 
 A follower that dials only one peer keeps the one that it has beside a newcomer for 5 s, or for 10 s if it delivers again. Then the one that delivered last stays, as before.
 
-While a node is behind, subnets take turns: of the first few in its order, it dials one that has waited longest, in whole minutes. A new subnet goes to the back, and a new key changes nothing.
+While a node with at most three slots is behind, and knows at most 96 subnets, those take turns: it dials one that has waited longest, in whole minutes. A new subnet goes to the back, and a new key changes nothing.
 
 These are the runs of 40 that settled within ten minutes. Without handovers the nodes are not restarted whenever their trust ends, and a late peer has fewer requests.
 
@@ -34,13 +34,25 @@ These are the runs of 40 that settled within ten minutes. Without handovers the 
 | 10 s for a peer that delivers again | 37 | | With turns as well, the median of 100 runs fell from 154 s to 67 s, and as many failed. |
 | that, and turns | 39 | 22 | The newcomer is given every request at first. |
 | **that, turns, and 5 s in any case** | 40 | 39 | Chosen. |
+| the same without turns | 37 | 39 | Seed 1000040002322, of [another bug](bug-slow-dials-throw-each-other-out.md), then fails. Not traced. |
+
+**Turns were at first for every node,** and a second person broke that. A gang that is heard of a minute before the honest subnets got every dial until each of its own had had one.
+These are the seconds until the first honest dial, as medians of nine runs of the peer manager. The first and the third row now use the draw, and so does any node with over three slots.
+
+| slots | gang | honest | the draw | turns | |
+|--:|--:|--:|--:|--:|---|
+| 50 | 900 | 50 | 42 | 738 | |
+| 2 | 90 | 5 | 84 | 534 | This is left. |
+| 2 | 900 | 50 | 41 | over 2,400 | Each of the gang is found useless, and the next moves up. |
 
 ## Cost
 
-A node with two or three slots frees one for an inbound peer up to 10 s later. While a node is behind, the peer that it has just swapped out waits for a whole round, where chance might have brought it back sooner.
+A node with two or three slots frees one for an inbound peer up to 10 s later, and never while it needs peers every 2 s.
+While it is behind, the peer that it has just swapped out waits for a whole round, of up to ten minutes, where chance might have brought it back sooner. So does a subnet that it hears of late.
 
 ## Test
 
 In `crates/net/src/peer_manager/tests/tenure.rs`: `one_reply_does_not_win_a_newcomer_the_only_dialled_slot_from_a_peer_that_still_delivers`, `a_node_that_is_behind_tries_every_subnet_in_one_round_however_many_keys_a_gang_makes`, and the test after each.
+`a_gang_that_is_heard_of_first_does_not_get_all_the_dials_of_a_node_that_is_behind` has the limits of the turns.
 
 In `testing/simulator/src/tests.rs`: `two_nodes_with_two_slots_find_and_keep_the_one_honest_peer_of_44`, and for what is left `known_issue_two_nodes_with_two_slots_always_have_the_one_honest_peer_within_ten_minutes`.

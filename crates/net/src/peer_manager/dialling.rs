@@ -5,8 +5,8 @@
 //! fewest of our slots. A peer that disappointed us still counts against its subnet once it is gone,
 //! and a node that we know only by hearsay counts for the subnet that told us of it. Ties are broken at
 //! random among the first few in our [order](crate::order). A gang may have most of the nodes that we
-//! know, but only its share of those. While we are behind, the subnets among those few take turns, so that
-//! chance cannot pass over the only one that is of use.
+//! know, but only its share of those. While a node with very few slots is behind in a small network, the
+//! subnets take turns, so that chance cannot pass over the only one that is of use.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,8 +41,12 @@ const FAIR_TURN: u64 = 4;
 const PASSED_OVER: Duration = Duration::from_secs(600);
 
 /// Subnets that began to wait in the same period of this length have waited equally long, and the draw
-/// decides between them. So a gang cannot arrange its order, and gains little by being heard of first.
+/// decides between them. So a gang cannot arrange its order.
 const ROTA_PERIOD: Duration = Duration::from_secs(60);
+
+/// Subnets take turns only at a node with at most this many slots, which knows no more than the first few.
+/// A gang that is heard of first has a whole round to itself, and elsewhere the draw does better.
+const ROTA_SLOTS: usize = 3;
 
 /// A joiner that has servers in a quarter of its slots dials a node that is not known to hold state
 /// only this often. In a crowd those are other joiners, and each try costs both sides a handshake.
@@ -92,11 +96,14 @@ struct Rota(BTreeMap<Subnet, u64>);
 
 impl Rota {
     fn update(&mut self, round: &Round, candidates: &[Candidate]) {
-        if !round.demand.is_behind() {
+        if !round.demand.is_behind() || round.demand.max_peers > ROTA_SLOTS {
             return self.0.clear();
         }
         let hosts = round.table.nodes().filter_map(|(_, node)| node.host());
         let known: BTreeSet<_> = hosts.map(Host::subnet).collect();
+        if known.len() > FIRST_FEW {
+            return self.0.clear();
+        }
         self.0.retain(|subnet, _| known.contains(subnet));
         for subnet in candidates.iter().filter_map(Self::subnet) {
             self.0.entry(subnet).or_insert(Self::period(round.now));
