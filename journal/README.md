@@ -184,19 +184,20 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
+- [Beside lagging peers, the blocks before a misdated handover are fetched again](bug-blocks-before-a-handover-fetched-again.md)
+- [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
 - [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
-- [One peer can make a node stale for a moment if its blocks are four roots late](bug-false-heal-on-later-blocks.md)
+- [One peer can make a node stale if its blocks are five roots late](bug-false-heal-on-later-blocks.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
-- [A state of many small pages can take the folder past its limit](bug-folder-passes-a-tiny-slack.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
 - [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [The loss of the snapshot and of both inventories costs the root](bug-index-and-inventories-lost.md)
-- [Laggards' blocks can keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
+- [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
-- [Where no honest peer has blocks, peers that send theirs slowly can keep a node behind](bug-slow-blocks-pass-for-a-jam.md)
+- [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 
 ### Fixed
@@ -222,12 +223,16 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
 - [A block of many changes took memory on top of `--memory`](bug-block-passes-memory.md)
 - [A small block of chosen keys had every page written again](bug-block-rewrites-every-page.md)
+- [With a network file, `block` signed a number again, and `export` went by an earlier block](bug-block-signed-again-under-a-network-file.md)
 - [A block that did not fit undid every heal, as long as it was submitted again](bug-block-without-room-undoes-heals.md)
 - [A log that could not be written froze the node and its signals](bug-blocked-log.md)
 - [A node that was away threw out the fresh blocks before a misdated handover](bug-blocks-before-a-misdated-handover.md)
 - [A flood could leave addresses blocked in discovery until a restart](bug-blocks-that-never-end.md)
 - [A node could stop dialling its bootnodes](bug-bootnode-forgotten.md)
 - [A read error between two failed writes cost both copies of the validators](bug-both-copies-of-the-validators-torn.md)
+- [The simulator wanted reads while two headers of one number were fresh](bug-check-wants-reads-beside-rivals.md)
+- [The simulator took a later root on the disk for a step back](bug-check-wants-the-mark-at-the-end.md)
+- [Chosen keys made a joiner say that the state would not fit its disk](bug-chosen-keys-seem-endless.md)
 - [A clock that had been ahead left a node stuck after it was set](bug-clock-was-ahead.md)
 - [A closed store was reported as empty](bug-closed-store-seems-empty.md)
 - [A node whose UDP port alone was closed was not warned](bug-closed-udp-port.md)
@@ -243,7 +248,9 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A crash shortened the trust by up to a 64th of its period](bug-crash-shortens-trust.md)
 - [A trial that was taken back on a full disk left the store damaged](bug-cut-leaves-the-mark-ahead.md)
 - [A network file with a damaged handover was taken, and a misdated one was dropped from it](bug-damaged-handover-in-the-file.md)
+- [A damaged node could heal only to the rival of its confirmed block](bug-damaged-node-heals-to-a-rival.md)
 - [A damaged node called a right block wrong, and confirmed a wrong one](bug-damaged-node-judges-blocks.md)
+- [A damaged store healed back to a stale root, and fetched its blocks again](bug-damaged-store-heals-backward.md)
 - [`--datadir` was overruled, and a command talked to another node](bug-datadir-overruled.md)
 - [A node whose IPv6 route led nowhere could not query a bootnode that had both families](bug-dead-ipv6-route.md)
 - [Records that led nowhere were dialled for ever](bug-dead-records-dialled-for-ever.md)
@@ -275,6 +282,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The layout of a destroyed tree could make the flat size drift](bug-flat-size-drifts.md)
 - [One host kept a synced node unready with requests](bug-flood-of-requests.md)
 - [A resumed download without blocks could go back to its first pivot](bug-floor-stays-at-the-first-pivot.md)
+- [A state of many small pages can take the folder past its limit](bug-folder-passes-a-tiny-slack.md)
 - [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
 - [A flood of UDP from forged addresses hid the network from a new node](bug-forged-flood-hides-the-network.md)
 - [A node that was started without its root source denied every transaction](bug-forgotten-source-denies-transactions.md)
@@ -297,6 +305,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A heal was not cut into pieces](bug-heal-in-one-write.md)
 - [A node that gets no blocks stayed syncing if its heals were slow beside the chain](bug-heal-needs-time.md)
 - [A node with many far peers on thin links healed each root too late](bug-heal-outlasts-freshness-among-many-peers.md)
+- [A heal took a node from its confirmed block to another of that number, which it had only heard of first](bug-heal-to-a-stale-rival.md)
 - [After refusing a block, a node healed back and erased a confirmed one](bug-heals-back-after-a-refusal.md)
 - [A node that had lost its handovers erased the blocks after them](bug-heals-back-without-handovers.md)
 - [A new validator could not join with a current network file](bug-heir-cannot-join.md)
@@ -319,6 +328,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
 - [Damage to the last commit cost a root whose pages were all sound](bug-last-commit-costs-the-root.md)
 - [One bad peer could keep a node on late blocks, beside a peer that had the head](bug-late-blocks-hold-a-node-back.md)
+- [Laggards' blocks could keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One peer that served each pivot late kept a node from ever being synced](bug-late-peer-keeps-every-pivot.md)
 - [A valid network file could not join from peers that began with later ones](bug-later-file-strands-a-joiner.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
@@ -334,6 +344,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Mending kept a failed trial, and gave up a sound base](bug-mending-over-provisional-writes.md)
 - [A small block that merged many branches took far more memory than a write may](bug-merges-pass-the-memory.md)
 - [A restarted node confirmed a misdated block, and then undid it](bug-misdated-block-undone.md)
+- [One bad sector cost its neighbours too](bug-neighbours-of-a-bad-sector.md)
 - [Nodes of one subnet shut each other out of being dialled back](bug-neighbours-refused-a-dial-back.md)
 - [A chain whose network id is not its chain id could not be joined](bug-network-id.md)
 - [A network with time to spare did not come back from an outage](bug-network-stays-behind.md)
@@ -391,6 +402,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A restarted node took its own saved block for the network's head](bug-saved-block-taken-for-news.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
 - [Nodes that were cut off together forgot all other peers](bug-saved-peers-forgotten.md)
+- [A pinned block was given with the transactions of its rival](bug-saved-transactions-of-a-rival.md)
 - [A repair's search for deleted pages could take minutes](bug-search-takes-minutes.md)
 - [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
 - [One bad sector brought a deleted page back, and cost a sound root](bug-sector-under-a-clear.md)
@@ -400,14 +412,17 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A sketch from an earlier opening made an honest peer a liar](bug-sketch-of-an-earlier-opening.md)
 - [Under a root source one skipped block dropped every held root](bug-skip-drops-window.md)
 - [After a repair, a stray slot kept a store from ever being complete](bug-slot-that-no-heal-removes.md)
+- [Where no honest peer has blocks, peers that send theirs slowly could keep a node behind](bug-slow-blocks-pass-for-a-jam.md)
 - [A network file from just before a handover cost a node with a slow clock its confirmed blocks](bug-slow-clock-costs-a-handover.md)
 - [Far peers threw each other out a second after they had come](bug-slow-dials-throw-each-other-out.md)
 - [A busy network came back from an outage only just, or not in time](bug-slow-recovery.md)
 - [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)
+- [A joiner that asked for very small codes was read as slowly as a flood](bug-small-codes-pass-for-a-flood.md)
 - [Five commands did not do what the documents say](bug-small-faults-of-commands.md)
 - [A snapshot could not be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
+- [After a start, a node blamed its peers for a root source that was behind](bug-source-behind-after-a-start.md)
 - [A source that came back during a call had its wrong answer passed on](bug-source-changes-during-a-call.md)
 - [A root source that fell back to block 0 wiped the store](bug-source-falls-back.md)
 - [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
@@ -419,6 +434,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Sybils that kept asking could keep a joiner out of a server for good](bug-sybils-that-keep-asking.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](bug-synced-at-an-ancestor.md)
 - [After two mendings a node said `synced` with a contract's storage gone](bug-synced-without-storage.md)
+- [The files of a block that was taken back kept their room, and a full disk did not open](bug-taken-back-files-kept-their-room.md)
 - [Taking writes back on a full disk damaged the store](bug-taking-back-on-a-full-disk.md)
 - [Thin uplinks were taken for quick ones, and a quick one for thin](bug-thin-uplinks-misjudged.md)
 - [A flipped bit in a header brought back a torn write, and cost a sound root](bug-torn-write-comes-back.md)
@@ -431,6 +447,8 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
 - [A block with a wrong root stayed for good in a node whose heal had replaced its root](bug-unchecked-block-stays.md)
 - [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](bug-unchecked-blocks-take-room.md)
+- [A node was synced at a block that nothing had checked, since it claimed the right root](bug-unchecked-twin-declared.md)
+- [A restart at the end of a heal declared a block that nothing had checked](bug-unchecked-twin-declared-after-a-restart.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
 - [A full disk served a block, and held it back after a power cut](bug-unsynced-mark-on-a-full-disk.md)
