@@ -14,12 +14,14 @@ The replay did not make the store complete, so it gave up its tip. So does any s
 ## Fix
 
 The tip's number stays as the least for a pivot, as the last block of a download that was rolled forward does (`left_tip` in `crates/sync/src/phase/follower.rs`).
-It counts only while the head is fresh, and only up to that head. While the chain stands still, an earlier root may be all that any peer will ever have.
+It counts only while the head is fresh, and is not before that tip. While the chain stands still, an earlier root may be all that any peer will ever have.
+
+At first, a head before the tip took its place as the least. Once the chain had gone back, as a restarted network does, that moved with every root, and peers that lagged by one were of no use.
 
 ## Cost
 
-Such a node waits beside peers that are behind its blocks, where it used to mend its damage from them.
+Such a node waits beside peers that are behind its blocks, where it used to mend its damage from them. If the chain stops, it waits until the head is stale.
 
 ## Test
 
-`a_damaged_store_does_not_heal_back_to_a_stale_root_from_before_its_blocks` in `testing/simulator/src/tests.rs`.
+`a_damaged_store_does_not_heal_back_to_a_stale_root_from_before_its_blocks` in `testing/simulator/src/tests.rs`, and the three tests that begin with `a_node_that_has_lost_records` in `crates/sync/tests/traps/floor.rs`.

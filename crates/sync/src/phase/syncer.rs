@@ -572,10 +572,12 @@ impl Syncer {
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
         // While the chain stands still, an earlier root may be all that any peer will ever have.
         let fresh_head = chain.headers().fresh_head(context.unix_ms).map_or(0, |head| head.number);
+        // A chain that has gone back leaves no floor. One at its head would move with every root.
+        let left_tip = Some(self.follower.left_tip()).filter(|tip| *tip <= fresh_head).unwrap_or(0);
         let inputs = PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
-            rolled_to: self.roller.applied_to().max(self.follower.left_tip().min(fresh_head)),
+            rolled_to: self.roller.applied_to().max(left_tip),
             healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),

@@ -276,6 +276,63 @@ fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_hear
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
+/// A node that has lost records at block 0, has replayed blocks 1 to 3, which are fresh, and has then been served
+/// a little of root 4.
+fn damaged_and_served_after_its_blocks() -> (Joiner, Chain) {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[100_000; 4]);
+    (joiner.unix_ms, chain.offers_blocks) = (100_000, true);
+    let is_damaged = (0..PLACES).any(|place| {
+        joiner.repair_after(|disk| rot(disk, place));
+        joiner.store().has_lost_records()
+    });
+    assert!(is_damaged);
+    let last = chain.headers.pop().unwrap();
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=3), state_bytes: None });
+    joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+
+    joiner.gossip(5, &Gossip::Headers(vec![last.signed().clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: Some(4..=4), blocks: None, state_bytes: None });
+    chain.headers.push(last);
+    chain.offers_blocks = false;
+    joiner.run(&chain, |_| true, |joiner| joiner.answered.iter().any(Exchange::is_nodes));
+    joiner.disconnect(5);
+    (joiner, chain)
+}
+
+#[test]
+fn a_node_that_has_lost_records_does_not_heal_back_to_before_the_blocks_that_it_has_replayed() {
+    let (mut joiner, mut chain) = damaged_and_served_after_its_blocks();
+    meet_peer_at(&mut joiner, &mut chain, 2);
+    assert_eq!(joiner.store().head(), None);
+    meet_peer_at(&mut joiner, &mut chain, 3);
+    assert_keeps(&joiner, &chain.headers[3]);
+}
+
+/// Its validator can make the next block only once it has the state.
+#[test]
+fn a_node_that_has_lost_records_heals_back_once_the_chain_stands_still_and_takes_the_next_block() {
+    let (mut joiner, mut chain) = damaged_and_served_after_its_blocks();
+    meet_peer_at(&mut joiner, &mut chain, 2);
+    joiner.unix_ms = 200_000;
+    joiner.run_for(&chain, A_WHILE, |_| true);
+    assert_keeps(&joiner, &chain.headers[3]);
+    assert_eq!(submit_real(&mut joiner, &chain, 4), Ok(()));
+}
+
+#[test]
+fn a_node_that_has_lost_records_heals_from_a_lagging_peer_once_the_chain_has_gone_back() {
+    let (mut joiner, mut chain) = damaged_and_served_after_its_blocks();
+    date(&mut chain, &[200_000; 2]);
+    joiner.unix_ms = 200_000;
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_keeps(&joiner, &chain.headers[1]);
+}
+
 #[test]
 fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
     let (mut joiner, mut chain) = left_behind();
