@@ -133,3 +133,52 @@ fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart
     place.output(restart);
     place.output(&line);
 }
+
+#[test]
+fn a_restart_gives_up_a_lost_block_however_many_handovers_were_lost_with_it() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let node = place.start(RUN);
+    set_balance(&place, "data", KEPT, 20);
+    extend(&place, "data", "ab", Some("c"));
+    extend(&place, "data", "c", Some("d"));
+    extend(&place, "data", "d", None);
+    drop(node);
+    lose_the_last_run(&place);
+    assert!(place.output("verify --datadir data").contains("block 1"));
+
+    let heir = place.output("key new e.key");
+    let restart = "network restart --network network.toml --datadir data --to network.toml";
+    place.output(&format!("{restart} --validator {heir}"));
+    make_block(&place, &json!([]), "--network network.toml --key e.key");
+    let node = place.start(RUN);
+    place.output(SUBMIT);
+    node.wait_for_block(2);
+}
+
+#[test]
+fn a_lost_block_is_not_missed_once_the_node_has_followed_a_restart_that_gave_it_up() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    place.output("backup --datadir data --to other");
+    let node = place.start(RUN);
+    set_balance(&place, "data", KEPT, 20);
+    set_balance(&place, "data", KEPT, 30);
+    drop(node);
+    lose_the_last_run(&place);
+
+    place.output("network restart --network network.toml --datadir other --to network.toml");
+    let first = "block changes.json --network network.toml --datadir other --key a.key --key b.key";
+    place.write("block.json", &place.output(first));
+    let other = place.start(&format!("{RUN} --datadir other"));
+    place.output("submit block.json --datadir other");
+    let node = place.start(&format!("{RUN} --peer {}", other.enode()));
+    node.wait_for_block(2);
+
+    assert_eq!(place.output("export --datadir data"), place.output("export --datadir other"));
+    assert!(place.output("backup --datadir data --to copy").contains("block 2"));
+    set_balance(&place, "data", KEPT, 40);
+    other.wait_for_block(3);
+}

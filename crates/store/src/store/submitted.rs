@@ -51,9 +51,14 @@ impl Store {
     }
 
     /// The number of a confirmed block that is later than the base, as only damage can bring about.
+    /// It is not missed once the base is of a chain that has gone on without it.
     pub fn lost_block(&self) -> Result<Option<u64>> {
-        let number = self.submitted()?.map(|submitted| submitted.header.number);
-        Ok(number.filter(|number| self.base().is_some_and(|base| base.number < *number)))
+        let Some((Submitted { header, .. }, base)) = self.submitted()?.zip(self.base()) else {
+            return Ok(None);
+        };
+        let may_follow = header.handover == base.handover || header.epoch > base.epoch;
+        let is_given_up = !may_follow && header.timestamp_ms <= base.timestamp_ms;
+        Ok((base.number < header.number && !is_given_up).then_some(header.number))
     }
 
     /// Gives the block up if `header` is to replace the base, and not to follow it.

@@ -161,13 +161,22 @@ fn current(Current { node, output }: &Current) -> Result<()> {
 
 fn restart(Restart { network, source, mut validators, output }: Restart) -> Result<()> {
     let network = read(&network)?;
-    let last = source.with(|store| store.head().context("the node holds no complete root"))?;
+    let (last, submitted) = source.with(|store| {
+        Ok((store.head().context("the node holds no complete root")?, store.submitted()?))
+    })?;
     network.check_chain(&last).context("the node's newest block is not this network's")?;
     if validators.is_empty() {
         validators = in_office_after(&last, &network, &source)
             .context("cannot tell who the validators are; name them with --validator")?;
     }
-    let network = network.restarted(&last, validators, UNIX_EPOCH.elapsed()?.as_millis() as u64);
+    let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let mut network = network.restarted(&last, validators, now_ms);
+    // `block` takes a lost block of a later epoch for one that was signed since the restart.
+    if let Some(lost) = submitted.filter(|it| it.header.number > last.number)
+        && let Some(epoch) = &mut network.epoch
+    {
+        epoch.number = epoch.number.max(lost.header.epoch.saturating_add(1));
+    }
     let text = network.to_toml();
     parse(&text)?;
     output.write(&text)?;
