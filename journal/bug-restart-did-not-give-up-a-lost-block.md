@@ -21,12 +21,10 @@ Damage took a node back from its confirmed blocks to block 1, and the network wa
 1. `network restart` gives the new epoch a number above the lost block's.
 2. A block is not missed if its epoch shows that it cannot follow the base, and the base is dated no earlier. Without the dates, damage that took a node back to a block of a rehearsal would go unnoticed.
 
-A restart file that was written from another node's store does not know of the lost epochs. If two or more handovers were lost, the commands then still refuse this node,
-until it has the lost block's number or has confirmed another block.
-
 ## Cost
 
-None.
+A restart file that was written from another node's store does not know of the lost epochs. If two or more handovers were lost, the commands then still refuse this node,
+until it has the lost block's number or has confirmed another block.
 
 ## Test
 
