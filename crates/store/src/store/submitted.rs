@@ -12,12 +12,12 @@ use crate::files::{Folder, Name};
 use crate::meta::digest;
 use crate::{Error, Result};
 
-/// A block that has been confirmed to a validator.
+/// A block that has been confirmed to a validator, or has won against one that had.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
 pub struct Submitted {
     /// Its header, as it was trusted under the network file of that time.
     pub header: TrustedHeader,
-    /// The encoded block, or nothing if the disk had no room for it.
+    /// The encoded block, or nothing if the disk had no room for it or the node has healed to it.
     pub block: Bytes,
 }
 
@@ -56,15 +56,29 @@ impl Store {
         Ok(number.filter(|number| self.base().is_some_and(|base| base.number < *number)))
     }
 
-    /// Gives the block up if `header` is to replace the base, and not to follow it.
-    pub(super) fn forget_submitted_if_replaced(&self, header: &TrustedHeader) -> Result<()> {
+    /// Gives the block up if `header` is to replace the base, and not to follow it. If the two have one
+    /// parent, a block before them stays, and the result says whether one of their number has gone.
+    pub(super) fn forget_submitted_if_replaced(&self, header: &TrustedHeader) -> Result<bool> {
         let is_replaced =
-            |base: TrustedHeader| header.number <= base.number && header.hash() != base.hash();
-        if self.base().is_some_and(is_replaced) && self.folder().open(Name::Submitted)?.is_some() {
+            |base: &TrustedHeader| header.number <= base.number && header.hash() != base.hash();
+        let Some(base) = self.base().filter(is_replaced) else { return Ok(false) };
+        let is_rival = header.is_signed() && header.parent == base.parent;
+        let number = if is_rival { self.submitted()?.map(|it| it.header.number) } else { None };
+        let is_before_both = number.is_some_and(|number| number < header.number);
+        if !is_before_both && self.folder().open(Name::Submitted)?.is_some() {
             self.folder().remove(Name::Submitted)?;
             self.folder().sync()?;
         }
-        Ok(())
+        Ok(number == Some(header.number))
+    }
+
+    /// Keeps `winner` in place of a block that has lost to it, if there is room. The blocks before that one
+    /// are still confirmed.
+    pub(super) fn save_winner(&self, winner: TrustedHeader) -> Result<()> {
+        match self.write_submitted(&Submitted { header: winner, block: Bytes::new() }) {
+            Err(Error::Full) => Ok(()),
+            written => written,
+        }
     }
 
     pub(super) fn folder(&self) -> &Folder {

@@ -72,10 +72,17 @@ impl Chain {
         self.confirmed = Some((header, block));
     }
 
-    /// Whether `header` is that of the newest such block, or is before it.
+    /// Whether `header` is that of the newest such block, or is before it. A header that was saved
+    /// without its block does not count.
     pub(crate) fn has_confirmed(&self, header: &TrustedHeader) -> bool {
+        let last = self.confirmed.as_ref().filter(|(_, block)| !block.is_empty());
+        self.has_confirmed_after(header)
+            || last.is_some_and(|(last, _)| last.hash() == header.hash())
+    }
+
+    /// Whether `header` is before the newest such block.
+    pub(crate) fn has_confirmed_after(&self, header: &TrustedHeader) -> bool {
         header.number < self.known.standing.confirmed
-            || self.confirmed.as_ref().is_some_and(|(last, _)| last.hash() == header.hash())
     }
 
     /// Judges the base again, since more is known of the validators.

@@ -32,7 +32,12 @@ pub(crate) enum Change {
     /// The blocks after the tip of a store that a heal left unfinished, and the header of the last.
     Replay(Vec<SavedBlock>, TrustedHeader),
     /// A validator's block. It is all or nothing, if the store has its base.
-    Submitted(Bytes, TrustedHeader),
+    Submitted {
+        block: Bytes,
+        header: TrustedHeader,
+        /// Whether no later one has been confirmed. Damage may have taken the store back behind that.
+        is_newest: bool,
+    },
     /// A validator's block that the store already has. It is only saved.
     Confirmed(Bytes, TrustedHeader),
 }
@@ -108,7 +113,7 @@ pub(crate) enum Outcome {
 impl Write {
     /// Whether it applies a validator's block.
     pub fn is_submitted(&self) -> bool {
-        matches!(self.0, Change::Submitted(..) | Change::Confirmed(..))
+        matches!(self.0, Change::Submitted { .. } | Change::Confirmed(..))
     }
 
     /// The size of the blocks that it applies.
@@ -118,7 +123,7 @@ impl Write {
                 blocks.iter().map(|it| it.block.len()).sum()
             }
             Change::RollForward(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
-            Change::Submitted(block, _) => block.len(),
+            Change::Submitted { block, .. } => block.len(),
             Change::Proven(_)
             | Change::Healed(_)
             | Change::ReadDebts
@@ -149,7 +154,9 @@ impl Write {
             }
             Change::Replay(blocks, header) => follow(&blocks, header, store, replay_over_heal)?,
             Change::Blocks(blocks, header) => follow(&blocks, header, store, apply)?,
-            Change::Submitted(block, header) => submit(block, header, store)?,
+            Change::Submitted { block, header, is_newest } => {
+                submit(block, header, is_newest, store)?
+            }
             Change::Confirmed(block, header) => {
                 store.save_submitted(&Submitted { header, block })?;
                 Outcome::Saved
@@ -285,7 +292,12 @@ fn declare_if_complete(
 }
 
 /// Applies a validator's block, and keeps it for peers if it is right.
-fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+fn submit(
+    block: Bytes,
+    header: TrustedHeader,
+    is_newest: bool,
+    store: &mut Store,
+) -> Result<Outcome> {
     let blocks = decode(std::slice::from_ref(&block));
     if store.has_base() && !store.make_room_to_keep(&blocks, block.len())? {
         return refuse_for_room(store);
@@ -294,7 +306,9 @@ fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outc
     drop(blocks);
     if is_base(&header, store) {
         let saved = SavedBlock { signed: header.signed().clone(), block: block.clone() };
-        store.save_submitted(&Submitted { header, block })?;
+        if is_newest {
+            store.save_submitted(&Submitted { header, block })?;
+        }
         save_applied(&saved, store)?;
     }
     Ok(outcome)

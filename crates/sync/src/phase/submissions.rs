@@ -254,8 +254,13 @@ impl Submissions {
             }
         }
         let Submission { block, header, .. } = self.writing.as_ref()?;
-        let change = if is_applied { Change::Confirmed } else { Change::Submitted };
-        Some((change(block.clone(), header.clone()), header.clone()))
+        let change = if is_applied {
+            Change::Confirmed(block.clone(), header.clone())
+        } else {
+            let is_newest = !chain.has_confirmed_after(header);
+            Change::Submitted { block: block.clone(), header: header.clone(), is_newest }
+        };
+        Some((change, header.clone()))
     }
 
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.

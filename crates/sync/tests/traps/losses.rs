@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use larkspur_chain::Header;
 use larkspur_simfs::{Holds, SimFs, StoreFile};
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Request};
@@ -114,4 +115,60 @@ fn a_block_that_was_confirmed_on_a_disk_with_no_room_for_it_is_not_forgotten_wit
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     joiner.disk.set_capacity(None);
     assert_does_not_go_back(&mut joiner, &mut chain, &kept, 1);
+}
+
+#[test]
+fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_again() {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.crash();
+    let kept = log_files(&joiner.disk);
+    (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 3);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    assert_eq!(joiner.store().lost_block(), Ok(Some(3)));
+
+    joiner.disconnect(5);
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.synced_at(), None);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[3]));
+}
+
+/// A node that has confirmed the blocks up to `confirmed`, has had a block 2, and has left that for another.
+/// With it come the files of the log from before block 1.
+fn past_a_loser(confirmed: usize) -> (Joiner, Chain, Vec<PathBuf>) {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.crash();
+    let kept = log_files(&joiner.disk);
+    (1..=confirmed).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let winner = chain.sign(Header { timestamp_ms: 100_000, ..*chain.headers[2] });
+    for (unix_ms, header) in [(0, chain.headers[2].clone()), (100_000, winner)] {
+        (joiner.unix_ms, chain.headers[2]) = (unix_ms, header);
+        meet_peer_at(&mut joiner, &mut chain, 2);
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
+        joiner.disconnect(5);
+    }
+    (joiner, chain, kept)
+}
+
+#[test]
+fn a_confirmed_block_is_not_forgotten_when_a_later_one_loses_to_another_of_its_number() {
+    let (mut joiner, mut chain, kept) = past_a_loser(1);
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 1);
+}
+
+#[test]
+fn a_confirmed_number_is_not_forgotten_when_its_block_loses_to_another() {
+    let (mut joiner, mut chain, kept) = past_a_loser(2);
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 2);
+}
+
+#[test]
+fn a_winner_that_is_confirmed_only_after_a_restart_is_saved_with_its_block() {
+    let (mut joiner, chain, _) = past_a_loser(2);
+    joiner.crash();
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    assert_eq!(joiner.store().submitted().unwrap().unwrap().block, chain.blocks[2]);
 }
