@@ -16,7 +16,7 @@ Pivots are taken from the known headers, and the loser stayed the known one for 
 ## Fix
 
 When the base is confirmed, it counts as the first header of its number, as it does after a restart (`put_first` in `crates/sync/src/chain/headers.rs`).
-A rival still takes its place if only that is fresh, or if the next header names it.
+A rival still takes its place if only that is fresh, or if the next header is known by then and names it.
 
 ## Cost
 

@@ -12,7 +12,7 @@ Blocks were replayed over the heal and confirmed unchecked, as provisional write
 
 ## Fix
 
-A submitted block is tried over the heal. If that does not give its root, the heal is taken back and the block is applied to the base. After a heal that was too large to stay provisional, blocks are still replayed, but get "not confirmed yet" until one gives its root. If one of those turns out to be of another chain, the node asks for the block after its base again. `block` refuses a node that was healing toward a later block. See [where a store stands](where-a-store-stands.md).
+The heal is taken back, and a submitted block is applied to the base. At first it was tried over the heal, which [could hide a wrong one](bug-block-confirmed-for-a-heals-work.md). After a heal that was too large to stay provisional, blocks are still replayed, but get "not confirmed yet" until one gives its root. If one of those turns out to be of another chain, the node asks for the block after its base again. `block` refuses a node that was healing toward a later block. See [where a store stands](where-a-store-stands.md).
 
 ## Cost
 

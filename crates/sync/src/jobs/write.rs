@@ -61,8 +61,8 @@ pub(crate) struct Held {
     pub has_lost_records: bool,
     /// See [`Store::has_unchecked_block`].
     pub has_unchecked_block: bool,
-    /// The number of its [tip](Store::tip).
-    pub tip: Option<u64>,
+    /// See [`Store::tip`].
+    pub tip: Option<TrustedHeader>,
     /// See [`Store::next_block`].
     pub next_block: Option<NextBlock>,
 }
@@ -78,7 +78,7 @@ impl Held {
             has_base: store.has_base(),
             has_lost_records: store.has_lost_records(),
             has_unchecked_block: store.has_unchecked_block(),
-            tip: store.tip().map(|tip| tip.number),
+            tip: store.tip(),
             next_block: store.next_block(),
         }
     }
@@ -100,8 +100,8 @@ pub(crate) enum Outcome {
     /// Blocks that cannot be checked first do not fit on the disk beside the state before them. The store is still
     /// complete at this header.
     NoRoom(TrustedHeader),
-    /// Blocks were written and did not get to their header's root. The store is opened again, which takes
-    /// back all that is provisional. Unless they are known to be wrong, a heal under them or the room is the cause.
+    /// Blocks did not get to their header's root. The store is opened again, which takes back all that
+    /// is provisional. Unless they are known to be wrong, a heal in their way or the room is the cause.
     TakenBack { base: TrustedHeader, is_wrong: bool },
     /// Blocks were not applied, since they do not follow the store's unchecked one. The store is opened again without that.
     Replaced,
@@ -294,9 +294,14 @@ fn declare_if_complete(
 
 /// Applies a validator's block, and keeps it for peers if it is right.
 fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    // Over a heal, the root could be the heal's work and not the block's.
+    if store.has_base() && store.head().is_none() {
+        store.take_back()?;
+        return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
+    }
     let blocks = decode(std::slice::from_ref(&block));
     if store.has_base() && !store.make_room_to_keep(&blocks, block.len())? {
-        return refuse_for_room(store);
+        return Ok(Outcome::NoRoom(base(store)));
     }
     let outcome = try_block(&blocks, &header, store)?;
     drop(blocks);
@@ -316,18 +321,15 @@ fn try_block(
     if !store.has_base() {
         return try_without_base(blocks, header, store);
     }
-    let was_complete = store.head().is_some();
-    if was_complete && let Commit::Done(outcome) = commit(blocks, header, store)? {
+    if let Commit::Done(outcome) = commit(blocks, header, store)? {
         return Ok(outcome);
     }
     if !store.make_room_to_try(blocks)? {
-        return refuse_for_room(store);
+        return Ok(Outcome::NoRoom(base(store)));
     }
     match store.try_blocks(blocks, header.clone()) {
         Ok(stored) => Ok(Outcome::Replayed { stored, declared: Some(header.clone()) }),
-        Err(Error::Incomplete(_)) => {
-            Ok(Outcome::TakenBack { base: base(store), is_wrong: was_complete })
-        }
+        Err(Error::Incomplete(_)) => Ok(Outcome::TakenBack { base: base(store), is_wrong: true }),
         Err(error) => Err(error),
     }
 }
@@ -354,15 +356,6 @@ fn try_without_base(
 /// Whether the store has an unchecked block, and the block of `next` is not built on its tip.
 fn replaces_unchecked(next: &Header, store: &Store) -> bool {
     store.has_unchecked_block() && store.tip().is_none_or(|tip| tip.hash() != next.parent)
-}
-
-fn refuse_for_room(store: &mut Store) -> Result<Outcome> {
-    if store.head().is_some() {
-        return Ok(Outcome::NoRoom(base(store)));
-    }
-    // It may fit in the room that the heal has taken.
-    store.take_back()?;
-    Ok(Outcome::TakenBack { base: base(store), is_wrong: false })
 }
 
 /// A job that makes every finished write durable, and saves the blocks that wait for an earlier

@@ -245,7 +245,8 @@ impl Syncer {
         now: Duration,
         replies_wait: bool,
     ) -> Option<Checkpoint> {
-        self.waiting_blocks.review(self.held.tip, headers.oldest_number(), self.next_to_roll());
+        let tip = self.held.tip.as_ref().map(|tip| tip.number);
+        self.waiting_blocks.review(tip, headers.oldest_number(), self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
         let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
         if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due) {
@@ -378,7 +379,7 @@ impl Syncer {
             Outcome::Stored(stored) => self.on_stored(stored),
             Outcome::Replayed { stored, declared: None } => {
                 self.on_stored(stored);
-                let next = self.held.tip.map_or(0, |tip| tip.saturating_add(1));
+                let next = self.held.tip.as_ref().map_or(0, |tip| tip.number.saturating_add(1));
                 self.submissions.on_written(Err(Rejection::Unchecked(next)));
                 self.follower.on_replay_fell_short();
                 self.mode = Mode::Partial;
@@ -617,7 +618,8 @@ impl Syncer {
     /// Tells the store if another header's heal is about to bring the root that its unchecked tip claims.
     fn doubt_tip(&mut self, chain: &Chain, now: Duration) {
         let is_unchecked = |tip: &&TrustedHeader| !self.held.has_base && self.base() != Some(tip);
-        let Some(tip) = self.follower.tip().filter(is_unchecked) else { return };
+        // The store keeps a tip that the follower has given up, and a restart would find it there.
+        let Some(tip) = self.held.tip.as_ref().filter(is_unchecked) else { return };
         let hash = Some(tip.hash());
         if self.snap.pivot().is_some_and(|pivot| pivot.root == tip.root)
             && chain.headers().get(tip.number).map(TrustedHeader::hash) != hash

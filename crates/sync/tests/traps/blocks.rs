@@ -253,22 +253,68 @@ fn a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_only_
     let block = Block::default().encode();
     let wrong = chain.sign(chain.headers[1].with_block(&block));
     assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
-    joiner.disk_stalled = true;
+    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
     meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+/// Restarts the node when it has healed to the root of block 1, and has not declared that.
+fn stop_at_the_end_of_a_heal(joiner: &mut Joiner, chain: &mut Chain) {
+    joiner.disk_stalled = true;
+    meet_peer_at(joiner, chain, 1);
     for _ in 0..1_000 {
         if !joiner.store().is_complete_at(chain.headers[1].root) {
-            joiner.turn(&chain, |_| true);
-            joiner.do_one_disk_job(&chain);
+            joiner.turn(chain, |_| true);
+            joiner.do_one_disk_job(chain);
         }
     }
     assert!(joiner.store().is_complete_at(chain.headers[1].root));
     joiner.store().reader().checkpoint().unwrap();
     joiner.disk_stalled = false;
     joiner.crash();
-    joiner.turn(&chain, |_| true);
+    joiner.turn(chain, |_| true);
+}
+
+/// Submits, as block 1, one that has the right root and changes nothing.
+fn submit_empty(joiner: &mut Joiner, chain: &Chain) -> Result<(), Rejection> {
+    let block = Block::default().encode();
+    submit_block(joiner, chain, chain.sign(chain.headers[1].with_block(&block)), block)
+}
+
+#[test]
+fn a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_was_given_up() {
+    let (mut joiner, mut chain) = restarted_without_its_root();
+    assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
+    // Beside a fresh head, a stale tip is given up for the header that is known for its number.
+    joiner.unix_ms = 200_000;
+    let fresh = chain.sign(Header { timestamp_ms: joiner.unix_ms, ..**chain.head() });
+    joiner.connect_quietly(4);
+    let heard = [&fresh, &chain.headers[1]].map(|it| it.signed().clone());
+    joiner.gossip(4, &Gossip::Headers(heard.into()));
+    joiner.turn(&chain, |_| false);
+    joiner.disconnect(4);
+    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn a_block_is_not_confirmed_for_a_root_that_a_small_heal_has_brought() {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.crash();
+    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
+    assert!(joiner.store().is_healing_over_base());
+    assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::WrongRoot));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "the empty block is confirmed")]
+fn known_issue_a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought() {
+    let (mut joiner, mut chain) = restarted_without_its_root();
+    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
+    assert!(submit_empty(&mut joiner, &chain).is_err(), "the empty block is confirmed");
 }
 
 /// Answers as a peer that has the blocks up to `last`, and no root.
