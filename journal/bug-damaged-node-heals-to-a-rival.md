@@ -16,7 +16,8 @@ Pivots are taken from the known headers, and the loser stayed the known one for 
 ## Fix
 
 When the base is confirmed, it counts as the first header of its number, as it does after a restart (`put_first` in `crates/sync/src/chain/headers.rs`).
-A rival still takes its place if only that is fresh, or if the next header is known by then and names it.
+A rival still takes its place if only that is fresh, or if the next header names it.
+At first the rival was forgotten, so a header that came later could not bring it back: the node then kept the loser readable, and refused the next block. It is now remembered.
 
 ## Cost
 
@@ -24,4 +25,4 @@ A node that has confirmed the loser, and then loses its base beside peers at the
 
 ## Test
 
-The two tests that use `damaged_beside_a_loser` in `crates/sync/tests/traps/floor.rs`.
+The two tests that use `damaged_beside_a_loser` in `crates/sync/tests/traps/floor.rs`, and the test after them.

@@ -17,13 +17,16 @@ use super::Freshness;
 #[derive(Clone, Debug)]
 pub(crate) struct Headers {
     by_number: BTreeMap<u64, TrustedHeader>,
+    /// Those that another was [put before](Self::put_first), by number.
+    displaced: BTreeMap<u64, TrustedHeader>,
     retained: u64,
     freshness: Freshness,
 }
 
 impl Headers {
     pub(crate) fn new(retained_roots: u32, freshness: Freshness) -> Self {
-        Self { by_number: BTreeMap::new(), retained: retained_roots.max(1).into(), freshness }
+        let retained = retained_roots.max(1).into();
+        Self { by_number: BTreeMap::new(), displaced: BTreeMap::new(), retained, freshness }
     }
 
     pub(crate) fn newest(&self) -> Option<&TrustedHeader> {
@@ -136,15 +139,21 @@ impl Headers {
         if is_parent
             || self.get(header.number).is_none_or(|known| is_fresh(&header) && !is_fresh(known))
         {
+            let before = header.number.checked_sub(1).and_then(|it| self.displaced.get(&it));
+            if let Some(parent) = before.filter(|it| it.hash() == header.parent).cloned() {
+                self.insert(parent);
+            }
             self.insert(header);
         }
     }
 
-    /// Has a signed `header` count as the first for its number, if another is known.
+    /// Has a signed `header` count as the first for its number, if another is known. That one
+    /// comes back if the chain goes on from it.
     pub(super) fn put_first(&mut self, header: &TrustedHeader, unix_ms: u64) {
         let is_rival = |known: &&TrustedHeader| known.is_signed() && known.hash() != header.hash();
         if let Some(rival) = self.get(header.number).filter(is_rival).cloned() {
             self.insert(header.clone());
+            self.displaced.insert(rival.number, rival.clone());
             self.insert_signed(rival, unix_ms);
         }
     }
@@ -173,6 +182,7 @@ impl Headers {
     fn insert(&mut self, header: TrustedHeader) {
         self.by_number.insert(header.number, header);
         self.by_number = self.by_number.split_off(&self.oldest_number());
+        self.displaced = self.displaced.split_off(&self.oldest_number());
     }
 
     pub(crate) fn fresh_head(&self, unix_ms: u64) -> Option<&TrustedHeader> {

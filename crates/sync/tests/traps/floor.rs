@@ -308,6 +308,19 @@ fn a_damaged_node_does_not_give_up_its_confirmed_block_for_a_root_that_it_heard_
 }
 
 #[test]
+fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_rival_that_was_heard_of_first() {
+    let (mut joiner, mut chain, rival) = beside_a_loser(2);
+    chain.blocks[2] = Block::default().encode();
+    chain.headers[2] = chain.sign(rival.child(2_000, rival.root, &chain.blocks[2]));
+    let confirmed = std::mem::replace(&mut chain.headers[1], rival);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
+    joiner.disconnect(5);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert!(!joiner.engine.chain().may_read(&confirmed, joiner.unix_ms));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
 fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
     let (mut joiner, mut chain) = left_behind();
     date(&mut chain, &[100_000]);
