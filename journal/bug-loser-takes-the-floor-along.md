@@ -15,11 +15,14 @@ The file `submitted` was removed whenever the base was replaced, as if the node 
 
 For such a pair, a saved block that is before both stays. If the saved block is the loser, the winner's header takes its place. A header that is saved alone no longer spares a confirmation its write, so the block is saved when it is handed in.
 
+At first the loser was removed before the write to the log, and the winner was saved after it. A crash in between left no record. Now one rename does both, before that write.
+A node that stops after it has the loser as its base and the winner in the file, and heals to the winner as it would have.
+
 ## Cost
 
-One small file is written when a confirmed block loses. A crash just before that, or a disk with no room for it, leaves no such file until the next confirmation.
+One small file is written when a confirmed block loses. A disk with no room for it loses the old file first. If there is a crash just then, or still no room, there is no such file until the next confirmation.
 After a restart, to confirm a block again whose header was saved alone takes one more write, which a disk that is full to the last block refuses.
 
 ## Test
 
-The two tests in `crates/sync/tests/traps/losses.rs` with `loses_to_another` in their names, and `a_winner_that_is_confirmed_only_after_a_restart_is_saved_with_its_block`.
+The tests in `crates/sync/tests/traps/losses.rs` with `loses` or `winner` in their names.

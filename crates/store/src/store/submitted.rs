@@ -62,28 +62,39 @@ impl Store {
     }
 
     /// Gives the block up if `header` is to replace the base, and not to follow it. If the two have one
-    /// parent, a block before them stays, and the result says whether one of their number has gone.
-    pub(super) fn forget_submitted_if_replaced(&self, header: &TrustedHeader) -> Result<bool> {
+    /// parent, a block before them stays, and `header` takes the place of another of its number.
+    pub(super) fn forget_submitted_if_replaced(&self, header: &TrustedHeader) -> Result<()> {
         let is_replaced =
             |base: &TrustedHeader| header.number <= base.number && header.hash() != base.hash();
-        let Some(base) = self.base().filter(is_replaced) else { return Ok(false) };
+        let Some(base) = self.base().filter(is_replaced) else { return Ok(()) };
         let is_rival = header.is_signed() && header.parent == base.parent;
-        let number = if is_rival { self.submitted()?.map(|it| it.header.number) } else { None };
-        let is_before_both = number.is_some_and(|number| number < header.number);
-        if !is_before_both && self.folder().open(Name::Submitted)?.is_some() {
-            self.folder().remove(Name::Submitted)?;
-            self.folder().sync()?;
+        match if is_rival { self.submitted()?.map(|it| it.header) } else { None } {
+            Some(saved) if saved.number < header.number || saved.hash() == header.hash() => Ok(()),
+            Some(saved) if saved.number == header.number => self.save_winner(header.clone()),
+            _ => self.remove_submitted(),
         }
-        Ok(number == Some(header.number))
     }
 
-    /// Keeps `winner` in place of a block that has lost to it, if there is room. The blocks before that one
-    /// are still confirmed.
-    pub(super) fn save_winner(&self, winner: TrustedHeader) -> Result<()> {
-        match self.write_submitted(&Submitted { header: winner, block: Bytes::new() }) {
+    /// Keeps `winner` in place of a block that has lost to it, since the blocks before that one are
+    /// still confirmed. The loser goes first only if there is no room for both.
+    fn save_winner(&self, winner: TrustedHeader) -> Result<()> {
+        let winner = Submitted { header: winner, block: Bytes::new() };
+        match self.write_submitted(&winner) {
+            Err(Error::Full) => self.remove_submitted()?,
+            written => return written,
+        }
+        match self.write_submitted(&winner) {
             Err(Error::Full) => Ok(()),
             written => written,
         }
+    }
+
+    fn remove_submitted(&self) -> Result<()> {
+        if self.folder().open(Name::Submitted)?.is_some() {
+            self.folder().remove(Name::Submitted)?;
+            self.folder().sync()?;
+        }
+        Ok(())
     }
 
     pub(super) fn folder(&self) -> &Folder {

@@ -3,9 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use larkspur_chain::Header;
-use larkspur_simfs::{Holds, SimFs, StoreFile};
+use larkspur_simfs::{Holds, SimFs, StoreFile, Survives};
+use larkspur_store::Submitted;
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Request};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::blocks::{left_behind, submit_real};
 use crate::chain::{Chain, GIANT, SMALL};
@@ -176,4 +179,78 @@ fn a_winner_that_is_confirmed_only_after_a_restart_is_saved_with_its_block() {
     joiner.crash();
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
     assert_eq!(joiner.store().submitted().unwrap().unwrap().block, chain.blocks[2]);
+}
+
+#[test]
+fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_number() {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.crash();
+    let kept = log_files(&joiner.disk);
+    (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let loser = chain.headers[2].clone();
+    let winner = chain.sign(Header { timestamp_ms: 100_000, ..*loser });
+    (joiner.unix_ms, chain.headers[2]) = (100_000, winner.clone());
+    let (_, disks) = joiner.disk.clone().record(|| meet_peer_at(&mut joiner, &mut chain, 2));
+    joiner.disconnect(5);
+
+    let mut was_between = false;
+    for (call, disk) in disks.iter().enumerate() {
+        for survives in [Survives::None, Survives::All] {
+            joiner.disk = disk.copy();
+            joiner.disk.cut_power(survives, &mut StdRng::seed_from_u64(0));
+            joiner.crash();
+            let saved = joiner.store().submitted().unwrap().map(|it| it.header);
+            let base = joiner.store().base().unwrap();
+            assert!(saved.is_some(), "nothing is saved at call {call}");
+            assert!(saved.as_ref() == Some(&winner) || base == loser, "at call {call}");
+            if saved.as_ref() != Some(&winner) || base == winner {
+                continue;
+            }
+            was_between = true;
+            let between = joiner.disk.copy();
+            joiner.turn(&chain, |_| true);
+            assert_eq!(joiner.store().head().as_ref(), Some(&loser));
+            assert_eq!(joiner.synced_at(), None);
+            meet_peer_at(&mut joiner, &mut chain, 2);
+            assert_eq!(joiner.synced_at().as_ref(), Some(&winner));
+            assert_eq!(joiner.store().submitted().unwrap().unwrap().header, winner);
+            joiner.disconnect(5);
+
+            joiner.disk = between;
+            assert_does_not_go_back(&mut joiner, &mut chain, &kept, 2);
+            joiner.disconnect(5);
+        }
+    }
+    assert!(was_between);
+}
+
+#[test]
+fn a_winner_takes_the_room_of_the_loser_on_a_full_disk() {
+    let (mut joiner, chain) = left_behind();
+    (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let winner = chain.sign(Header { timestamp_ms: 100_000, ..*chain.headers[2] });
+    joiner.restart(|disk| {
+        let mut store = disk.open_store(options()).unwrap();
+        disk.set_capacity(Some(disk.used_bytes()));
+        store.declare(winner.clone()).ok();
+        assert_eq!(store.submitted().unwrap().unwrap().header, winner);
+        disk.set_capacity(None);
+        drop(store);
+        disk.open_store(options()).unwrap()
+    });
+}
+
+#[test]
+fn a_saved_winner_keeps_its_block_when_the_store_leaves_the_loser_again() {
+    let (mut joiner, chain) = left_behind();
+    (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let header = chain.sign(Header { timestamp_ms: 100_000, ..*chain.headers[2] });
+    let winner = Submitted { header, block: chain.blocks[2].clone() };
+    joiner.restart(|disk| {
+        let mut store = disk.open_store(options()).unwrap();
+        store.save_submitted(&winner).unwrap();
+        store.declare(winner.header.clone()).unwrap();
+        store
+    });
+    assert_eq!(joiner.store().submitted().unwrap().unwrap().block, winner.block);
 }

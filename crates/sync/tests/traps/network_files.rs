@@ -14,6 +14,7 @@ use crate::blocks::{in_small_heal, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
+use crate::losses::{log_files, lose_the_end_of_the_log};
 
 fn new_key() -> SecretKey {
     SecretKey::from_secret_bytes([2; 32]).unwrap()
@@ -231,4 +232,19 @@ fn a_restarted_network_goes_on_though_its_validators_clocks_are_behind_its_files
     for header in [first, second] {
         assert_eq!(submit(&mut joiner, &chain, sign(&network, header)), Ok(()));
     }
+}
+
+#[test]
+fn the_first_block_of_a_restart_is_saved_though_later_numbers_were_confirmed_and_lost_before() {
+    let (mut joiner, chain) = left_behind();
+    joiner.crash();
+    let kept = log_files(&joiner.disk);
+    (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    lose_the_end_of_the_log(&mut joiner, &kept);
+    let network = restarted_at(&chain, 0);
+    start_under(&mut joiner, &network);
+    let header = network.child(&chain.headers[0], 0, chain.headers[1].root, &chain.blocks[1]);
+    let first = sign(&network, header);
+    assert_eq!(submit(&mut joiner, &chain, first.clone()), Ok(()));
+    assert_eq!(joiner.store().submitted().unwrap().unwrap().header, first);
 }
