@@ -184,6 +184,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
+- [After a large heal, a block that leaves out what the heal wrote is confirmed](bug-block-confirmed-after-a-large-heal.md)
 - [Beside lagging peers, the blocks before a misdated handover are fetched again](bug-blocks-before-a-handover-fetched-again.md)
 - [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
 - [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
@@ -216,6 +217,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The first two peers that contradicted a node's own mistake stayed blamed](bug-blamed-before-the-doubt.md)
 - [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](bug-blamed-without-a-proof.md)
 - [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
+- [A wrong block was confirmed for a root that a heal had brought](bug-block-confirmed-for-a-heals-work.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
 - [An empty block was fetched again after a repair and a power cut](bug-block-fetched-again-after-a-repair.md)
 - [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
@@ -331,7 +333,9 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Laggards' blocks could keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One peer that served each pivot late kept a node from ever being synced](bug-late-peer-keeps-every-pivot.md)
 - [A valid network file could not join from peers that began with later ones](bug-later-file-strands-a-joiner.md)
+- [A node that left a block for another of its number forgot all that it had confirmed](bug-loser-takes-the-floor-along.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
+- [A node that had lost several confirmed blocks forgot the last when it was given the first again](bug-lost-blocks-forgotten.md)
 - [The loss of a file of the log could cost more than that file had](bug-lost-file-costs-more.md)
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
 - [A majority that announced only the newest root stopped a join](bug-lost-passes-not-counted.md)
@@ -391,6 +395,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Blocks that ended a heal were not kept for peers](bug-replayed-blocks-not-kept.md)
 - [Blocks that were replayed over a heal took the folder past its limit](bug-replays-pass-the-limit.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
+- [A restart of the network did not give up a block that damage had cost](bug-restart-did-not-give-up-a-lost-block.md)
 - [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
 - [Nodes that restarted together answered several roots behind the network](bug-restarted-together.md)
 - [A block that was confirmed on its second submission was not passed on after a restart](bug-resubmitted-block-not-saved.md)
