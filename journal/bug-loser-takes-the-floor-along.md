@@ -20,7 +20,7 @@ A node that stops after it has the loser as its base and the winner in the file,
 
 ## Cost
 
-One small file is written when a confirmed block loses. A disk with no room for it loses the old file first. If there is a crash just then, or still no room, there is no such file until the next confirmation.
+One small file is written when a confirmed block loses. A node whose disk has no room for it says `disk_full`, and leaves the loser only when there is. To remove the old file first would again leave no record after a crash.
 After a restart, to confirm a block again whose header was saved alone takes one more write, which a disk that is full to the last block refuses.
 
 ## Test

@@ -70,22 +70,11 @@ impl Store {
         let is_rival = header.is_signed() && header.parent == base.parent;
         match if is_rival { self.submitted()?.map(|it| it.header) } else { None } {
             Some(saved) if saved.number < header.number || saved.hash() == header.hash() => Ok(()),
-            Some(saved) if saved.number == header.number => self.save_winner(header.clone()),
+            // The blocks before the loser are still confirmed, so on a full disk it stays until there is room.
+            Some(saved) if saved.number == header.number => {
+                self.write_submitted(&Submitted { header: header.clone(), block: Bytes::new() })
+            }
             _ => self.remove_submitted(),
-        }
-    }
-
-    /// Keeps `winner` in place of a block that has lost to it, since the blocks before that one are
-    /// still confirmed. The loser goes first only if there is no room for both.
-    fn save_winner(&self, winner: TrustedHeader) -> Result<()> {
-        let winner = Submitted { header: winner, block: Bytes::new() };
-        match self.write_submitted(&winner) {
-            Err(Error::Full) => self.remove_submitted()?,
-            written => return written,
-        }
-        match self.write_submitted(&winner) {
-            Err(Error::Full) => Ok(()),
-            written => written,
         }
     }
 

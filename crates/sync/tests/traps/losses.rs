@@ -225,18 +225,27 @@ fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_numb
 }
 
 #[test]
-fn a_winner_takes_the_room_of_the_loser_on_a_full_disk() {
+fn a_full_disk_keeps_the_record_of_a_loser_until_there_is_room_for_the_winner() {
     let (mut joiner, chain) = left_behind();
     (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     let winner = chain.sign(Header { timestamp_ms: 100_000, ..*chain.headers[2] });
     joiner.restart(|disk| {
         let mut store = disk.open_store(options()).unwrap();
         disk.set_capacity(Some(disk.used_bytes()));
-        store.declare(winner.clone()).ok();
-        assert_eq!(store.submitted().unwrap().unwrap().header, winner);
+        let (declared, disks) = disk.record(|| store.declare(winner.clone()));
+        for disk in disks {
+            disk.set_capacity(None);
+            disk.cut_power(Survives::All, &mut StdRng::seed_from_u64(0));
+            let saved = disk.open_store(options()).unwrap().submitted().unwrap();
+            assert!(saved.is_some(), "nothing is saved");
+        }
+        assert!(matches!(declared, Err(larkspur_store::Error::Full)), "{declared:?}");
         disk.set_capacity(None);
         drop(store);
-        disk.open_store(options()).unwrap()
+        let mut store = disk.open_store(options()).unwrap();
+        store.declare(winner.clone()).unwrap();
+        assert_eq!(store.submitted().unwrap().unwrap().header, winner);
+        store
     });
 }
 
