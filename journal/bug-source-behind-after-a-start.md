@@ -12,7 +12,10 @@ A source counted as behind only if it had named a later head to the same process
 
 ## Fix
 
-The reason is also `root_source` if the source's head is below the block that the store may not go back from (`crates/node/src/driver/readiness.rs`).
+The reason is also `root_source` if the source has not reached the store's block since the start, and nothing has been served for five seconds (`crates/node/src/driver/readiness.rs`).
+
+At first it compared the head in the engine's last report with the present floor. That report can be a moment old, and `make outside` caught one false `root_source` in 109,603 reasons, during a reorganisation.
+Both now come from one view of the chain, and a source that has once had that number never counts.
 
 ## Cost
 

@@ -27,13 +27,11 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         return reason;
     }
     let report = shared.report.lock();
-    // After a start, only the disk knows how far the source had come.
-    let floor = shared.chain.floor(Now::unix_ms());
-    if let Some(head) =
-        report.head.as_ref().filter(|it| it.is_from_root_source() && it.number < floor)
+    // After a start, only the disk knows how far the source had come. A new branch may be shorter for a moment.
+    if report.served_ago > UNSERVED
+        && let Some((now, before)) = shared.chain.source_behind_disk(Now::unix_ms())
     {
-        let behind = SourceError::Behind { now: head.number, before: floor };
-        return Reason::RootSource(format!("it {behind}"));
+        return Reason::RootSource(format!("it {}", SourceError::Behind { now, before }));
     }
     let stale = report.head.as_ref().filter(|head| !shared.is_fresh(head));
     if let Some(reason) = stale.and_then(|head| clock_trouble(shared, head)) {

@@ -185,9 +185,13 @@ impl ChainReader {
         self.snapshot.read().may_read(header, unix_ms)
     }
 
-    /// The least number that the store may be taken to.
-    pub fn floor(&self, unix_ms: u64) -> u64 {
-        self.snapshot.read().floor(unix_ms)
+    /// The numbers of the root source's head and of the store's base, if the source has never got that far
+    /// since the start, and has not left that block's branch.
+    pub fn source_behind_disk(&self, unix_ms: u64) -> Option<(u64, u64)> {
+        let known = self.snapshot.read();
+        let head = known.headers.newest().filter(|head| head.is_from_root_source())?;
+        let floor = known.floor(unix_ms);
+        (known.standing.source_reached < floor).then_some((head.number, floor))
     }
 }
 
