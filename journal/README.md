@@ -198,6 +198,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 - [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
+- [A restart from another node's store does not give up lost handovers](bug-restart-elsewhere-keeps-lost-handovers.md)
 - [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 

@@ -23,8 +23,7 @@ Damage took a node back from its confirmed blocks to block 1, and the network wa
 
 ## Cost
 
-A restart file that was written from another node's store does not know of the lost epochs. If two or more handovers were lost, the commands then still refuse this node,
-until it has the lost block's number or has confirmed another block.
+None. [One case is left](bug-restart-elsewhere-keeps-lost-handovers.md).
 
 ## Test
 

@@ -46,6 +46,17 @@ And for `d0a5a73a`, at full scale:
 
 So the standard join takes about 0.4% longer, and `treadmill` 6% more processor time. One kind of state paid far more: millions of tiny codes took 170 to 184 s, where `f90de9f` took 92 and 118. They [now take 54](bug-small-codes-pass-for-a-flood.md).
 
+And for `4e8086bf`, at full scale:
+
+| case | | wire ratio | processor seconds | memory, MiB |
+|---|---|---|---|---|
+| `standard` | before | 0.912, 0.912, 0.909 | 148, 126, 128 | 426, 379, 375 |
+| | after | 0.914, 0.915, 0.913 | 149, 123, 121 | 390, 369, 351 |
+| `treadmill` | before | 0.925, 0.925, 0.926 | 25.7, 23.1, 25.2 | 122, 119, 126 |
+| | after | 0.926, 0.935, 0.925 | 25.1, 26.1, 24.8 | 107, 109, 107 |
+
+By the medians the standard join takes 0.3% longer, and `treadmill` 0.1%.
+
 ## Following
 
 `scripts/follow-cost 60 60 testing/scenarios/following.toml --seed 32 --scale 0.25`, three times each in turn, on the same kind of machine:

@@ -134,11 +134,12 @@ fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart
     place.output(&line);
 }
 
-#[test]
-fn a_restart_gives_up_a_lost_block_however_many_handovers_were_lost_with_it() {
+/// A node that is back at block 1, and has lost two handovers and a block after them. `other` is its backup there.
+fn behind_two_lost_handovers() -> Place {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    place.output("backup --datadir data --to other");
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 20);
     extend(&place, "data", "ab", Some("c"));
@@ -147,7 +148,22 @@ fn a_restart_gives_up_a_lost_block_however_many_handovers_were_lost_with_it() {
     drop(node);
     lose_the_last_run(&place);
     assert!(place.output("verify --datadir data").contains("block 1"));
+    place
+}
 
+#[test]
+#[should_panic(expected = "block 5, which it had confirmed")]
+fn known_issue_a_restart_from_another_nodes_store_gives_up_lost_handovers() {
+    let place = behind_two_lost_handovers();
+    let heir = place.output("key new e.key");
+    let restart = "network restart --network network.toml --datadir other --to network.toml";
+    place.output(&format!("{restart} --validator {heir}"));
+    make_block(&place, &json!([]), "--network network.toml --key e.key");
+}
+
+#[test]
+fn a_restart_gives_up_a_lost_block_however_many_handovers_were_lost_with_it() {
+    let place = behind_two_lost_handovers();
     let heir = place.output("key new e.key");
     let restart = "network restart --network network.toml --datadir data --to network.toml";
     place.output(&format!("{restart} --validator {heir}"));
