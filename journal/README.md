@@ -185,6 +185,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 ### Open
 
 - [After a large heal, a block that leaves out what the heal wrote is confirmed](bug-block-confirmed-after-a-large-heal.md)
+- [A block was fetched again after several faults in a row](bug-block-fetched-again-after-faults.md)
 - [Beside lagging peers, the blocks before a misdated handover are fetched again](bug-blocks-before-a-handover-fetched-again.md)
 - [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
 - [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
@@ -198,6 +199,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
 - [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
+- [Some nodes whose honest peers have no blocks do not settle near the head](bug-no-blocks-and-behind.md)
 - [A restart from another node's store does not give up lost handovers](bug-restart-elsewhere-keeps-lost-handovers.md)
 - [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)

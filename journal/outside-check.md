@@ -618,3 +618,17 @@ The record of `large-heals` showed one bug that its judge does not look for: [a 
 
 At `fef8ead9` the six stories that make backups under faults held again, with 861 backups, and so did the 18 cases about damage and commands. An attack with real bad sectors found one thing that both versions do:
 the kernel can fail the neighbours of a bad sector too, and a backup that copies then ends with an error. That [has since been fixed](bug-neighbours-of-a-bad-sector.md).
+
+## Repeated at `fef8ead9`, and at `4e8086bf`
+
+Someone who wrote none of the node ran the stories on new seeds, and found one broken promise: [the reason for a source that is behind](bug-source-behind-after-a-start.md).
+
+At `4e8086bf` that check ran again with all 108 first cases, and a second reader judged its record. Of 129 runs 122 held, with 188,813 reads and 114,465 claims to be synced.
+The other seven rely on a step that no longer happens: a large block that once filled the disk is taken, a file or a block from the future is refused, and no node goes back to an ancestor.
+Their changed copies pass, and show the bugs on `6811c89`. The case of the small codes now passes as it is.
+
+`make outside` found one false reason there, which the first fix had brought. `ee8c2af2` fixes that, and changes nothing else. At that commit the 21 runs with a root source or go-ethereum ended as before,
+and each of the nine fuzzers ran for five minutes and found nothing. `aged.toml` passed at `b124c7d8`, with 340,955 reads. `scripts/faults` passed all 40 runs in each mode at `4e8086bf`.
+
+Close reading of the newest fixes, with a test for each guess, found more than a dozen bugs that no sweep had. Most were about two headers of one number, or a confirmed block that damage had cost.
+Several of those fixes had a gap or a fault of their own, which the next reader found. So more may be left there.

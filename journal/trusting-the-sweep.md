@@ -121,3 +121,13 @@ These are **open**. None gives a wrong answer or loses data.
 | 106020000, 106024460, 106047545, 106055929, 106067847 | [Behind, where no honest peer has blocks](bug-slow-blocks-pass-for-a-jam.md). |
 | 1000106008258, 1000106012007 | [A heal through a thin link](bug-heal-through-a-thin-link.md): its first cause, and its second. |
 | 2000106001796 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
+
+## New seeds at `ee8c2af2`
+
+43,848 seeds with `--favour-cheap`, from 110,000,000 on in each family, and some more in the third. Eight failed, and all eight fail at `fef8ead9` too. None gives a wrong answer or loses a confirmed block.
+
+| seed | |
+|---|---|
+| 110115552, 110129542, 110147987, 1000110031245 | [Behind, with no blocks](bug-no-blocks-and-behind.md). |
+| 110124307, 110150256 | The folder passed its limit, with [pages of 4,000 bytes](bug-smaller-pages-pass-the-limit.md). |
+| 1000110022864, 2000110057615 | [A block was fetched again](bug-block-fetched-again-after-faults.md). |

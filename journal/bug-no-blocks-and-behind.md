@@ -1,0 +1,24 @@
+# Some nodes whose honest peers have no blocks do not settle near the head
+
+Open.
+
+## How it showed
+
+In seeds 110115552, 110129542 and 110147987 no honest peer has blocks. After ten minutes a node held a root three, seven and four behind the head, where the simulator asks for under three.
+In 1000110031245 a join had not ended. No answer was wrong, and all four fail at `fef8ead9` too.
+
+## Cause
+
+Not traced. They may be [heals through a thin link](bug-heal-through-a-thin-link.md).
+
+## Fix
+
+None has been tried for these seeds.
+
+## Cost
+
+None.
+
+## Test
+
+`known_issue_nodes_that_get_no_blocks_settle_near_the_head` in `testing/simulator/src/tests.rs`.
