@@ -3,8 +3,8 @@
 use alloy_primitives::Bytes;
 use larkspur_chain::rlp::put_list;
 
-use crate::Malformed;
 use crate::reader::Reader;
+use crate::{Malformed, eth};
 
 /// The largest payload of any message, uncompressed. It is the limit of other snap/1 clients.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
@@ -16,15 +16,49 @@ pub enum Protocol {
     Eth,
     /// snap/1.
     Snap,
-    /// lark/1.
+    /// Our own. lark/2 has all of lark/1's messages, under the same codes.
     Lark,
 }
 
 impl Protocol {
     /// How many message codes snap/1 has.
     pub const SNAP_MESSAGES: u8 = 8;
-    /// How many message codes lark/1 has.
+    /// How many of lark's message codes have a meaning.
     pub const LARK_MESSAGES: u8 = 15;
+
+    /// Its name in a Hello.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Eth => "eth",
+            Self::Lark => "lark",
+            Self::Snap => "snap",
+        }
+    }
+
+    /// The versions of it that we speak.
+    pub fn versions(self) -> &'static [u64] {
+        match self {
+            Self::Eth => &eth::VERSIONS,
+            Self::Lark => &[1, 2],
+            Self::Snap => &[1],
+        }
+    }
+
+    /// How many ids `version` takes on a connection. That can never change, since the ids of the next
+    /// protocol follow them. So lark/2 takes more than it has messages for.
+    pub fn ids(self, version: u64) -> u8 {
+        match (self, version) {
+            (Self::Eth, _) => eth::messages(version),
+            (Self::Lark, 1) => 15,
+            (Self::Lark, _) => 40,
+            (Self::Snap, _) => Self::SNAP_MESSAGES,
+        }
+    }
+
+    /// Whether `code` is kept for a later release. Such a message is ignored.
+    pub fn is_reserved(self, code: u8) -> bool {
+        self == Self::Lark && code >= Self::LARK_MESSAGES
+    }
 }
 
 /// How ranges and code travel. Nodes always go by snap/1, and diffs and blocks by lark/1.

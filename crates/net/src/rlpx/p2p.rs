@@ -4,7 +4,7 @@ use std::fmt;
 
 use alloy_primitives::B512;
 use alloy_rlp::{Decodable, Header, RlpEncodable};
-use larkspur_wire::{Protocol, Raw, eth};
+use larkspur_wire::{Protocol, Raw};
 use secp256k1::PublicKey;
 
 use super::breach::Breach;
@@ -32,16 +32,8 @@ pub struct Capability {
 impl Capability {
     /// Every version of `protocol` that we speak.
     pub fn all(protocol: Protocol) -> Vec<Self> {
-        let versions: &[u64] = if protocol == Protocol::Eth { &eth::VERSIONS } else { &[1] };
-        versions.iter().map(|&version| Self { name: name(protocol).into(), version }).collect()
-    }
-}
-
-fn name(protocol: Protocol) -> &'static str {
-    match protocol {
-        Protocol::Eth => "eth",
-        Protocol::Lark => "lark",
-        Protocol::Snap => "snap",
+        let offer = |&version| Self { name: protocol.name().into(), version };
+        protocol.versions().iter().map(offer).collect()
     }
 }
 
@@ -171,13 +163,9 @@ impl Layout {
         for protocol in [Protocol::Eth, Protocol::Lark, Protocol::Snap] {
             let offers = Capability::all(protocol).into_iter().filter(both_offer);
             let Some(version) = offers.map(|offer| offer.version).max() else { continue };
-            let messages = match protocol {
-                Protocol::Eth => eth::messages(version),
-                Protocol::Lark => Protocol::LARK_MESSAGES,
-                Protocol::Snap => Protocol::SNAP_MESSAGES,
-            };
-            shared.push(Shared { protocol, version, ids: next..next + messages });
-            next += messages;
+            let ids = next..next + protocol.ids(version);
+            next = ids.end;
+            shared.push(Shared { protocol, version, ids });
         }
         let framing = if shared.iter().any(|shared| shared.protocol == Protocol::Lark) {
             Framing::Gcm
@@ -191,7 +179,7 @@ impl Layout {
 
     /// The name and version of each protocol that is spoken, such as `snap/1`.
     pub fn protocols(&self) -> Vec<String> {
-        let spell = |shared: &Shared| format!("{}/{}", name(shared.protocol), shared.version);
+        let spell = |shared: &Shared| format!("{}/{}", shared.protocol.name(), shared.version);
         self.shared.iter().map(spell).collect()
     }
 
@@ -210,15 +198,18 @@ impl Layout {
         self.find(raw.protocol)?.ids.clone().nth(raw.code.into())
     }
 
-    /// The message in `frame`, or `None` if it belongs to the base protocol.
+    /// The message in `frame`, or `None` if it belongs to the base protocol or to a later release.
     pub fn raw(&self, frame: Frame) -> Result<Option<Raw>, Breach> {
         if frame.id < FIRST_SHARED_ID {
             return Ok(None);
         }
         let owner = self.shared.iter().find(|shared| shared.ids.contains(&frame.id));
         let Shared { protocol, ids, .. } = owner.ok_or(Breach::Unexpected)?;
-        let (code, payload) = (frame.id - ids.start, frame.payload.into());
-        Ok(Some(Raw { protocol: *protocol, code, payload }))
+        let code = frame.id - ids.start;
+        if protocol.is_reserved(code) {
+            return Ok(None);
+        }
+        Ok(Some(Raw { protocol: *protocol, code, payload: frame.payload.into() }))
     }
 
     fn find(&self, protocol: Protocol) -> Option<&Shared> {
@@ -266,9 +257,27 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_has_only_lark_1_keeps_its_ids() {
+        let released = with(&[("lark", 1), ("snap", 1)]);
+        assert_eq!(released.protocols(), ["lark/1", "snap/1"]);
+        assert_eq!(first_id(&released, Protocol::Snap), Some(0x1f));
+        let newer = with(&[("lark", 1), ("lark", 2), ("snap", 1)]);
+        assert_eq!(newer.protocols(), ["lark/2", "snap/1"]);
+        assert_eq!(first_id(&newer, Protocol::Snap), Some(0x38));
+    }
+
+    #[test]
+    fn a_message_that_lark_1_lacks_is_not_sent_to_a_peer_that_has_only_that() {
+        let later = Raw { protocol: Protocol::Lark, code: 15, payload: Default::default() };
+        assert_eq!(with(&[("lark", 1), ("snap", 1)]).id(&later), None);
+        assert_eq!(with(&[("lark", 2), ("snap", 1)]).id(&later), Some(0x1f));
+    }
+
+    #[test]
     fn only_two_nodes_that_speak_lark_leave_the_standard_frames() {
         assert_eq!(with(&[("lark", 1), ("snap", 1)]).framing(), Framing::Gcm);
-        assert_eq!(with(&[("lark", 2), ("snap", 1)]).framing(), Framing::Snappy);
+        assert_eq!(with(&[("lark", 2), ("snap", 1)]).framing(), Framing::Gcm);
+        assert_eq!(with(&[("lark", 3), ("snap", 1)]).framing(), Framing::Snappy);
         let old = Hello { version: 4, capabilities: Capability::all(Protocol::Snap), ..ours() };
         assert_eq!(Layout::agree(&ours(), &old).framing(), Framing::Plain);
     }
