@@ -1,10 +1,10 @@
 //! Numbers in JSON that a person or a script wrote. What could be read in two ways is refused,
 //! because a wrong guess would be signed, or become a genesis.
 
-use std::fmt;
-
 use alloy_primitives::U256;
-use serde::de::{self, Deserialize, Deserializer, Visitor};
+use serde::de::{self, Deserialize, Deserializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
 const QUANTITY: &str = "a whole number, or a string in decimal or with 0x";
 
@@ -30,51 +30,52 @@ impl Quantity {
 impl<'de> Deserialize<'de> for Quantity {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
         // 64 digits are a word in hex that has lost its prefix, far more likely than a balance.
-        let is_decimal = |text: &str| text == "0" || !(text.starts_with('0') || text.len() == 64);
-        json.deserialize_any(Number { expected: QUANTITY, is_decimal }).map(Self)
+        let is_decimal = |text: &str| {
+            text.trim_start_matches('0').len() <= 1 || !(text.starts_with('0') || text.len() == 64)
+        };
+        number(json, QUANTITY, is_decimal).map(Self)
     }
 }
 
 impl<'de> Deserialize<'de> for DumpedBalance {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        json.deserialize_any(Number { expected: QUANTITY, is_decimal: |_| true }).map(Self)
+        number(json, QUANTITY, |_| true).map(Self)
     }
 }
 
 impl<'de> Deserialize<'de> for StorageWord {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
         let expected = "a slot or its value: a whole number, or a string with 0x";
-        json.deserialize_any(Number { expected, is_decimal: |text| text.len() == 1 }).map(Self)
+        number(json, expected, |text| text.len() == 1).map(Self)
     }
 }
 
-struct Number {
-    expected: &'static str,
-    /// Whether a string without `0x` can only have been meant as decimal.
+/// `is_decimal` says whether a string without `0x` can be read as decimal without a guess.
+fn number<'de, D: Deserializer<'de>>(
+    json: D,
+    expected: &str,
     is_decimal: fn(&str) -> bool,
-}
-
-impl Visitor<'_> for Number {
-    type Value = U256;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(self.expected)
+) -> Result<U256, D::Error> {
+    // The parser would round an integer of over 64 bits, so this reads the digits as they stand.
+    let raw = Box::<RawValue>::deserialize(json)?;
+    let value = serde_json::from_str(raw.get()).unwrap_or(Value::Null);
+    let text = value.as_str().unwrap_or(raw.get());
+    let (digits, radix) = match text.split_at_checked(2) {
+        Some(("0x" | "0X", digits)) => (digits, 16),
+        _ => (text, 10),
+    };
+    // `from_str_radix` would take no digits for zero, and skip underscores.
+    if digits.is_empty() || !digits.chars().all(|digit| digit.is_digit(radix)) {
+        let kind = if value.is_f64() { "floating point " } else { "" };
+        return Err(de::Error::custom(format!(
+            "found {kind}{:.80}, expected {expected}",
+            raw.get()
+        )));
     }
-
-    fn visit_u64<E: de::Error>(self, number: u64) -> Result<U256, E> {
-        Ok(U256::from(number))
+    if radix == 10 && value.is_string() && !is_decimal(digits) {
+        let complaint = format!("\"{text}\" could be decimal or hex; write it with 0x");
+        return Err(de::Error::custom(complaint));
     }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<U256, E> {
-        let (digits, radix) = text.strip_prefix("0x").map_or((text, 10), |digits| (digits, 16));
-        // `from_str_radix` would take no digits for zero, and skip underscores.
-        if digits.is_empty() || !digits.chars().all(|digit| digit.is_digit(radix)) {
-            return Err(E::invalid_value(de::Unexpected::Str(text), &self));
-        }
-        if radix == 10 && !(self.is_decimal)(digits) {
-            return Err(E::custom(format!("\"{text}\" could be decimal or hex; write it with 0x")));
-        }
-        U256::from_str_radix(digits, radix.into())
-            .map_err(|_| E::custom(format!("{text} has more than 256 bits")))
-    }
+    U256::from_str_radix(digits, radix.into())
+        .map_err(|_| de::Error::custom(format!("{text:.80} has more than 256 bits")))
 }

@@ -149,3 +149,49 @@ fn an_account_that_is_listed_under_one_address_and_names_another_is_refused() {
     let text = format!(r#"{{"alloc": {{"{ONE}": {{"balance": "1", "address": "{TWO}"}}}}}}"#);
     assert!(root_of(&text).unwrap_err().to_string().contains("not the one that it is under"));
 }
+
+#[test]
+fn a_field_that_may_change_the_state_and_is_not_understood_is_refused_by_name() {
+    let file = |top: &str, account: &str| {
+        format!(r#"{{{top} "accounts": {{"{ONE}": {{{account} "balance": "1"}}}}}}"#)
+    };
+    let root = expected_root();
+    for (text, complaint) in [
+        (file("", r#""constructor": "0x602a600055","#), "`constructor` may change"),
+        (file("", r#""storge": {"0x01": "0x02"},"#), "`storge` may change"),
+        (file(r#""params": {"accountStartNonce": "0x100000"},"#, ""), "`params` may change"),
+        (file(&format!(r#""genesis": {{"stateRoot": "{root}"}},"#), ""), "`genesis` may change"),
+        (file(r#""config": {"accountStartNonce": 7},"#, ""), "`accountStartNonce` may change"),
+        (file(r#""alloc": {},"#, ""), "only one list"),
+        (file("", &format!(r#""root": "{root}","#)), "--nostorage"),
+        (format!(r#"{{"alloc": {{}}, "stateHash": "{root}"}}"#), "kept elsewhere"),
+    ] {
+        let error = root_of(&text).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{text}: {error}");
+    }
+}
+
+#[test]
+fn notes_header_fields_nulls_and_a_true_state_root_change_nothing() {
+    let root = expected_root();
+    let top =
+        format!(r#""_why": "a test", "gasLimit": "0x1", "other": null, "stateRoot": "{root}","#);
+    let text = genesis()
+        .replace(r#""alloc""#, &format!(r#"{top} "alloc""#))
+        .replace(r#""chainId""#, r#""someForkTime": 0, "chainId""#)
+        .replace(r#""code""#, r#""comment": "a token", "privateKey": "11", "code""#);
+    assert_eq!(root_of(&text).unwrap(), root);
+}
+
+#[test]
+fn each_spelling_that_go_ethereum_or_anvil_has_gives_the_root_of_the_plain_one() {
+    let root = |fields| root_of(&format!(r#"{{"alloc": {{"{ONE}": {{{fields}}}}}}}"#)).unwrap();
+    for (spelled, plain) in [
+        (r#""balance": 20000000000000000001"#, r#""balance": "20000000000000000001""#),
+        (r#""balance": "0X10""#, r#""balance": "16""#),
+        (r#""balance": "01", "storage": null, "code": null"#, r#""balance": "1""#),
+        (r#""balance": 1, "storage": {"0x0": "0x2"}"#, r#""balance": 1, "storage": {"00": "02"}"#),
+    ] {
+        assert_eq!(root(spelled), root(plain), "{spelled}");
+    }
+}

@@ -3,6 +3,7 @@
 //! Both directions stream, so memory does not grow with the state. A load is all or nothing: the
 //! store is renamed into place only once it is complete, and an existing one is never touched.
 
+mod field;
 mod read;
 mod sort;
 mod write;
@@ -44,6 +45,12 @@ pub enum Error {
         /// What its leaves hash to.
         computed: B256,
     },
+    /// The accounts of a genesis are not the state that it names.
+    #[error(
+        "the genesis names the state root {0}, which its accounts do not give: its state is kept \
+         elsewhere, so load a dump of that"
+    )]
+    StateElsewhere(B256),
     /// The genesis is another chain's.
     #[error("the genesis is for chain {stated}, and the network file for chain {ours}")]
     OtherChain {
@@ -118,6 +125,9 @@ fn build(
     header.root = import.finish()?;
     if let Some(stated) = claims.root.filter(|stated| *stated != header.root) {
         return Err(Error::OtherRoot { stated, computed: header.root });
+    }
+    if let Some(stated) = claims.state_root.filter(|stated| *stated != header.root) {
+        return Err(Error::StateElsewhere(stated));
     }
     if let Some((account, _)) = store.debts().next() {
         return Err(Error::MissingCode(*account));

@@ -7,13 +7,15 @@
 use std::fmt;
 use std::io::{BufReader, Read};
 
+use alloy_primitives::hex::FromHex;
 use alloy_primitives::{Address, B256, Bytes, keccak256};
 use larkspur_chain::{AccountState, MAX_BLOCK_BYTES};
-use larkspur_trie::EMPTY_CODE;
+use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
 
 use super::Error;
+use super::field::{Field, not_understood};
 use crate::quantity::{DumpedBalance, Quantity};
 
 /// A part of the state. Keys are hashed.
@@ -27,7 +29,10 @@ pub(super) enum Item {
 /// What a file says about itself, to be checked.
 #[derive(Default)]
 pub(super) struct Claims {
+    /// A dump's root.
     pub root: Option<B256>,
+    /// A genesis's root.
+    pub state_root: Option<B256>,
     pub chain_id: Option<u64>,
 }
 
@@ -63,49 +68,7 @@ impl File<'_> {
     }
 }
 
-/// The name of a field. go-ethereum reads these in any case of letters.
-enum Field {
-    Alloc,
-    Accounts,
-    Config,
-    Next,
-    Root,
-    Address,
-    Key,
-    Nonce,
-    Balance,
-    Code,
-    CodeHash,
-    Storage,
-    HashedStorage,
-    ChainId,
-    Other,
-}
-
-impl<'de> Deserialize<'de> for Field {
-    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        // Going through capitals also folds the long s, as Go does.
-        Ok(match String::deserialize(json)?.to_uppercase().to_lowercase().as_str() {
-            "alloc" => Self::Alloc,
-            "accounts" => Self::Accounts,
-            "config" => Self::Config,
-            "next" => Self::Next,
-            "root" => Self::Root,
-            "address" => Self::Address,
-            "key" => Self::Key,
-            "nonce" => Self::Nonce,
-            "balance" => Self::Balance,
-            "code" => Self::Code,
-            "codehash" => Self::CodeHash,
-            "storage" => Self::Storage,
-            "hashedstorage" => Self::HashedStorage,
-            "chainid" => Self::ChainId,
-            _ => Self::Other,
-        })
-    }
-}
-
-/// A genesis's settings, of which only the chain id is read.
+/// A genesis's settings, of which only the chain id is read. Nearly all are rules for later blocks.
 struct Config;
 
 impl<'de> Visitor<'de> for Config {
@@ -118,13 +81,20 @@ impl<'de> Visitor<'de> for Config {
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Option<u64>, M::Error> {
         let mut chain_id = None;
         while let Some(field) = map.next_key()? {
-            if let Field::ChainId = field {
-                chain_id = map.next_value()?;
-            } else {
-                map.next_value::<IgnoredAny>()?;
+            match field {
+                Field::ChainId => chain_id = map.next_value()?,
+                Field::MakesState(name) => refuse_unless_null(&mut map, &name)?,
+                _ => _ = map.next_value::<IgnoredAny>()?,
             }
         }
         Ok(chain_id)
+    }
+}
+
+fn refuse_unless_null<'de, M: MapAccess<'de>>(map: &mut M, name: &str) -> Result<(), M::Error> {
+    match map.next_value()? {
+        Some(IgnoredAny) => Err(de::Error::custom(not_understood(name))),
+        None => Ok(()),
     }
 }
 
@@ -153,11 +123,20 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
         }
         while let Some(field) = map.next_key()? {
             match field {
-                Field::Alloc | Field::Accounts if name.is_none() && !draft.has_slots => {
+                Field::Alloc | Field::Accounts
+                    if name.is_none() && !draft.has_slots && !has_list =>
+                {
                     file.claims.root = root.or(file.claims.root);
                     map.next_value_seed(Map(Accounts(file)))?;
                     has_list = true;
                 }
+                Field::Alloc | Field::Accounts => {
+                    return Err(de::Error::custom(
+                        "there can be only one list of accounts, at the top",
+                    ));
+                }
+                Field::StateRoot => file.claims.state_root = map.next_value()?,
+                Field::ChainId => file.claims.chain_id = map.next_value()?,
                 Field::Config => file.claims.chain_id = map.next_value_seed(Map(Config))?,
                 Field::Next => return Err(de::Error::custom("this is only one page of a dump")),
                 Field::Root => root = Some(map.next_value()?),
@@ -172,20 +151,21 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
                     draft.balance = Some(Quantity(map.next_value::<DumpedBalance>()?.0));
                 }
                 Field::Balance => draft.balance = map.next_value()?,
-                Field::Code => draft.code = map.next_value()?,
+                Field::Code => draft.code = map.next_value::<Option<_>>()?.unwrap_or_default(),
                 Field::CodeHash => draft.code_hash = map.next_value()?,
                 Field::Storage | Field::HashedStorage => {
                     let hashed = matches!(field, Field::HashedStorage);
                     map.next_value_seed(Map(Slots { file, hashed }))?;
                     draft.has_slots = true;
                 }
-                _ => {
-                    map.next_value::<IgnoredAny>()?;
+                Field::Harmless => _ = map.next_value::<IgnoredAny>()?,
+                Field::MakesState(name) | Field::Unknown(name) => {
+                    refuse_unless_null(&mut map, &name)?;
                 }
             }
         }
         if draft.is_account() || name.is_some() {
-            return file.emit(draft.finish().map_err(de::Error::custom)?);
+            return file.emit(draft.finish(root).map_err(de::Error::custom)?);
         }
         if root.is_none() && !has_list {
             return Err(de::Error::custom("expected `alloc`, `accounts`, `root` or an account"));
@@ -213,7 +193,11 @@ impl Draft {
         self.address.is_some() || self.key.is_some() || self.balance.is_some() || self.has_slots
     }
 
-    fn finish(self) -> Result<Item, &'static str> {
+    fn finish(self, storage_root: Option<B256>) -> Result<Item, &'static str> {
+        if !self.has_slots && storage_root.is_some_and(|root| root != EMPTY_ROOT) {
+            return Err("an account has a storage `root` and no slots: the dump was made with \
+                        --nostorage, or by a geth that ran without --cache.preimages");
+        }
         let key = agreed(self.key, self.address.map(keccak256))
             .ok_or("an account's `key` is not the hash of its address")?
             .ok_or("an account has neither `address` nor `key`")?;
@@ -270,6 +254,10 @@ impl<'de> Visitor<'de> for Slots<'_, '_> {
         f.write_str("values by slot")
     }
 
+    fn visit_unit<E: de::Error>(self) -> Result<(), E> {
+        Ok(())
+    }
+
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
         while let Some((Word(key), Word(value))) = map.next_entry()? {
             self.file.emit(Item::Slot(if self.hashed { key } else { keccak256(key) }, value))?;
@@ -280,25 +268,34 @@ impl<'de> Visitor<'de> for Slots<'_, '_> {
 
 /// Up to 32 bytes in hex, with or without `0x` and leading zeros.
 #[derive(Deserialize)]
-#[serde(try_from = "Bytes")]
+#[serde(try_from = "String")]
 struct Word(B256);
 
-impl TryFrom<Bytes> for Word {
+impl TryFrom<String> for Word {
     type Error = &'static str;
 
-    fn try_from(bytes: Bytes) -> Result<Self, Self::Error> {
-        let word = (bytes.len() <= B256::len_bytes()).then(|| B256::left_padding_from(&bytes));
-        word.map(Self).ok_or("a slot's key or value is longer than 32 bytes")
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let digits = text.strip_prefix("0x").unwrap_or(&text);
+        if digits.len() > 64 {
+            return Err("a slot's key or value is longer than 32 bytes");
+        }
+        // No program writes that, so it is more likely a number in decimal.
+        if digits == text && digits.len() % 2 == 1 {
+            return Err("a slot's key or value has an odd number of digits; write it with 0x");
+        }
+        let mut padded = [b'0'; 64];
+        padded[64 - digits.len()..].copy_from_slice(digits.as_bytes());
+        B256::from_hex(padded).map(Self).map_err(|_| "a slot's key or value is not hex")
     }
 }
 
-/// Has a visitor read the next value, which must be an object.
+/// Has a visitor read the next value.
 struct Map<V>(V);
 
 impl<'de, V: Visitor<'de>> DeserializeSeed<'de> for Map<V> {
     type Value = V::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<V::Value, D::Error> {
-        json.deserialize_map(self.0)
+        json.deserialize_any(self.0)
     }
 }
