@@ -1,15 +1,13 @@
 //! Answers to other nodes' requests.
 //!
-//! A request waits its turn in the [`Queue`] and gets its [`answer`], whose [`cost`] decides when
+//! A request waits its turn in the fair queue and gets its [`answer`], whose [`cost`] decides when
 //! the same peer's next turn comes. The [`RequestLog`] can record what each peer was given.
 
 mod answer;
 mod budget;
 mod log;
-mod queue;
 mod ranges;
 
 pub use answer::{answer, answer_within};
 pub use budget::cost;
 pub use log::{Entry, Piece, RequestLog, Subject};
-pub use queue::{MAX_REQUEST_BYTES, Queue, Turn};

@@ -98,7 +98,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         download_rate: settings.download_rate,
         upload_rate: settings.serving_rate,
         memory_bytes: share(settings, MESSAGES_DIVISOR) as usize,
-        max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
+        max_unrequested_bytes: larkspur_queue::MAX_REQUEST_BYTES,
         max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
         unasked: Some(if speaks_eth { ETH_GOSSIP } else { Floor::LEAST }),
         eth: network.eth.map(|chain| eth_status::of(&chain, network.id)),

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use larkspur_net::{PeerInfo, Permit};
-use larkspur_serve::{Queue, Turn};
+use larkspur_queue::{FairQueue, Turn};
 use larkspur_sync::{Checkpoint, Connection, Event, Ready, Resume, Write};
 use larkspur_wire::{Host, PeerId, Raw};
 use parking_lot::{Condvar, Mutex};
@@ -49,7 +49,7 @@ struct Waiting {
     /// Bounded by the jobs that the engine hands out, and by the budget for handshakes.
     own: VecDeque<Input>,
     /// Bounded by their permits.
-    messages: Queue<(Raw, Permit)>,
+    messages: FairQueue<(Raw, Permit)>,
     /// Peers that have disconnected, and whose last messages wait.
     leaving: BTreeSet<PeerId>,
     is_woken: bool,
@@ -67,7 +67,7 @@ impl Inbox {
     pub(super) fn new() -> Self {
         let waiting = Waiting {
             own: VecDeque::new(),
-            messages: Queue::unbounded(),
+            messages: FairQueue::unbounded(),
             leaving: BTreeSet::new(),
             is_woken: false,
             is_closed: false,

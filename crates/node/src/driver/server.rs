@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation};
-use larkspur_serve::{Queue, RequestLog, Turn, cost};
+use larkspur_queue::{FairQueue, Turn};
+use larkspur_serve::{RequestLog, cost};
 use larkspur_wire::{Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
 
@@ -48,7 +49,7 @@ pub(super) fn threads() -> impl Iterator<Item = Service> {
 /// The requests that wait for one service, and its threads that wait for requests.
 struct Pending {
     /// A request's permit keeps it charged to its sender while it waits.
-    queue: Mutex<Queue<(Raw, Permit)>>,
+    queue: Mutex<FairQueue<(Raw, Permit)>>,
     /// The thread that worked last is woken first. If they took turns, each would fault in
     /// megabytes of buffers.
     idle: Mutex<Vec<Thread>>,
@@ -86,7 +87,10 @@ impl Server {
             shared,
             log,
             pending: [(); 2].map(|()| {
-                Arc::new(Pending { queue: Mutex::new(Queue::bounded()), idle: Mutex::default() })
+                Arc::new(Pending {
+                    queue: Mutex::new(FairQueue::bounded()),
+                    idle: Mutex::default(),
+                })
             }),
             askers: Mutex::default(),
             served_bytes: AtomicU64::new(0),

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_serve::{Queue, answer_within, cost};
+use larkspur_queue::FairQueue;
+use larkspur_serve::{answer_within, cost};
 use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree, verify_storage};
 use larkspur_wire::{Encoding, Host, LARGE_ITEM_BYTES, MAX_ITEMS, Request, Response};
 
@@ -43,7 +44,7 @@ fn lookups_that_wait_for_a_cold_disk_get_no_more_of_a_thread_than_a_joiners_rang
         (time, cost(&request, &world.ask(&request, Encoding::Snap), time))
     });
 
-    let (mut queue, mut busy) = (Queue::bounded(), [Duration::ZERO; 2]);
+    let (mut queue, mut busy) = (FairQueue::bounded(), [Duration::ZERO; 2]);
     for peer in 0..2 {
         queue.add(peer, Host::of([10, 0, peer as u8, 1].into()));
         queue.push(peer, 0, ()).unwrap();

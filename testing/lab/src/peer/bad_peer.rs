@@ -10,7 +10,7 @@ use larkspur_adversary::lies::{Asked, Chatter, KnownContracts, Lag, Liar, Plan, 
 use larkspur_chain::SignedHeader;
 use larkspur_net::rlpx::DisconnectReason;
 use larkspur_net::{CloseReason, Contact, Event, NetworkHandle, NodeId, PeerId, PeerInfo};
-use larkspur_serve::Queue;
+use larkspur_queue::FairQueue;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Class, Gossip, Host, MAX_ITEMS, Raw, Request};
 use rand::SeedableRng;
@@ -91,7 +91,7 @@ pub(super) struct BadPeer {
     flood: Option<Flood>,
     gang: Option<GangMember>,
     peers: BTreeMap<PeerId, Peer>,
-    waiting: Queue<Asked>,
+    waiting: FairQueue<Asked>,
     pending: Vec<(Instant, Pending)>,
     /// Whether a node has dropped it for its gossip. All nodes run the same code, so it then stops.
     is_wary: bool,
@@ -123,7 +123,7 @@ impl BadPeer {
             flood,
             gang,
             peers: BTreeMap::new(),
-            waiting: Queue::bounded(),
+            waiting: FairQueue::bounded(),
             pending: Vec::new(),
         }
     }

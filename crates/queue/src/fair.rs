@@ -7,8 +7,10 @@
 //!
 //! Waiting or idling earns no credit. What a subnet or a host has been charged outlasts its
 //! connections, so reconnecting gains nothing.
+//!
+//! Each level is kept in order, so a turn takes logarithmic time, plus a step for each peer passed over.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use larkspur_wire::{Host, PeerId, Subnet};
 
@@ -25,15 +27,14 @@ const MAX_DEPARTED: usize = 1024;
 
 /// The messages of all peers. It has no lock, thread or clock of its own.
 #[derive(Debug)]
-pub struct Queue<T> {
+pub struct FairQueue<T> {
     is_bounded: bool,
     hosts: BTreeMap<PeerId, Host>,
     /// Only peers with something waiting have a lane.
     lanes: BTreeMap<PeerId, Lane<T>>,
-    usages: BTreeMap<Party, Usage>,
+    accounts: BTreeMap<Party, Account>,
     departed: VecDeque<Turn>,
-    /// What the subnet served last had been charged when its turn came. No subnet counts as less.
-    floor: u64,
+    subnets: Level,
 }
 
 /// One peer's messages with their sizes, in the order in which they came.
@@ -52,17 +53,32 @@ enum Party {
 }
 
 #[derive(Debug, Default)]
-struct Usage {
+struct Account {
     /// How many connections, open or departed, are charged to it.
     connections: usize,
-    /// Messages that have been taken and not charged yet.
+    usage: Usage,
+    below: Level,
+}
+
+/// The party with the least goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Usage {
+    /// Messages that have been taken and not charged yet. A cost is known only afterwards, and until
+    /// then nobody must take every thread.
     in_service: usize,
     charged: u64,
-    /// The same as the queue's floor, for the parties on the level below.
+}
+
+/// All subnets, the hosts of one subnet, or the connections of one host.
+#[derive(Debug, Default)]
+struct Level {
+    /// Those that have a message waiting, in the order in which they are served.
+    waiting: BTreeSet<(Usage, Party)>,
+    /// What the party served last had been charged when its turn came. None counts as less.
     floor: u64,
 }
 
-/// A peer's turn. It must be handed back to [`Queue::charge`].
+/// A peer's turn. It must be handed back to [`FairQueue::charge`].
 #[derive(Debug)]
 #[must_use]
 pub struct Turn {
@@ -81,7 +97,7 @@ impl Turn {
     }
 }
 
-impl<T> Queue<T> {
+impl<T> FairQueue<T> {
     /// A queue for requests, in which only so much may wait for each peer.
     pub fn bounded() -> Self {
         Self { is_bounded: true, ..Self::unbounded() }
@@ -93,9 +109,9 @@ impl<T> Queue<T> {
             is_bounded: false,
             hosts: BTreeMap::new(),
             lanes: BTreeMap::new(),
-            usages: BTreeMap::new(),
+            accounts: BTreeMap::new(),
             departed: VecDeque::new(),
-            floor: 0,
+            subnets: Level::default(),
         }
     }
 
@@ -104,13 +120,13 @@ impl<T> Queue<T> {
         let known = self.hosts.insert(peer, host);
         assert!(known.is_none(), "a connection is added once");
         for party in (Turn { peer, host }).parties() {
-            self.usages.entry(party).or_default().connections += 1;
+            self.accounts.entry(party).or_default().connections += 1;
         }
     }
 
     /// Forgets a peer that has disconnected, and drops its messages.
     pub fn remove(&mut self, peer: PeerId) {
-        self.lanes.remove(&peer);
+        self.withdraw(peer, 0);
         if let Some(host) = self.hosts.remove(&peer) {
             self.departed.push_back(Turn { peer, host });
         }
@@ -118,10 +134,10 @@ impl<T> Queue<T> {
             && let Some(oldest) = self.departed.pop_front()
         {
             for party in oldest.parties() {
-                let usage = self.usages.get_mut(&party).expect("it has a connection");
-                usage.connections -= 1;
-                if usage.connections == 0 {
-                    self.usages.remove(&party);
+                let account = self.accounts.get_mut(&party).expect("it has a connection");
+                account.connections -= 1;
+                if account.connections == 0 {
+                    self.accounts.remove(&party);
                 }
             }
         }
@@ -139,39 +155,52 @@ impl<T> Queue<T> {
         let lane = self.lanes.entry(peer).or_insert(empty);
         lane.waiting_bytes += bytes;
         lane.waiting.push_back((bytes, message));
+        if count == 0 {
+            self.update(&Turn { peer, host: self.hosts[&peer] }, |_, _| {});
+        }
         Ok(())
     }
 
     /// Takes the next message of the peers that are `ready`. A server passes over those that have
     /// not read their last answers.
     pub fn pop(&mut self, mut ready: impl FnMut(PeerId) -> bool) -> Option<(Turn, T)> {
-        let turns = self.lanes.keys().map(|&peer| Turn { peer, host: self.hosts[&peer] });
-        let turn = turns.filter(|turn| ready(turn.peer)).min_by_key(|turn| {
-            // A cost is known only afterwards, and until then nobody must take every thread.
-            turn.parties().map(|party| {
-                let usage = &self.usages[&party];
-                (usage.in_service, usage.charged, party)
-            })
-        })?;
-        let lane = self.lanes.get_mut(&turn.peer)?;
+        let peer = self.first_ready(&self.subnets, &mut ready)?;
+        let turn = Turn { peer, host: self.hosts[&peer] };
+        let lane = self.lanes.get_mut(&peer)?;
         let (bytes, message) = lane.waiting.pop_front()?;
         lane.waiting_bytes -= bytes;
         if lane.waiting.is_empty() {
-            self.lanes.remove(&turn.peer);
+            self.lanes.remove(&peer);
         }
-        self.begin(&turn);
+        // A party that was idle has saved up nothing.
+        self.update(&turn, |usage, floor| {
+            *floor = usage.charged.max(*floor);
+            usage.charged = *floor;
+            usage.in_service += 1;
+        });
         Some((turn, message))
     }
 
-    /// Ends a turn at this `cost`, such as an answer's [`cost`](crate::cost). The peer's address is
-    /// charged even if the peer has disconnected meanwhile.
+    /// Ends a turn at this `cost`. The peer's address is charged even if the peer has disconnected
+    /// meanwhile.
     pub fn charge(&mut self, turn: Turn, cost: u64) {
-        for party in turn.parties() {
-            if let Some(usage) = self.usages.get_mut(&party) {
-                usage.in_service = usage.in_service.saturating_sub(1);
-                usage.charged = usage.charged.saturating_add(cost);
-            }
-        }
+        self.update(&turn, |usage, _| {
+            usage.in_service = usage.in_service.saturating_sub(1);
+            usage.charged = usage.charged.saturating_add(cost);
+        });
+    }
+
+    /// Drops the messages of `peer`, and takes `refund` off what it has been charged.
+    pub(crate) fn withdraw(&mut self, peer: PeerId, refund: u64) {
+        let Some(&host) = self.hosts.get(&peer) else { return };
+        self.lanes.remove(&peer);
+        self.update(&Turn { peer, host }, |usage, _| {
+            usage.charged = usage.charged.saturating_sub(refund);
+        });
+    }
+
+    pub(crate) fn contains(&self, peer: PeerId) -> bool {
+        self.hosts.contains_key(&peer)
     }
 
     /// How many messages of `peer` wait, and their bytes.
@@ -184,21 +213,32 @@ impl<T> Queue<T> {
         self.lanes.is_empty()
     }
 
-    /// Starts a turn. On each level, the party's charge and the level's floor both become the
-    /// higher of the two, so a party that was idle has saved up nothing.
-    fn begin(&mut self, turn: &Turn) {
-        let mut above = None;
-        for party in turn.parties() {
-            let charged = self.usages[&party].charged;
-            let floor = match above.replace(party) {
-                Some(above) => &mut self.usages.entry(above).or_default().floor,
-                None => &mut self.floor,
+    fn first_ready(&self, level: &Level, ready: &mut impl FnMut(PeerId) -> bool) -> Option<PeerId> {
+        level.waiting.iter().find_map(|(_, party)| match party {
+            Party::Peer(peer) => ready(*peer).then_some(*peer),
+            _ => self.first_ready(&self.accounts[party].below, ready),
+        })
+    }
+
+    /// Calls `change` with the usage of each party of `turn` and the floor of its level, and moves the
+    /// party to its new place in that level.
+    fn update(&mut self, turn: &Turn, change: impl Fn(&mut Usage, &mut u64)) {
+        let [subnet, host, peer] = turn.parties();
+        let mut is_waiting = self.lanes.contains_key(&turn.peer);
+        for (party, above) in [(peer, Some(host)), (host, Some(subnet)), (subnet, None)] {
+            let Some(account) = self.accounts.get(&party) else { continue };
+            is_waiting |= !account.below.waiting.is_empty();
+            let mut usage = account.usage;
+            let level = match above {
+                Some(above) => &mut self.accounts.entry(above).or_default().below,
+                None => &mut self.subnets,
             };
-            *floor = charged.max(*floor);
-            let start = *floor;
-            let usage = self.usages.entry(party).or_default();
-            usage.charged = start;
-            usage.in_service += 1;
+            level.waiting.remove(&(usage, party));
+            change(&mut usage, &mut level.floor);
+            if is_waiting {
+                level.waiting.insert((usage, party));
+            }
+            self.accounts.entry(party).or_default().usage = usage;
         }
     }
 }
@@ -215,8 +255,8 @@ mod tests {
     }
 
     /// A queue for the leech and the joiner, which share an address.
-    fn queue<T>() -> Queue<T> {
-        let mut queue = Queue::bounded();
+    fn queue<T>() -> FairQueue<T> {
+        let mut queue = FairQueue::bounded();
         [LEECH, JOINER].into_iter().for_each(|peer| queue.add(peer, host(0, 1)));
         queue
     }
@@ -224,7 +264,7 @@ mod tests {
     /// Serves `turns` requests, each being its own cost, while every peer in `asking` floods the
     /// queue. Returns what all the others were given, and what the joiner was.
     fn serve(
-        queue: &mut Queue<u64>,
+        queue: &mut FairQueue<u64>,
         asking: &[(u64, u64)],
         ready: impl Fn(u64) -> bool,
         turns: usize,
@@ -312,7 +352,24 @@ mod tests {
             queue.charge(turn, cost);
         }
         assert!(given[0].abs_diff(given[1]) <= 1000, "{given:?}");
-        assert!(queue.usages.len() < 2 * MAX_DEPARTED);
+        assert!(queue.accounts.len() < 2 * MAX_DEPARTED);
+    }
+
+    #[test]
+    fn a_turn_looks_at_one_peer_however_many_wait() {
+        let (mut queue, mut looked_at) = (queue(), 0);
+        for peer in 2..1000 {
+            queue.add(peer, host((peer / 4) as u8, peer as u8 % 2));
+            queue.push(peer, 1, ()).unwrap();
+        }
+        let mut ready = |_| {
+            looked_at += 1;
+            true
+        };
+        while let Some((turn, ())) = queue.pop(&mut ready) {
+            queue.charge(turn, 1);
+        }
+        assert_eq!((looked_at, queue.is_empty()), (998, true));
     }
 
     #[test]

@@ -1,0 +1,22 @@
+//! Whose turn is next, and how fast the node sends. Nothing here has a socket, a thread or a clock.
+//!
+//! - [`FairQueue`] shares any kind of work by subnet, host and connection.
+//! - [`SendQueue`] decides which connection may write how many bytes, by their [`Class`] and by what the
+//!   peer has done for us. It sends no faster than the uplink carries, so that bytes wait where they can be
+//!   overtaken, and not in a modem.
+//!
+//! To find that rate, `flight` times each connection's bytes until they are [acknowledged](Ack), and `rate`
+//! judges from those times whether the uplink is full.
+
+mod class;
+mod fair;
+mod flight;
+mod lanes;
+mod pacer;
+mod rate;
+mod send;
+
+pub use class::Class;
+pub use fair::{FairQueue, MAX_REQUEST_BYTES, Turn};
+pub use flight::Ack;
+pub use send::{Grant, SendQueue};

@@ -1,0 +1,53 @@
+//! A token bucket, kept as the time until which the bytes so far are paid for.
+
+use std::time::Duration;
+
+/// A slice takes this long, which is all that a more urgent message waits for.
+const SLICE_TIME: Duration = Duration::from_millis(4);
+
+/// Two full segments. A receiver delays its acknowledgement of fewer.
+pub(crate) const MIN_SLICE_BYTES: usize = 2 * 1448;
+
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    /// Bytes a second, if there is a limit.
+    rate: Option<f64>,
+    /// Unused time is saved up to this much, which makes up for timers that fire late.
+    burst: Duration,
+    paid_until: Duration,
+}
+
+impl Pacer {
+    pub(crate) fn new(rate: Option<f64>, burst: Duration) -> Self {
+        Self { rate, burst, paid_until: Duration::ZERO }
+    }
+
+    pub(crate) fn rate(&self) -> Option<f64> {
+        self.rate
+    }
+
+    pub(crate) fn set_rate(&mut self, rate: Option<f64>) {
+        self.rate = rate;
+    }
+
+    /// When the next slice may go.
+    pub(crate) fn ready_at(&self) -> Duration {
+        self.paid_until.saturating_sub(self.burst)
+    }
+
+    pub(crate) fn slice_bytes(&self) -> Option<usize> {
+        self.rate.map(|rate| ((rate * SLICE_TIME.as_secs_f64()) as usize).max(MIN_SLICE_BYTES))
+    }
+
+    pub(crate) fn pay(&mut self, bytes: usize, now: Duration) {
+        self.paid_until = self.paid_until.max(now) + self.time_for(bytes);
+    }
+
+    pub(crate) fn refund(&mut self, bytes: usize) {
+        self.paid_until = self.paid_until.saturating_sub(self.time_for(bytes));
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        self.rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate))
+    }
+}

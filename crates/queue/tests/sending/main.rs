@@ -1,0 +1,5 @@
+//! The sending queue on a modelled link, in virtual time.
+
+mod link;
+mod order;
+mod rate;

@@ -1,0 +1,92 @@
+//! Whether the queue fills the link and leaves the modem empty.
+
+use std::time::Duration;
+
+use larkspur_queue::Class;
+
+use crate::link::{Link, Peer, peer};
+
+const RATE: usize = 2_000_000;
+
+fn assert_full_and_quick(link: &mut Link, most_ms: u128) {
+    let outcome = link.run(30);
+    let is_good = outcome.used() > 93.0 && outcome.delay.as_millis() < most_ms;
+    assert!(is_good, "{}% of {}: {outcome:?}", outcome.used(), link.rate);
+}
+
+/// Peers that make the link look full: by late acknowledgements, by reading slowly, and by not reading.
+fn pretenders(subnet: u8) -> [Peer; 3] {
+    [
+        Peer { ack_delay: Duration::from_millis(300), ..peer(subnet) },
+        Peer { read_rate: 30_000, ..peer(subnet) },
+        Peer { read_rate: 0, ..peer(subnet) },
+    ]
+}
+
+#[test]
+fn the_rate_of_any_link_is_found_with_few_or_many_connections() {
+    for (rate, most_ms) in [(125_000, 150), (RATE, 60), (12_500_000, 60)] {
+        for count in [1, 8, 50] {
+            let window_bytes = 2 * rate / usize::from(count);
+            let peers = (0..count).map(|n| Peer { window_bytes, ..peer(n) });
+            let mut link = Link::new(rate, None, peers);
+            link.run(15);
+            assert_full_and_quick(&mut link, most_ms);
+        }
+    }
+}
+
+#[test]
+fn a_rate_that_halves_and_doubles_is_followed() {
+    let mut link = Link::new(RATE, None, (0..8).map(peer));
+    for rate in [RATE, RATE / 2, RATE, 4 * RATE] {
+        link.rate = rate;
+        link.run(4);
+        assert_full_and_quick(&mut link, 60);
+    }
+}
+
+#[test]
+fn a_link_that_keeps_up_is_never_limited() {
+    let mut link = Link::new(100 * RATE, None, (0..4).map(peer));
+    for _ in 0..5 {
+        link.run(1);
+        assert_eq!(link.queue.rate(), None);
+    }
+}
+
+#[test]
+fn no_number_of_slow_peers_keeps_one_quick_peer_from_the_rest_of_the_link() {
+    for kind in 0..3 {
+        for count in [1, 10] {
+            let slow = (1..=count).map(|n| pretenders(n)[kind].clone());
+            let mut link = Link::new(RATE, None, slow.chain([peer(0)]));
+            link.run(10);
+            assert_full_and_quick(&mut link, 60);
+        }
+    }
+}
+
+#[test]
+fn peers_that_were_slow_while_they_were_alone_do_not_slow_the_next() {
+    for pretender in pretenders(1) {
+        for seconds in 1..8 {
+            let mut link = Link::new(RATE, None, [pretender.clone()]);
+            link.run(seconds);
+            link.add(peer(0));
+            let outcome = link.run(2);
+            assert!(outcome.used() > 90.0, "after {seconds} s: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_peer_with_the_largest_share_does_not_talk_the_rate_down() {
+    for pretender in pretenders(9) {
+        let mut link = Link::new(RATE, None, (0..4).map(peer));
+        link.run(10);
+        link.add(Peer { class: Class::Block, ..pretender });
+        let outcome = link.run(30);
+        assert!(outcome.used() > 90.0, "{outcome:?}");
+    }
+}
