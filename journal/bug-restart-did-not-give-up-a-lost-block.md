@@ -23,7 +23,7 @@ Damage took a node back from its confirmed blocks to block 1, and the network wa
 
 ## Cost
 
-None. [One case is left](bug-restart-elsewhere-keeps-lost-handovers.md).
+None. [One case was fixed later](bug-restart-elsewhere-keeps-lost-handovers.md).
 
 ## Test
 

@@ -53,4 +53,4 @@ pub use options::Options;
 pub use pages::InlineSlots;
 pub use read::{Cursor, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};
-pub use store::{Prepared, Store, Submitted, Written};
+pub use store::{Prepared, SavedBlock, Store, Submitted, Written};

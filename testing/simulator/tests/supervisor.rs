@@ -82,6 +82,22 @@ fn save_handovers(disk: &SimFs, count: u64) -> std::io::Result<()> {
     trust.save(Engine::with_validators(history, Config::new(network)).chain(), Duration::ZERO)
 }
 
+#[test]
+fn a_new_handover_is_saved_before_a_write_and_any_other_write_costs_no_save() {
+    let (validators, disk) = (changing_validators(), SimFs::default());
+    let network = validators.network().clone();
+    let (trust, mut history) =
+        Trust::open(Arc::new(disk.clone()), VALIDATORS.into(), network.clone(), false);
+    let handover = validators.next(&validators.first(B256::ZERO), 1, B256::ZERO, &[]);
+    assert!(history.record(&handover, 1, Duration::ZERO));
+    let engine = Engine::with_validators(history, Config::new(network));
+    trust.save_before_write(engine.chain());
+    assert_eq!(saved_epoch(&disk), 1);
+    let calls = disk.calls();
+    trust.save_before_write(engine.chain());
+    assert_eq!(disk.calls(), calls);
+}
+
 fn flip_a_bit(disk: &SimFs, at: usize) {
     let mut bytes = disk.read(VALIDATORS.as_ref());
     bytes[at] ^= 1;

@@ -179,7 +179,10 @@ impl Node {
             first_stored_bytes: supervisor.store().map(Store::stored_bytes),
             threads: Mutex::default(),
         };
-        node.spawn("store-writer", move |shared, _| store_writer::run(&shared, supervisor))?;
+        let trust = node.trust.clone();
+        node.spawn("store-writer", move |shared, _| {
+            store_writer::run(&shared, &trust, supervisor)
+        })?;
         let trust = node.trust.clone();
         let saver = node
             .spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;

@@ -8,7 +8,7 @@ use tracing::warn;
 use super::shared::Shared;
 use crate::supervisor::Trust;
 
-/// How soon a peer's handover is saved. One that a crash catches before then is fetched again.
+/// How soon a peer's handover is saved, unless the store is written to before then.
 const POLL: Duration = Duration::from_millis(200);
 
 /// Saves the history whenever that is due, until the node stops. Unparking it makes it look at once.

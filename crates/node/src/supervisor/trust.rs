@@ -158,6 +158,16 @@ impl Trust {
         self.save(chain, Duration::MAX)
     }
 
+    /// Saves new handovers before the store is written to. A root that it reached by healing would
+    /// otherwise outlast a crash without the handovers that vouch for it.
+    pub fn save_before_write(&self, chain: &ChainReader) {
+        let saved_epoch = self.saved.lock().epoch.number;
+        if chain.validators().newest_epoch() != saved_epoch {
+            // Whoever saves periodically reports a failure, and tries again.
+            self.save(chain, Duration::MAX).ok();
+        }
+    }
+
     /// Waits until the proofs in `chain` have been through a save, and returns whether they have. All
     /// callers together wait for one save no longer than a healthy disk needs.
     pub fn wait_for_proofs(&self, chain: &ChainReader) -> bool {

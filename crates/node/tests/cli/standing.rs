@@ -152,13 +152,27 @@ fn behind_two_lost_handovers() -> Place {
 }
 
 #[test]
-#[should_panic(expected = "block 5, which it had confirmed")]
-fn known_issue_a_restart_from_another_nodes_store_gives_up_lost_handovers() {
+fn a_restart_from_another_nodes_store_gives_up_lost_handovers() {
     let place = behind_two_lost_handovers();
     let heir = place.output("key new e.key");
     let restart = "network restart --network network.toml --datadir other --to network.toml";
     place.output(&format!("{restart} --validator {heir}"));
     make_block(&place, &json!([]), "--network network.toml --key e.key");
+}
+
+#[test]
+fn lost_handovers_are_not_missed_once_the_node_has_followed_a_restart_from_another_store() {
+    let place = behind_two_lost_handovers();
+    let heir = place.output("key new e.key");
+    let restart = "network restart --network network.toml --datadir other --to network.toml";
+    place.output(&format!("{restart} --validator {heir}"));
+    let first = "block changes.json --network network.toml --datadir other --key e.key";
+    place.write("block.json", &place.output(first));
+    let other = place.start(&format!("{RUN} --datadir other"));
+    place.output("submit block.json --datadir other");
+    let node = place.start(&format!("{RUN} --peer {}", other.enode()));
+    node.wait_for_block(2);
+    assert!(place.output("backup --datadir data --to copy").contains("block 2"));
 }
 
 #[test]

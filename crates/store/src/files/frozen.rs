@@ -21,6 +21,7 @@ use super::header::HEADER_BYTES;
 use super::mark::MarkCopies;
 use super::record::Position;
 use super::retry::read_either_way;
+use super::saved_blocks::applied_names;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
 
@@ -44,7 +45,9 @@ impl Frozen {
         let _lock = folder.lock(true)?;
         let logs = folder.log_numbers()?.into_iter().map(Name::Log);
         let mut files = BTreeMap::new();
-        for name in logs.chain([Name::Mark, Name::Snapshot, Name::Submitted]) {
+        for name in
+            logs.chain([Name::Mark, Name::Snapshot, Name::Submitted]).chain(applied_names(0))
+        {
             if let Some(file) = folder.open(name)? {
                 files.insert(folder.path(name), file);
             }
@@ -90,6 +93,11 @@ impl Frozen {
             }
             if let Some(submitted) = submitted {
                 files.insert(folder.path(Name::Submitted), submitted);
+            }
+            for name in applied_names(0) {
+                if let Some(file) = folder.open(name)? {
+                    files.insert(folder.path(name), file);
+                }
             }
             return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
         }

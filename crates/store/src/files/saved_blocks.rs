@@ -11,7 +11,7 @@ use crate::{Error, Result};
 pub const APPLIED_BLOCKS: u8 = 8;
 
 /// The files of applied blocks, from that of block `newest` back.
-fn applied_names(newest: u64) -> impl Iterator<Item = Name> {
+pub(super) fn applied_names(newest: u64) -> impl Iterator<Item = Name> {
     let place = (newest % u64::from(APPLIED_BLOCKS)) as u8;
     (0..APPLIED_BLOCKS)
         .map(move |age| Name::Applied((place + APPLIED_BLOCKS - age) % APPLIED_BLOCKS))

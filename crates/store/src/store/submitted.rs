@@ -5,7 +5,7 @@
 
 use alloy_primitives::Bytes;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{Header, TrustedHeader};
 
 use super::Store;
 use crate::files::{Folder, Name};
@@ -53,12 +53,21 @@ impl Store {
     /// The number of a confirmed block that is later than the base, as only damage can bring about.
     /// It is not missed once the base is of a chain that has gone on without it.
     pub fn lost_block(&self) -> Result<Option<u64>> {
+        let lost = self.lost_headers()?;
+        let Some((last, base)) = lost.last().zip(self.base()) else { return Ok(None) };
+        let may_follow = |it: &Header| it.handover == base.handover || it.epoch > base.epoch;
+        let is_given_up = !lost.iter().all(may_follow) && last.timestamp_ms <= base.timestamp_ms;
+        Ok((!is_given_up).then_some(last.number))
+    }
+
+    /// The headers after the base that are known to lead to a confirmed one, and then that one.
+    pub fn lost_headers(&self) -> Result<Vec<Header>> {
         let Some((Submitted { header, .. }, base)) = self.submitted()?.zip(self.base()) else {
-            return Ok(None);
+            return Ok(Vec::new());
         };
-        let may_follow = header.handover == base.handover || header.epoch > base.epoch;
-        let is_given_up = !may_follow && header.timestamp_ms <= base.timestamp_ms;
-        Ok((base.number < header.number && !is_given_up).then_some(header.number))
+        let line = self.blocks_up_to(&header)?.into_iter().map(|saved| saved.signed.header);
+        let line = line.filter(|it| it.number < header.number).chain([*header]);
+        Ok(line.filter(|it| it.number > base.number).collect())
     }
 
     /// Gives the block up if `header` is to replace the base, and not to follow it. If the two have one

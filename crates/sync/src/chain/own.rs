@@ -9,7 +9,7 @@ use alloy_primitives::Bytes;
 use larkspur_chain::{Header, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, Submitted};
 
-use super::Chain;
+use super::{Chain, Standing};
 use crate::jobs::SavedBlock;
 use crate::phase::Resume;
 
@@ -26,6 +26,7 @@ impl Chain {
         if let Some(base) = &resume.held.base {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
         }
+        self.recover_handovers(&resume.applied_blocks);
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
@@ -33,6 +34,12 @@ impl Chain {
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
         self.restore_own_headers();
+        self.known.standing.lost = None;
+        for saved in &resume.lost_blocks {
+            if let Some(header) = self.restore_block(saved.clone()) {
+                self.known.standing.lost = Some((header, Verdict::Vouched));
+            }
+        }
         if let Some(Submitted { header, block }) = resume.submitted.clone()
             && let Ok(header) =
                 self.known.validators.verify(header.signed().clone(), self.known.unix_ms)
@@ -41,6 +48,18 @@ impl Chain {
             self.on_confirmed(header, block);
         }
         self.reader.publish(self.known.clone());
+    }
+
+    /// Takes in the handovers among `blocks` that a crash has kept out of the saved history of validators.
+    fn recover_handovers(&mut self, blocks: &[SavedBlock]) {
+        for SavedBlock { signed, .. } in blocks {
+            if signed.header.is_handover()
+                && signed.header.epoch == self.known.validators.newest_epoch()
+                && let Ok(header) = self.known.validators.verify(signed.clone(), self.known.unix_ms)
+            {
+                self.admit(&header);
+            }
+        }
     }
 
     /// Notes the store's base after a write.
@@ -53,6 +72,9 @@ impl Chain {
             Some(known) if known == header => Verdict::Vouched,
             _ => self.known.validators.verdict(header),
         };
+        if header.number >= self.known.lost_number(self.known.unix_ms) {
+            self.known.standing.lost = None;
+        }
         self.known.standing.base = Some((header.clone(), verdict));
         self.known.standing.base_since_ms = self.known.unix_ms;
         self.reader.publish(self.known.clone());
@@ -90,10 +112,11 @@ impl Chain {
         header.number < self.known.standing.confirmed
     }
 
-    /// Judges the base again, since more is known of the validators.
+    /// Judges the declared headers again, since more is known of the validators.
     pub(super) fn review_base(&mut self) {
-        if let Some((base, verdict)) = &mut self.known.standing.base {
-            *verdict = self.known.validators.verdict(base);
+        let Standing { base, lost, .. } = &mut self.known.standing;
+        for (header, verdict) in [base, lost].into_iter().flatten() {
+            *verdict = self.known.validators.verdict(header);
         }
     }
 
@@ -129,14 +152,18 @@ impl Chain {
         if !self.heard_head().is_some_and(TrustedHeader::is_signed) {
             return;
         }
-        for SavedBlock { signed, block } in std::mem::take(&mut self.saved_blocks) {
-            if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
-                && header.names_block(&block)
-                && !self.is_applied_loser(&header)
-            {
-                self.insert_own(header, block);
-            }
+        for saved in std::mem::take(&mut self.saved_blocks) {
+            self.restore_block(saved);
         }
+    }
+
+    /// Checks and takes in one of them. Returns its header, if that is trusted.
+    fn restore_block(&mut self, SavedBlock { signed, block }: SavedBlock) -> Option<TrustedHeader> {
+        let header = self.known.validators.verify(signed, self.known.unix_ms).ok()?;
+        if header.names_block(&block) && !self.is_applied_loser(&header) {
+            self.insert_own(header.clone(), block);
+        }
+        Some(header)
     }
 
     /// Whether the store has applied the block of `header`, and the next header names another parent.

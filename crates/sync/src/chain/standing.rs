@@ -18,6 +18,8 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// Since when that has been known to be the base, in Unix time. It is never later than the clock.
     pub base_since_ms: u64,
+    /// A later header that it had declared until damage took it back, and what the network file says of that.
+    pub lost: Option<(TrustedHeader, Verdict)>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
     /// The headers that it has only from its own disk.
@@ -43,7 +45,25 @@ impl Snapshot {
     pub(super) fn floor(&self, unix_ms: u64) -> u64 {
         let base = self.standing.base.as_ref().map(|(base, _)| base);
         let base = base.filter(|base| !self.is_contradicted(base, unix_ms));
-        base.map_or(0, |base| base.number).max(self.standing.confirmed)
+        base.map_or(0, |base| base.number)
+            .max(self.standing.confirmed)
+            .max(self.lost_number(unix_ms))
+    }
+
+    /// The number of the header that damage has cost the store, or zero. It does not count once its validators
+    /// are no longer trusted and later ones are: whatever those sign is past it, or contradicts it.
+    pub(super) fn lost_number(&self, unix_ms: u64) -> u64 {
+        let Some((lost, _)) = &self.standing.lost else { return 0 };
+        let oldest_epoch = self.validators.oldest_trusted_epoch(unix_ms);
+        let is_outlived =
+            lost.is_signed() && oldest_epoch.is_some_and(|oldest| lost.epoch < oldest);
+        if is_outlived || self.is_contradicted(lost, unix_ms) { 0 } else { lost.number }
+    }
+
+    /// What the network file says of `header`, if the store has declared it.
+    fn verdict_on_declared(&self, header: &TrustedHeader) -> Option<Verdict> {
+        let mut declared = [&self.standing.base, &self.standing.lost].into_iter().flatten();
+        declared.find(|(own, _)| own.hash() == header.hash()).map(|(_, verdict)| *verdict)
     }
 
     /// See [`ChainReader::is_abandoned`](super::ChainReader::is_abandoned).
@@ -71,7 +91,7 @@ impl Snapshot {
     pub(super) fn may_read(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         let is_vouched = self.has_root_source() || self.verdict(header) == Verdict::Vouched;
         is_vouched
-            && header.number >= self.standing.confirmed
+            && header.number >= self.standing.confirmed.max(self.lost_number(unix_ms))
             && !self.is_abandoned(header, unix_ms)
     }
 
@@ -115,20 +135,20 @@ impl Snapshot {
         })
     }
 
-    /// Whether `header` is the base, and `head` is dated before both it and the time from which we have had it.
+    /// Whether `header` was declared, and `head` is dated before both it and the time from which we have had it.
     /// The headers between them must also fit in the time for which `head` is fresh.
     fn may_be_ancestor(&self, head: &TrustedHeader, header: &TrustedHeader) -> bool {
         let roots = u32::try_from(header.number - head.number).unwrap_or(u32::MAX);
         let between = self.standing.root_interval.saturating_mul(roots);
-        self.is_base(header)
+        self.verdict_on_declared(header).is_some()
             && head.timestamp_ms < header.timestamp_ms.min(self.standing.base_since_ms)
             && between <= self.headers.freshness().0 * 2
     }
 
-    /// Any header but the base has been verified under this network file, or else is a replayed one.
+    /// Any header but a declared one has been verified under this network file, or else is a replayed one.
     fn verdict(&self, header: &TrustedHeader) -> Verdict {
-        match &self.standing.base {
-            Some((base, verdict)) if base.hash() == header.hash() => *verdict,
+        match self.verdict_on_declared(header) {
+            Some(verdict) => verdict,
             _ if self.validators.follows_from_file(header) => Verdict::Vouched,
             _ => Verdict::Unknown,
         }

@@ -16,6 +16,7 @@ pub(crate) use self::outbox::Outbox;
 pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
-pub(crate) use self::waiting::{SavedBlock, WaitingBlocks};
+pub(crate) use self::waiting::WaitingBlocks;
 pub(crate) use self::write::{Change, Held, Outcome};
 pub use self::write::{Checkpoint, Write, WriteResult};
+pub(crate) use larkspur_store::SavedBlock;

@@ -11,17 +11,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
-use larkspur_chain::SignedHeader;
+use larkspur_store::SavedBlock;
 
 use crate::chain::Blocks;
-
-/// A block as it is saved, to be checked again when it is read.
-#[derive(Clone, Debug, alloy_rlp::RlpEncodable, alloy_rlp::RlpDecodable)]
-pub(crate) struct SavedBlock {
-    pub signed: SignedHeader,
-    pub block: Bytes,
-}
 
 /// Which of the blocks in memory a crash would lose.
 #[derive(Debug)]

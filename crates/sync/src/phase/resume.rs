@@ -1,7 +1,6 @@
 //! What the engine is told of a store that has just been opened.
 
 use alloy_primitives::B256;
-use alloy_rlp::Decodable;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, Gaps, Result, Store, Submitted};
 
@@ -19,6 +18,8 @@ pub struct Resume {
     pub(super) stored_bytes: u64,
     pub(crate) saved_blocks: Vec<SavedBlock>,
     pub(crate) applied_blocks: Vec<SavedBlock>,
+    /// The blocks after the base that damage has taken the store back behind.
+    pub(crate) lost_blocks: Vec<SavedBlock>,
     pub(crate) submitted: Option<Submitted>,
 }
 
@@ -35,25 +36,23 @@ impl Resume {
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
             saved_blocks: alloy_rlp::decode_exact(saved_blocks).unwrap_or_default(),
-            applied_blocks: applied_blocks(store)?,
+            applied_blocks: store
+                .base()
+                .map_or(Ok(Vec::new()), |base| store.blocks_up_to(&base))?,
+            lost_blocks: lost_blocks(store)?,
             submitted: store.submitted()?,
         })
     }
 }
 
-/// The kept blocks that parent hashes lead to from the store's base, oldest first. Any other may be of
-/// a chain that was given up.
-fn applied_blocks(store: &Store) -> Result<Vec<SavedBlock>> {
+/// The applied blocks after the store's base, unless the first shows that they are of another chain.
+fn lost_blocks(store: &Store) -> Result<Vec<SavedBlock>> {
     let Some(base) = store.base() else { return Ok(Vec::new()) };
-    let (mut blocks, mut hash) = (Vec::new(), base.hash());
-    for bytes in store.applied(base.number)? {
-        let Ok(saved) = SavedBlock::decode(&mut &bytes[..]) else { break };
-        if saved.signed.header.hash() != hash {
-            break;
-        }
-        hash = saved.signed.header.parent;
-        blocks.push(saved);
+    let mut blocks = store.saved_blocks()?;
+    blocks.retain(|saved| saved.signed.header.number > base.number);
+    let first = blocks.first().map(|saved| saved.signed.header);
+    if first.is_some_and(|first| first.number - 1 == base.number && first.parent != base.hash()) {
+        blocks.clear();
     }
-    blocks.reverse();
     Ok(blocks)
 }

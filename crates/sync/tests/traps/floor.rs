@@ -15,6 +15,7 @@ use crate::blocks::{left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
+use crate::losses::lose_saved_block;
 
 /// Long enough for any heal here.
 const A_WHILE: Duration = Duration::from_secs(10);
@@ -118,10 +119,11 @@ fn a_node_that_has_lost_its_handovers_keeps_the_blocks_after_them() {
     let handover =
         SignedHeader::sign_handover(*chain.headers[1], vec![address_of(&heir)], &[first]);
     let after = handover.header.child(0, chain.headers[2].root, &chain.blocks[2]);
-    for signed in [handover, SignedHeader::sign(after, &[heir])] {
+    for signed in [handover.clone(), SignedHeader::sign(after, &[heir])] {
         let header = joiner.engine.chain().validators().verify(signed, 0).unwrap();
         submit(&mut joiner, &chain, header).unwrap();
     }
+    lose_saved_block(&joiner, &handover.header);
     // This keeps no history of validators.
     joiner.crash();
     meet_peer_at(&mut joiner, &mut chain, 0);

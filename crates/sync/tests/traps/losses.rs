@@ -20,12 +20,23 @@ pub(crate) fn log_files(disk: &SimFs) -> Vec<PathBuf> {
     disk.files().into_iter().filter(is_log).collect()
 }
 
-fn repair_after(joiner: &mut Joiner, harm: impl FnOnce(&SimFs)) {
+pub(crate) fn repair_after(joiner: &mut Joiner, harm: impl FnOnce(&SimFs)) {
     joiner.restart(|disk| {
         harm(disk);
         disk.repair_store(options()).unwrap();
         disk.open_store(options()).unwrap()
     });
+}
+
+/// Rots the saved block of `header`, and no other record of that header.
+pub(crate) fn lose_saved_block(joiner: &Joiner, header: &Header) {
+    let mut blocks = joiner.store().saved_blocks().unwrap().into_iter();
+    let saved = alloy_rlp::encode(blocks.find(|it| it.signed.header == *header).unwrap());
+    for path in joiner.disk.files() {
+        if let Some(at) = joiner.disk.read(&path).windows(saved.len()).position(|it| it == saved) {
+            joiner.disk.flip_bit(&path, at);
+        }
+    }
 }
 
 /// Rots the pages that have the upper half of the giant's slots.
@@ -131,6 +142,7 @@ fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_
     joiner.crash();
     let kept = log_files(&joiner.disk);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    (1..=2).for_each(|number| lose_saved_block(&joiner, &chain.headers[number]));
     assert_does_not_go_back(&mut joiner, &mut chain, &kept, 3);
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     assert_eq!(joiner.store().lost_block(), Ok(Some(3)));

@@ -14,7 +14,7 @@ use crate::blocks::{in_small_heal, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
-use crate::losses::{log_files, lose_the_end_of_the_log};
+use crate::losses::{log_files, lose_saved_block, lose_the_end_of_the_log};
 
 fn new_key() -> SecretKey {
     SecretKey::from_secret_bytes([2; 32]).unwrap()
@@ -153,6 +153,7 @@ fn an_older_file_of_the_same_chain_costs_no_confirmed_block_beside_a_peer_that_i
     submit(&mut joiner, &chain, handover.clone()).unwrap();
 
     // As a node that has joined under the newer file, it has never had that handover.
+    lose_saved_block(&joiner, &handover);
     start_under(&mut joiner, &newer);
     let second = sign(&newer, handover.child(0, chain.headers[2].root, &chain.blocks[2]));
     submit(&mut joiner, &chain, second.clone()).unwrap();

@@ -204,7 +204,10 @@ impl Process {
                 }
             }
             (Thread::Writer, Some(opening)) => match opening.writes.pop_front() {
-                Some(write) => self.supervisor.write(write),
+                Some(write) => {
+                    self.trust.save_before_write(self.engine.chain());
+                    self.supervisor.write(write);
+                }
                 None => return self.supervisor.maintain(),
             },
             (Thread::Checkpointer, Some(opening)) => {

@@ -72,7 +72,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
         if epoch.restarted_from == Some(parent.hash()) {
             // A restart gives up the blocks that were signed before it, and none of its own.
             let is_since = |it: &Header| it.handover == epoch.handover || it.epoch > epoch.number;
-            if store.submitted()?.is_some_and(|submitted| is_since(&submitted.header)) {
+            if store.lost_headers()?.iter().all(is_since) {
                 ensure_has_confirmed(store)?;
             }
         } else {
