@@ -22,6 +22,7 @@ demo: setup
 
 ## test: every test; the one that builds a network in namespaces needs root, and otherwise says so
 test: build
+	@scripts/need xz-utils
 	@[ "$$(id -u)" != 0 ] || scripts/need iproute2 nftables strace
 	cargo test $(ALL) -- --skip link::tests
 	@# These watch how a link is shared in real time, which the simulator would disturb.

@@ -1,0 +1,220 @@
+//! The folders that a released version left, in `testing/released`. Each opens as it did there and can be
+//! taken further, whenever the power fails in its first opening.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{Block, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Gaps, Options, Store};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
+use crate::world::{self, World, in_case};
+
+pub(crate) const FOLDERS: [&str; 9] = [
+    "complete",
+    "follower",
+    "backup",
+    "aged",
+    "healing",
+    "on-trial",
+    "joining",
+    "unchecked",
+    "repairing",
+];
+
+/// Those that have all of block 4.
+const WITH_ROOT: &[&str] = FOLDERS.split_at(6).0;
+
+fn options() -> Options {
+    Options { network: 9, ..world::options() }
+}
+
+#[derive(alloy_rlp::RlpDecodable)]
+struct Link {
+    header: TrustedHeader,
+    block: Bytes,
+}
+
+/// The unpacked archive.
+struct Released {
+    dir: tempfile::TempDir,
+    /// Blocks 1 to 6.
+    chain: Vec<Link>,
+}
+
+impl Released {
+    fn unpack() -> Self {
+        let archive =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released/format-10.tar.xz");
+        let dir = tempfile::tempdir().unwrap();
+        let status = Command::new("tar").args(["-xJf", archive]).current_dir(&dir).status();
+        assert!(status.unwrap().success());
+        let chain = alloy_rlp::decode_exact(fs::read(dir.path().join("chain.rlp")).unwrap());
+        Self { dir, chain: chain.unwrap() }
+    }
+
+    fn disk(&self, name: &str) -> SimFs {
+        load(&self.dir.path().join(name).join("state"))
+    }
+
+    fn header(&self, number: usize) -> TrustedHeader {
+        self.chain[number - 1].header.clone()
+    }
+
+    /// Applies the blocks after the head of `store`.
+    fn follow(&self, store: &mut Store) {
+        for Link { header, block } in &self.chain[store.head().unwrap().number as usize..] {
+            let prepared = store.prepare(&[Block::decode(block).unwrap()]).unwrap();
+            store.commit(prepared, header.clone()).unwrap();
+        }
+    }
+
+    /// A store at the last block.
+    fn peer(&self) -> Store {
+        let mut store = self.disk("complete").open_store(options()).unwrap();
+        self.follow(&mut store);
+        store
+    }
+
+    /// Asserts that the store on `disk` is all that the release found in the folder `name`, and that it
+    /// gets to the last block: by blocks if it is complete, and otherwise from `peer`.
+    fn assert_goes_on(&self, name: &str, disk: &SimFs, peer: &Store) {
+        if WITH_ROOT.contains(&name) {
+            let read = disk.open_store(Options { read_only: true, ..options() }).unwrap();
+            assert_eq!(read.audit(|_| {}).unwrap().header, self.header(4));
+        }
+        let mut store = open(name, disk);
+        let expected = fs::read_to_string(self.dir.path().join(format!("{name}.txt"))).unwrap();
+        assert_eq!(describe(&store), expected);
+        world::assert_consistent(&store);
+        if store.head().is_some() {
+            self.follow(&mut store);
+        } else {
+            let mut world = World::sized(0, 0, 0);
+            world.codes = vec![vec![1; 600].into(), vec![2; 40].into()];
+            world.finish(peer, &mut store);
+            store.declare(self.header(6)).unwrap();
+        }
+        let store = without_unsynced(disk).open_store(options()).unwrap();
+        assert_eq!(store.audit(|_| {}).unwrap().header, self.header(6));
+    }
+}
+
+/// A disk with the files of `dir`.
+pub(crate) fn load(dir: &Path) -> SimFs {
+    let disk = SimFs::default();
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        let path = Path::new(SimFs::STORE).join(entry.file_name());
+        disk.replace(&path, Some(fs::read(entry.path()).unwrap()));
+    }
+    disk
+}
+
+/// Opens the folder `name` as a node does. Only the one that was being repaired may need a repair.
+fn try_open(name: &str, disk: &SimFs) -> larkspur_store::Result<Store> {
+    match disk.open_store(options()) {
+        Err(Error::Damaged(_)) if name == "repairing" => {
+            disk.repair_store(options())?;
+            disk.open_store(options())
+        }
+        opened => opened,
+    }
+}
+
+pub(crate) fn open(name: &str, disk: &SimFs) -> Store {
+    try_open(name, disk).unwrap()
+}
+
+/// What a store says of itself. Given the invariant, that fixes every leaf that it has.
+pub(crate) fn describe(store: &Store) -> String {
+    let spans = |gaps: &Gaps| {
+        Vec::from_iter(gaps.spans().iter().map(|it| format!("{}-{}", it.first, it.last))).join(" ")
+    };
+    let mut text = format!("root {}\nbytes {}\n", store.root(), store.stored_bytes());
+    for (name, header) in [("base", store.base()), ("tip", store.tip())] {
+        if let Some(header) = header {
+            writeln!(text, "{name} {} {}", header.number, header.hash()).unwrap();
+        }
+    }
+    if let Some(next) = store.next_block() {
+        writeln!(text, "next {} of epoch {}", next.number, next.epoch).unwrap();
+    }
+    writeln!(text, "gaps {}", spans(store.gaps())).unwrap();
+    for (account, debt) in store.debts() {
+        let (root, lacks_code) = (debt.local_root, debt.code.is_some());
+        writeln!(text, "debt {account} {root} {lacks_code} {}", spans(&debt.gaps)).unwrap();
+    }
+    text
+}
+
+#[test]
+fn each_opens_as_the_release_left_it_and_gets_to_the_last_block() {
+    let released = Released::unpack();
+    let peer = released.peer();
+    for name in FOLDERS {
+        in_case(name, || released.assert_goes_on(name, &released.disk(name), &peer));
+    }
+}
+
+#[test]
+fn a_crash_at_any_call_of_the_first_opening_and_its_maintenance_loses_nothing() {
+    let released = Released::unpack();
+    FOLDERS.into_par_iter().for_each(|name| {
+        let (disk, peer) = (released.disk(name), released.peer());
+        let ((), moments) = disk.record(|| {
+            let mut store = open(name, &disk);
+            while store.maintain().unwrap() {}
+            store.close().unwrap();
+        });
+        for (at, moment) in moments.iter().chain([&disk]).enumerate() {
+            for way in 0..CRASHES.len() {
+                in_case(format_args!("{name}, change {at}, crash {way}"), || {
+                    released.assert_goes_on(name, &crashed(moment, way, at), &peer);
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn the_failure_of_any_call_of_the_first_opening_loses_nothing() {
+    let released = Released::unpack();
+    FOLDERS.into_par_iter().for_each(|name| {
+        let (sound, peer) = (released.disk(name), released.peer());
+        let counted = sound.copy();
+        drop(open(name, &counted));
+        for call in 0..counted.calls() {
+            let disk = sound.copy();
+            disk.fail_after(call, ERRORS[call as usize % ERRORS.len()]);
+            try_open(name, &disk).ok();
+            in_case(format_args!("{name}, call {call}"), || {
+                released.assert_goes_on(name, &disk.copy(), &peer);
+            });
+        }
+    });
+}
+
+#[test]
+fn reading_and_cloning_one_changes_none_of_its_files() {
+    let released = Released::unpack();
+    for name in WITH_ROOT {
+        let (disk, before) = (released.disk(name), released.disk(name));
+        let store = disk.open_store(Options { read_only: true, ..options() }).unwrap();
+        store.reader().clone_to(Path::new("/clone")).unwrap();
+        store.close().unwrap();
+        let mut clone =
+            Store::open_on(std::sync::Arc::new(disk.clone()), "/clone", options()).unwrap();
+        released.follow(&mut clone);
+        clone.audit(|_| {}).unwrap();
+
+        let mut files = disk.files();
+        files.retain(|path| path.starts_with(SimFs::STORE));
+        assert_eq!(files, before.files(), "{name}");
+        assert!(files.iter().all(|path| disk.read(path) == before.read(path)), "{name}");
+    }
+}
