@@ -9,13 +9,13 @@ use std::process::Command;
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Gaps, Options, Store};
+use larkspur_store::{Error, FileSystem, Gaps, Options, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
 use crate::world::{self, World, in_case};
 
-pub(crate) const FOLDERS: [&str; 9] = [
+const FOLDERS: [&str; 9] = [
     "complete",
     "follower",
     "backup",
@@ -106,8 +106,10 @@ impl Released {
 }
 
 /// A disk with the files of `dir`.
-pub(crate) fn load(dir: &Path) -> SimFs {
+fn load(dir: &Path) -> SimFs {
     let disk = SimFs::default();
+    disk.create_dir(Path::new(SimFs::STORE)).unwrap();
+    disk.sync_dir(Path::new("/")).unwrap();
     for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
         let path = Path::new(SimFs::STORE).join(entry.file_name());
         disk.replace(&path, Some(fs::read(entry.path()).unwrap()));
@@ -126,12 +128,12 @@ fn try_open(name: &str, disk: &SimFs) -> larkspur_store::Result<Store> {
     }
 }
 
-pub(crate) fn open(name: &str, disk: &SimFs) -> Store {
+fn open(name: &str, disk: &SimFs) -> Store {
     try_open(name, disk).unwrap()
 }
 
 /// What a store says of itself. Given the invariant, that fixes every leaf that it has.
-pub(crate) fn describe(store: &Store) -> String {
+fn describe(store: &Store) -> String {
     let spans = |gaps: &Gaps| {
         Vec::from_iter(gaps.spans().iter().map(|it| format!("{}-{}", it.first, it.last))).join(" ")
     };
