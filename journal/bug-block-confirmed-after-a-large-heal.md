@@ -1,6 +1,6 @@
 # After a large heal, a block that leaves out what the heal wrote is confirmed
 
-Open.
+Fixed.
 
 ## How it shows
 
@@ -13,13 +13,13 @@ It takes validators who sign a wrong block with a root that other nodes have rea
 
 Only the root after the block can be compared. The state before it is gone.
 
-## Why there is no fix
+## Fix
 
-To tell that a block leaves out a change, the node must know the leaf's value at the parent. The heal has replaced that value, for lack of room to keep it.
-What is left on the disk is the same whether the parent had that value already, and the block is right, or had another, and it is wrong.
+To tell that a block leaves out a change, the node must know the leaf's value at the parent, and the heal has replaced that value. So the node confirms no block that it has applied to such a store.
+It answers -32020, as for the blocks before it, and declares the root, which it does have whole. The next block is checked against that root, and is confirmed.
 
-To confirm no block there would stop a network whose nodes are all in such a heal. A node that still has its base [takes the heal back](bug-block-confirmed-for-a-heals-work.md) instead.
+The first verdict was that no fix exists, because a network whose nodes are all in such a heal would stop. That took confirming and declaring for one thing.
 
 ## Test
 
-`known_issue_a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought` in `crates/sync/tests/traps/blocks.rs`.
+`a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought` and `the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed` in `crates/sync/tests/traps/blocks.rs`.

@@ -1,6 +1,6 @@
 # A wrong block was confirmed for a root that a heal had brought
 
-Fixed, for a node that still has its last complete root. [Without that](bug-block-confirmed-after-a-large-heal.md) it is open.
+Fixed, for a node that still has its last complete root. [Without that](bug-block-confirmed-after-a-large-heal.md) it confirms nothing.
 
 ## How it showed
 

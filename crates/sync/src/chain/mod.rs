@@ -143,6 +143,11 @@ impl Chain {
         self.known.may_read(header, self.known.unix_ms)
     }
 
+    /// Whether `header` is the last that the store was complete at.
+    pub(crate) fn is_base(&self, header: &TrustedHeader) -> bool {
+        self.known.is_base(header)
+    }
+
     /// The least number that the store may be taken to.
     pub(crate) fn floor(&self) -> u64 {
         self.known.floor(self.known.unix_ms)

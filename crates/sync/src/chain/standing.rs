@@ -83,7 +83,7 @@ impl Snapshot {
             && child.is_none_or(|child| child.parent == header.hash())
     }
 
-    fn is_base(&self, header: &TrustedHeader) -> bool {
+    pub(super) fn is_base(&self, header: &TrustedHeader) -> bool {
         self.standing.base.as_ref().is_some_and(|(base, _)| base.hash() == header.hash())
     }
 

@@ -99,6 +99,9 @@ pub(crate) enum Outcome {
     Complete(TrustedHeader),
     /// Blocks were replayed durably. If that made the store complete, the last one's header is declared.
     Replayed { stored: Written, declared: Option<TrustedHeader> },
+    /// A validator's block has made the store complete at its header. But the store was not at its parent, so
+    /// the root may be the work of a heal.
+    Unchecked { stored: Written, declared: TrustedHeader },
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
     /// reach that root. The store is still complete at this header.
     WrongRoot(TrustedHeader),
@@ -312,7 +315,15 @@ fn submit(
         return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
     }
     let blocks = decode(std::slice::from_ref(&block));
-    if store.has_base() && !store.make_room_to_keep(&blocks, block.len())? {
+    if !store.has_base() {
+        return Ok(match try_without_base(&blocks, &header, store)? {
+            Outcome::Replayed { stored, declared: Some(declared) } => {
+                Outcome::Unchecked { stored, declared }
+            }
+            outcome => outcome,
+        });
+    }
+    if !store.make_room_to_keep(&blocks, block.len())? {
         return Ok(Outcome::NoRoom(base(store)));
     }
     let outcome = try_block(&blocks, &header, store)?;
@@ -332,9 +343,6 @@ fn try_block(
     header: &TrustedHeader,
     store: &mut Store,
 ) -> Result<Outcome> {
-    if !store.has_base() {
-        return try_without_base(blocks, header, store);
-    }
     if let Commit::Done(outcome) = commit(blocks, header, store)? {
         return Ok(outcome);
     }

@@ -34,8 +34,8 @@ pub enum Rejection {
     /// A heal has replaced part of the store's last complete state. The block is replayed over that,
     /// and the one with this number is needed next.
     #[error(
-        "this node is still syncing: it was stopped in a large heal, and can check no root until it \
-         has had all blocks that the heal had reached, so it needs block {0} first"
+        "this node is still syncing: it was stopped in a large heal, and can confirm only a block \
+         whose parent's state it has had whole, so it needs block {0} next"
     )]
     Unchecked(u64),
     /// The store is at this number, and the block is not the next.
@@ -106,6 +106,10 @@ impl Submission {
                 chain.on_confirmed(self.header, self.block);
             }
             Err(Rejection::Equivocation(_)) => chain.insert(self.header),
+            // The store has been declared at it, so the node must know that somebody else has it.
+            Err(Rejection::Unchecked(_)) if chain.is_base(&self.header) => {
+                chain.insert(self.header)
+            }
             Err(_) => {}
         }
         // The caller may have given up waiting.
@@ -188,6 +192,8 @@ pub(crate) struct Submissions {
     taken_back: Option<Submission>,
     /// The hash of the last header whose block did not fit.
     without_room: Option<B256>,
+    /// The hash of the last header whose block could not be checked. To submit it again changes nothing.
+    unchecked: Option<B256>,
     finished: Vec<(Submission, Result<(), Rejection>)>,
 }
 
@@ -230,6 +236,13 @@ impl Submissions {
             let is_next = target.is_parent_of(&submission.header);
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
             match submission.settle(target, chain) {
+                Some(Ok(()))
+                    if self.unchecked == Some(target.base.hash())
+                        && !chain.has_confirmed(&submission.header) =>
+                {
+                    let next = target.base.number.saturating_add(1);
+                    self.finished.push((submission, Err(Rejection::Unchecked(next))));
+                }
                 // No block is confirmed that only the log knows of, since the end of that can be lost.
                 Some(Ok(())) if !chain.has_confirmed(&submission.header) => {
                     if self.writing.is_none() {
@@ -266,8 +279,10 @@ impl Submissions {
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
     pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
         let Some(submission) = self.writing.take() else { return false };
-        if outcome == Err(Rejection::NoRoom) {
-            self.without_room = Some(submission.header.hash());
+        match outcome {
+            Err(Rejection::NoRoom) => self.without_room = Some(submission.header.hash()),
+            Err(Rejection::Unchecked(_)) => self.unchecked = Some(submission.header.hash()),
+            _ => {}
         }
         self.finished.push((submission, outcome));
         true

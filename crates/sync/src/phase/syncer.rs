@@ -388,6 +388,12 @@ impl Syncer {
                 self.on_stored(stored);
                 self.on_advanced(header, now);
             }
+            Outcome::Unchecked { stored, declared } => {
+                self.on_stored(stored);
+                let next = declared.number.saturating_add(1);
+                self.submissions.on_written(Err(Rejection::Unchecked(next)));
+                self.on_advanced(declared, now);
+            }
             Outcome::Saved => {
                 self.backlog.end_write(false);
                 self.submissions.on_written(Ok(()));

@@ -166,12 +166,12 @@ fn submit_after_heal(joiner: &mut Joiner, chain: &Chain, number: usize) {
     let answer = submit_real(joiner, chain, number);
     let header = &chain.headers[number];
     assert_eq!(joiner.store().tip().as_ref(), Some(header));
-    if has_base || joiner.store().root() == header.root {
-        assert_eq!(answer, Ok(()));
+    let unchecked = Err(Rejection::Unchecked(header.number + 1));
+    assert_eq!(answer, if has_base { Ok(()) } else { unchecked });
+    if has_base || joiner.store().is_complete_at(header.root) {
         assert_eq!(joiner.store().head().as_ref(), Some(header));
         assert!(joiner.synced_at().is_none_or(|synced| synced == *header));
     } else {
-        assert_eq!(answer, Err(Rejection::Unchecked(header.number + 1)));
         assert!(joiner.synced_at().is_none() && joiner.store().reader().latest().is_none());
     }
 }
@@ -310,11 +310,21 @@ fn a_block_is_not_confirmed_for_a_root_that_a_small_heal_has_brought() {
 }
 
 #[test]
-#[should_panic(expected = "the empty block is confirmed")]
-fn known_issue_a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought() {
+fn a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought() {
     let (mut joiner, mut chain) = restarted_without_its_root();
     stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
     assert!(submit_empty(&mut joiner, &chain).is_err(), "the empty block is confirmed");
+}
+
+#[test]
+fn the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed() {
+    let (mut joiner, mut chain) = restarted_without_its_root();
+    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
+    for _ in 0..2 {
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+    }
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
 /// Answers as a peer that has the blocks up to `last`, and no root.
