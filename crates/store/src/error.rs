@@ -3,7 +3,7 @@
 use alloy_primitives::B256;
 use larkspur_trie::Malformed;
 
-use crate::files::Location;
+use crate::files::{Location, OLDEST_FORMAT};
 
 /// The result of anything that touches the disk.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -39,8 +39,8 @@ pub enum Error {
     OtherGenesis,
     /// The store was made by an incompatible version.
     #[error(
-        "the store has format {found}, and this version reads format {expected}; it has not been \
-         touched. Use the version that made it, or delete the store's folder to join afresh"
+        "the store has format {found}, and this version reads formats {OLDEST_FORMAT} to {expected}; it has \
+         not been touched. Use the version that made it, or delete the store's folder to join afresh"
     )]
     OtherFormat {
         /// The store's format.

@@ -61,21 +61,14 @@ fn commands_that_only_read_change_nothing_in_them() {
     }
 }
 
-/// The blocks are signed by validators whom only the folder's own handover names.
+/// The blocks are signed by validators whom only the folder's own handover names. The follower has it only in `applied.2`.
 #[test]
 fn a_complete_one_takes_the_next_blocks_with_no_peer() {
     let place = unpack();
-    for name in WITH_ROOT.into_iter().filter(|name| *name != "follower") {
+    for name in WITH_ROOT {
         take_to_last_block(&place, name).stop();
         assert!(place.output(&format!("verify --datadir {name}")).contains("block 6"), "{name}");
     }
-}
-
-/// It was killed before it had saved the handover in `validators.rlp`, and has it in `applied.2`.
-#[test]
-#[should_panic(expected = "has not seen the handover")]
-fn known_issue_the_follower_takes_the_next_blocks_with_no_peer() {
-    take_to_last_block(&unpack(), "follower").stop();
 }
 
 #[test]

@@ -10,8 +10,12 @@ use super::system::File;
 use crate::error::unless_damaged;
 use crate::{Error, Result};
 
-/// The format of the files. It goes up with every change to them that an older version would misread.
-pub const FORMAT: u64 = 10;
+/// The format of the files that are written. It goes up with every change that an older version would misread.
+/// That version refuses a folder if any header in it is of a later format, and an opening renews the mark first.
+pub const FORMAT: u64 = 11;
+
+/// The oldest that is read. A file of the log keeps its format for life, since a backup may share it.
+pub(crate) const OLDEST_FORMAT: u64 = 10;
 
 pub(super) const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 
@@ -22,6 +26,8 @@ pub(crate) const HEADER_BYTES: u32 = 48;
 /// What a file says of its store and of its own place in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
+    /// That of this file alone.
+    pub format: u64,
     /// The store's secret, which goes into the checksum of every record.
     pub salt: u64,
     pub network: u64,
@@ -36,7 +42,7 @@ impl Header {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let words = [MAGIC, FORMAT, self.salt, self.network, self.position.to_word()];
+        let words = [MAGIC, self.format, self.salt, self.network, self.position.to_word()];
         let mut bytes = words.map(u64::to_le_bytes).concat();
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes
@@ -57,9 +63,9 @@ impl Header {
         if magic != MAGIC || checksum != XxHash3_64::oneshot(words[..5].as_flattened()) {
             return Ok(None);
         }
-        if format != FORMAT {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return Err(Error::OtherFormat { found: format, expected: FORMAT });
         }
-        Ok(Some(Self { salt, network, position: Position::from_word(position) }))
+        Ok(Some(Self { format, salt, network, position: Position::from_word(position) }))
     }
 }

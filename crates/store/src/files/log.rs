@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::folder::{Folder, Name};
-use super::header::{HEADER_BYTES, Header};
+use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkCopies, MarkFile, mark_bytes};
 use super::note::Note;
 use super::record::{self, Location, Position, RecordKind, Records};
@@ -68,7 +68,7 @@ impl Log {
         header: Header,
         note: Note,
     ) -> Self {
-        let Header { salt, network, position: end } = header;
+        let Header { salt, network, position: end, .. } = header;
         let note = Arc::new(note);
         let durable_note = note.clone();
         let mark_bytes = mark_bytes(&note);
@@ -103,7 +103,7 @@ impl Log {
 
     /// This store's header for a file that names `position`.
     pub(crate) fn header(&self, position: Position) -> Header {
-        Header { salt: self.salt, network: self.network, position }
+        Header { format: FORMAT, salt: self.salt, network: self.network, position }
     }
 
     /// The position after the last write.
@@ -162,6 +162,19 @@ impl Log {
         tail.end.offset = end;
         update(Arc::make_mut(&mut tail.note), Position { offset: end, ..start });
         Ok(start)
+    }
+
+    /// Starts a file if the last is of an older format, so that the version which wrote that refuses the folder
+    /// even without the mark. A full disk must still open, and gets one with its next write.
+    pub(crate) fn leave_older_format(&self) -> Result<()> {
+        let Some(last) = self.file(self.end().file) else { return Ok(()) };
+        if Header::read(&self.folder, &last)?.is_some_and(|header| header.format < FORMAT) {
+            match self.create_head() {
+                Err(Error::Full) => self.folder.remove(Name::Log(self.end().file + 1))?,
+                created => drop(created?),
+            }
+        }
+        self.sync()
     }
 
     /// Ends the head, and starts the next file.

@@ -83,7 +83,8 @@ fn is_sound(log: &Log, number: u32, end: Position, go_on: &dyn Fn() -> bool) -> 
 
 fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<Position>> {
     let header = Header::read(log.folder(), file)?;
-    Ok(header.filter(|header| *header == log.header(header.position)).map(|it| it.position))
+    let is_ours = |header: &Header| header.salt == log.salt() && header.network == log.network();
+    Ok(header.filter(is_ours).map(|it| it.position))
 }
 
 /// Whether there are only sound records from `start` up to `end`, the last of them a commit.

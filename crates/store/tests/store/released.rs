@@ -9,10 +9,11 @@ use std::process::Command;
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, FileSystem, Gaps, Options, Store};
+use larkspur_store::{Error, FORMAT, FileSystem, Gaps, Options, Store};
 use rayon::prelude::*;
+use twox_hash::XxHash3_64;
 
-use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
+use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
 use crate::world::{self, World, in_case};
 
 const FOLDERS: [&str; 9] = [
@@ -218,5 +219,54 @@ fn reading_and_cloning_one_changes_none_of_its_files() {
         files.retain(|path| path.starts_with(SimFs::STORE));
         assert_eq!(files, before.files(), "{name}");
         assert!(files.iter().all(|path| disk.read(path) == before.read(path)), "{name}");
+    }
+}
+
+/// Whether the file has a sound header that makes the release refuse its folder. The mark has four.
+fn is_of_this_format(disk: &SimFs, path: &Path) -> bool {
+    let is_ours = |header: &[u8; 48]| {
+        header[8..16] == FORMAT.to_le_bytes()
+            && header[40..] == XxHash3_64::oneshot(&header[..40]).to_le_bytes()
+    };
+    disk.read(path).as_chunks().0.iter().take(4).any(is_ours)
+}
+
+/// It would take a record that it does not know for damage, and drop it.
+#[test]
+fn whenever_the_power_fails_the_release_either_refuses_a_folder_or_finds_nothing_new_in_it() {
+    let released = Released::unpack();
+    FOLDERS.into_par_iter().for_each(|name| {
+        let (disk, before) = (released.disk(name), released.disk(name));
+        let (_, moments) = disk.record(|| open(name, &disk).close().unwrap());
+        for (at, moment) in moments.iter().enumerate() {
+            for disk in (0..CRASHES.len()).map(|way| crashed(moment, way, at)) {
+                let mut new = disk.files();
+                new.retain(|it| !before.files().contains(it) || before.read(it) != disk.read(it));
+                new.retain(|it| it.extension() != Some("draft".as_ref()));
+                let is_refused = is_of_this_format(&disk, Path::new("/state/mark"));
+                assert!(is_refused || new.is_empty(), "{name}, change {at}: {new:?}");
+            }
+        }
+        let disk = without_unsynced(&disk);
+        let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
+        assert!(is_of_this_format(&disk, &last), "{name} is refused only while it has its mark");
+    });
+}
+
+#[test]
+fn each_opens_on_a_full_disk_and_goes_on_once_there_is_room() {
+    let released = Released::unpack();
+    let peer = released.peer();
+    for name in FOLDERS.into_iter().filter(|name| *name != "repairing") {
+        for free_bytes in (0..1_500).step_by(100) {
+            let disk = released.disk(name);
+            disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+            in_case(format_args!("{name}, {free_bytes} bytes free"), || {
+                drop(open(name, &disk));
+                let disk = without_unsynced(&disk);
+                assert!(is_of_this_format(&disk, Path::new("/state/mark")));
+                released.assert_goes_on(name, &disk, &peer);
+            });
+        }
     }
 }
