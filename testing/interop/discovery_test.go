@@ -73,9 +73,7 @@ func TestGethAndWeFindEachOtherByDiscoveryAndPassOverOtherChains(tt *testing.T) 
 			foreigner, foreignDials := t.startForeigner()
 			bootnode.AddKnownNode(foreigner.Self())
 			peers.MaxPeers, peers.DiscoveryV5, peers.BootstrapNodesV5 = 50, true, []*enode.Node{bootnode.Self()}
-			chain, err := geth.StartChainWith(t.TempDir(), littleState, peers)
-			t.check(err)
-			t.Cleanup(func() { chain.Close() })
+			chain := t.startGethWith(geth.Options{Size: littleState, Peers: &peers})
 			head := t.mine(chain, 1)
 
 			config := t.followerOf(chain, chain.URL())

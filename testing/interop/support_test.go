@@ -72,7 +72,12 @@ func (t test) networkFile(network larkspur.Network) string {
 
 func (t test) startGeth(size geth.Size) *geth.Chain {
 	t.Helper()
-	chain, err := geth.StartChain(t.TempDir(), size)
+	return t.startGethWith(geth.Options{Size: size})
+}
+
+func (t test) startGethWith(options geth.Options) *geth.Chain {
+	t.Helper()
+	chain, err := geth.StartChain(t.TempDir(), options)
 	t.check(err)
 	t.Cleanup(func() { chain.Close() })
 	return chain

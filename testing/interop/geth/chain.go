@@ -4,6 +4,7 @@
 package geth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
@@ -30,23 +32,36 @@ type Chain struct {
 	traffic *traffic
 }
 
-// StartChain starts a node in dir, at a genesis of the given size. It only listens for peers.
-func StartChain(dir string, size Size) (*Chain, error) {
-	return StartChainWith(dir, size, p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, MaxPeers: 50})
+// Options say what chain a node makes.
+type Options struct {
+	Size Size
+	// Genesis changes the accounts or the forks. Without it the chain stays at Osaka.
+	Genesis func(*core.Genesis)
+	// Peers replaces the default, which only listens on loopback.
+	Peers *p2p.Config
 }
 
-// StartChainWith is StartChain with other settings for its peers.
-func StartChainWith(dir string, size Size, peers p2p.Config) (*Chain, error) {
+// AmsterdamAt is for Options.Genesis. Blocks from that Unix time on have access lists.
+func AmsterdamAt(time uint64) func(*core.Genesis) {
+	return func(genesis *core.Genesis) { genesis.Config.AmsterdamTime = &time }
+}
+
+// StartChain starts a node in dir.
+func StartChain(dir string, options Options) (*Chain, error) {
 	stack, err := node.New(&node.Config{
 		DataDir:     dir,
 		HTTPHost:    "127.0.0.1",
-		HTTPModules: []string{"eth", "net", "web3"},
-		P2P:         peers,
+		HTTPModules: []string{"eth", "net", "web3", "debug"},
+		P2P:         *cmp.Or(options.Peers, &p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, MaxPeers: 50}),
 	})
 	if err != nil {
 		return nil, err
 	}
-	chain := &Chain{stack: stack, traffic: newTraffic(size)}
+	chain := &Chain{stack: stack, traffic: newTraffic(options.Size)}
+	chain.Genesis = chain.traffic.genesis()
+	if options.Genesis != nil {
+		options.Genesis(chain.Genesis)
+	}
 	if err := chain.start(); err != nil {
 		stack.Close()
 		return nil, err
@@ -55,7 +70,6 @@ func StartChainWith(dir string, size Size, peers p2p.Config) (*Chain, error) {
 }
 
 func (c *Chain) start() (err error) {
-	c.Genesis = c.traffic.genesis()
 	config := ethconfig.Defaults
 	config.Genesis = c.Genesis
 	config.SyncMode = ethconfig.FullSync
@@ -66,11 +80,13 @@ func (c *Chain) start() (err error) {
 	if c.Eth, err = eth.New(c.stack, &config); err != nil {
 		return err
 	}
-	if err = c.stack.Start(); err != nil {
+	c.stack.RegisterAPIs(tracers.APIs(c.Eth.APIBackend))
+	// The beacon is never started. Without a period, its API would make a block for each transaction.
+	if c.beacon, err = catalyst.NewSimulatedBeacon(1, common.Address{0xfe}, c.Eth); err != nil {
 		return err
 	}
-	c.beacon, err = catalyst.NewSimulatedBeacon(0, common.Address{0xfe}, c.Eth)
-	return err
+	catalyst.RegisterSimulatedBeaconAPIs(c.stack, c.beacon)
+	return c.stack.Start()
 }
 
 // Close stops the node.

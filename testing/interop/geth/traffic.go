@@ -85,6 +85,7 @@ func (t *traffic) value() (value common.Hash) {
 
 func (t *traffic) genesis() *core.Genesis {
 	genesis := core.DeveloperGenesisBlock(blockGas, &t.sender)
+	genesis.Config.AmsterdamTime, genesis.Config.BogotaTime = nil, nil
 	stored := func(tag, slots int) types.Account {
 		storage := map[common.Hash]common.Hash{}
 		for i := range slots {
