@@ -135,12 +135,23 @@ func (n *node) followThroughBackups() {
 }
 
 // watchFolder holds the folder against its limit for a state of that size, until the function that it returns is called.
+// It may be larger only while the node says that a heal keeps a root, and for a moment after that.
 func (n *node) watchFolder(flatBytes int64) (end func()) {
 	done := make(chan struct{})
 	go func() {
+		var excusedUntil int64
 		for ; !isClosed(done); sleep(100) {
 			// A walk can count both a file that goes and one that comes after it, but the next does not count those again.
-			record(event{Node: n.name, Kind: "weighed", Value: min(n.folderBytes(), n.folderBytes()), Limit: folderLimit(flatBytes)})
+			size, limit := min(n.folderBytes(), n.folderBytes()), folderLimit(flatBytes)
+			if size > limit {
+				if s, _ := n.status(); s.KeptRoot != nil {
+					excusedUntil = now() + noticeMs
+				}
+				if now() < excusedUntil {
+					continue
+				}
+			}
+			record(event{Node: n.name, Kind: "weighed", Value: size, Limit: limit})
 		}
 	}()
 	return func() { close(done) }

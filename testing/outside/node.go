@@ -58,6 +58,7 @@ type status struct {
 	Pivots               int
 	GivenUp              int `json:"roots_given_up"`
 	Epoch                uint64
+	KeptRoot             *uint64 `json:"kept_root_number,omitempty"`
 	Peers                []struct{}
 	Enode, Enr           string `json:",omitempty"`
 }

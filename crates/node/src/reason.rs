@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use larkspur_chain::Untrusted;
 use larkspur_net::CloseReason;
+use larkspur_store::RoomNeeded;
 
 use crate::{Equivocation, units};
 
@@ -54,6 +55,8 @@ pub enum Reason {
     RootSource(String),
     /// Writes fail for lack of room.
     DiskFull,
+    /// A heal does not fit on the disk beside a root with blocks that this node has confirmed.
+    NoRoomToHeal(RoomNeeded),
     /// A write has been blocked for seconds.
     DiskStalled,
     /// The store failed in another way; the text says how.
@@ -92,7 +95,7 @@ impl Reason {
             Self::UnknownValidators(_) => "unknown_validators",
             Self::NotServed => "not_served",
             Self::RootSource(_) => "root_source",
-            Self::DiskFull => "disk_full",
+            Self::DiskFull | Self::NoRoomToHeal(_) => "disk_full",
             Self::DiskStalled => "disk_stalled",
             Self::DiskFailed(_) => "disk_failed",
             Self::Repairing => "repairing",
@@ -175,6 +178,10 @@ impl Reason {
                 "Make room on the data folder's disk. Nothing is lost, and the node goes on by \
                  itself."
             }
+            Self::NoRoomToHeal(_) => {
+                "Make room on the data folder's disk, and the node goes on by itself. Or, if other \
+                 nodes have that block or a later one, restart with --give-up-root and its number."
+            }
             Self::DiskStalled | Self::DiskFailed(_) => {
                 "Check the data folder's disk: see the kernel's log, and what else is using it."
             }
@@ -249,6 +256,13 @@ impl fmt::Display for Reason {
             Self::NotServed => f.write_str("no peer serves a fresh root"),
             Self::RootSource(why) => write!(f, "the root source cannot be used: {why}"),
             Self::DiskFull => f.write_str("the disk is full"),
+            Self::NoRoomToHeal(RoomNeeded { block, least_bytes, most_bytes }) => write!(
+                f,
+                "the disk has no room to heal beside block {block}, which has blocks that this node \
+                 confirmed: it needs {} free to go on, and up to {} if all has changed",
+                units::size(*least_bytes),
+                units::size(*most_bytes)
+            ),
             Self::DiskStalled => f.write_str("the disk is not taking writes"),
             Self::DiskFailed(how) => write!(f, "the disk failed: {how}"),
             Self::Repairing => f.write_str("repairing damage found on the disk"),

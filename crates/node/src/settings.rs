@@ -85,6 +85,11 @@ pub struct Settings {
     #[arg(long, value_name = "WHEN", default_value = "always", value_parser = parse_roll_forward)]
     pub roll_forward: RollForward,
 
+    /// Let a heal replace the state at this block if the disk cannot hold both, though this node has
+    /// confirmed blocks of it
+    #[arg(long, value_name = "BLOCK")]
+    pub give_up_root: Option<u64>,
+
     /// Ask every peer for snap/1's ranges, even one that offers lark/1's smaller ones
     #[arg(long)]
     pub plain_snap: bool,

@@ -20,6 +20,9 @@ pub enum Error {
     /// There is no room to write.
     #[error("the disk is full")]
     Full,
+    /// The disk cannot hold a heal beside a root that must stay.
+    #[error("the disk has no room to heal beside block {}, which has blocks that this node confirmed", .0.block)]
+    NeedsRoom(RoomNeeded),
     /// Another process has the store open.
     #[error("the store is locked: another process is using it")]
     Locked,
@@ -58,6 +61,17 @@ pub enum Error {
     /// Any other failure of the disk.
     #[error("{0}")]
     Io(String),
+}
+
+/// The free room that a heal is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RoomNeeded {
+    /// The number of the root that stays meanwhile.
+    pub block: u64,
+    /// With this much it goes on.
+    pub least_bytes: u64,
+    /// This much holds a whole new state of the present size. Nothing tells how much has changed.
+    pub most_bytes: u64,
 }
 
 impl Error {

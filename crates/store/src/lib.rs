@@ -41,7 +41,7 @@ mod store;
 mod write;
 
 pub use debts::{Debt, DebtChange};
-pub use error::{Error, Result};
+pub use error::{Error, Result, RoomNeeded};
 pub use files::{
     APPLIED_BLOCKS, FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder,
 };

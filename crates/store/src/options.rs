@@ -31,6 +31,8 @@ pub struct Options {
     /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.
     /// The lists of its plan may take as much again.
     pub write_bytes: usize,
+    /// The number of a base that a heal may replace on a disk too small for both, though it has confirmed blocks.
+    pub give_up_root: Option<u64>,
 }
 
 impl Default for Options {
@@ -46,6 +48,7 @@ impl Default for Options {
             slack_bytes: 128 << 20,
             heal_bytes: 64 << 20,
             write_bytes: usize::MAX,
+            give_up_root: None,
         }
     }
 }
@@ -64,6 +67,11 @@ impl Options {
     /// that while their file is replaced. The last blocks that were applied may take as much again.
     pub fn saved_blocks_bytes(&self) -> usize {
         (self.slack_bytes / 16) as usize
+    }
+
+    /// The size of the largest block, which is about the most that a heal writes for one: 8 MiB.
+    pub(crate) fn largest_block_bytes(&self) -> u64 {
+        self.slack_bytes / 16
     }
 
     /// With less slack than a file takes, nothing that a store gives up would keep it within its size limit.

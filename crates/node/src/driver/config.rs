@@ -72,6 +72,7 @@ fn store(network: &Network, settings: &Settings) -> Options {
         history_bytes: share(settings, HISTORY_DIVISOR) as usize,
         heal_bytes: defaults.heal_bytes.min(share(settings, BACKLOG_DIVISOR) as usize),
         write_bytes: share(settings, WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
+        give_up_root: settings.give_up_root,
         ..defaults
     }
 }

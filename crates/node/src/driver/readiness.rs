@@ -117,6 +117,7 @@ fn without_peers(
 fn disk_trouble(shared: &Shared) -> Option<Reason> {
     match shared.store.failure() {
         Some(Error::Full) => Some(Reason::DiskFull),
+        Some(Error::NeedsRoom(needed)) => Some(Reason::NoRoomToHeal(needed)),
         Some(Error::Damaged(_)) => Some(Reason::Repairing),
         Some(error) => Some(Reason::DiskFailed(error.to_string())),
         None if !shared.store.is_open() => Some(Reason::Starting),

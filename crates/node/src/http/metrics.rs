@@ -91,6 +91,11 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("disk_room_bytes", "Free space if the store grew to its size limit.", room_bytes),
         ("store_bytes", "The size of the store's files.", report.store_bytes.and_then(count)),
         ("store_limit_bytes", "The store's size limit.", report.store_limit_bytes.and_then(count)),
+        (
+            "kept_root_number",
+            "The block whose state stays on the disk beside a heal.",
+            report.kept_root_number.and_then(count),
+        ),
     ]
     .map(|(name, help, value)| (named(name, help), value))
     .into()

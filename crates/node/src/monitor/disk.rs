@@ -50,6 +50,14 @@ impl Disk {
             ));
         }
         let store = self.store.filter(|store| store.bytes > store.limit_bytes)?;
+        if let Some(number) = store.kept_root {
+            return Some(format!(
+                "The store takes {}, and its size limit is {}. It keeps block {number} whole until \
+                 its heal has ended, and then gives the room back.",
+                units::size(store.bytes),
+                units::size(store.limit_bytes),
+            ));
+        }
         Some(format!(
             "The store takes {}, and its size limit is {}. The node is cleaning it. If this \
              lasts, `larkspur db stats` shows what takes the room.",
@@ -71,7 +79,10 @@ mod tests {
 
     fn disk(free_bytes: u64, bytes: u64, progress: &Progress) -> Disk {
         let limit_bytes = Options::default().disk_limit_bytes(progress.stored_bytes.unwrap_or(0));
-        Disk { free_bytes: Some(free_bytes), store: Some(DiskUse { bytes, limit_bytes }) }
+        Disk {
+            free_bytes: Some(free_bytes),
+            store: Some(DiskUse { bytes, limit_bytes, kept_root: None }),
+        }
     }
 
     #[test]
@@ -83,6 +94,14 @@ mod tests {
         assert!(warning(9 * GB).unwrap().contains("needs about 9.6 GB more, and 9.0 GB is free"));
         assert!(warning(11 * GB).unwrap().contains("1.3 GB too small"));
         assert_eq!(warning(13 * GB), None);
+    }
+
+    #[test]
+    fn a_store_that_passes_its_limit_to_keep_a_root_says_which() {
+        let progress = Progress { phase: Phase::Heal, ..Progress::default() };
+        let store = Some(DiskUse { bytes: 2 * GB, limit_bytes: GB, kept_root: Some(7) });
+        let warning = Disk { free_bytes: Some(GB), store }.warning(&progress);
+        assert!(warning.unwrap().contains("keeps block 7 whole"));
     }
 
     #[test]

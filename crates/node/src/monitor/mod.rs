@@ -89,6 +89,7 @@ impl Monitor {
             disk_room_bytes: watch.disk.room_bytes(&status.progress),
             store_bytes: watch.disk.store.map(|store| store.bytes),
             store_limit_bytes: watch.disk.store.map(|store| store.limit_bytes),
+            kept_root_number: watch.disk.store.and_then(|store| store.kept_root),
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             status,
         }

@@ -52,6 +52,8 @@ pub struct Report {
     pub store_bytes: Option<u64>,
     /// The size that the node keeps them under.
     pub store_limit_bytes: Option<u64>,
+    /// The block whose state stays on the disk beside a heal. The files may pass their limit meanwhile.
+    pub kept_root_number: Option<u64>,
     /// The age of this process.
     pub uptime_seconds: f64,
     /// The facts that all this rests on.

@@ -47,18 +47,18 @@ impl Folder {
         Ok(store)
     }
 
-    /// Whether there is room for a checkpoint. The room is taken to find out, since under a quota a
+    /// Whether there is room for `bytes`. The room is taken to find out, since under a quota a
     /// disk reports free space and still refuses writes.
-    pub(super) fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self, bytes: u64) -> bool {
         let probe = self.path.join(PROBE);
         self.fs.remove(&probe).ok();
-        if self.fs.free_bytes(&self.path).is_some_and(|free| free < self.room_bytes) {
+        if self.fs.free_bytes(&self.path).is_some_and(|free| free < bytes) {
             return false;
         }
         let taken = self.fs.create(&probe).and_then(|file| {
             // Unlink it first, so that a kill cannot leave the space allocated.
             self.fs.remove(&probe)?;
-            file.allocate(self.room_bytes)
+            file.allocate(bytes)
         });
         // Any other failure is for the store to meet and to report.
         !taken.is_err_and(|error| Error::from(error) == Error::Full)

@@ -56,7 +56,8 @@ pub struct Supervisor {
 /// What has to be done before the store is opened again.
 #[derive(Default)]
 struct Remedy {
-    wait_for_room: bool,
+    /// The failure for lack of room, until there is some.
+    no_room: Option<Error>,
     tries_until_cleaning: u32,
     /// The store that met damage, and whether its files had been checked by then.
     mend: Option<(Store, bool)>,
@@ -177,8 +178,13 @@ impl Supervisor {
 
     /// After the disk was full, cleans the store now and then. Returns whether there is room to go on.
     fn make_room(&mut self, go_on: impl Fn() -> bool) -> Result<bool> {
-        if !self.remedy.wait_for_room || self.folder.has_room() {
-            self.remedy.wait_for_room = false;
+        let Some(no_room) = self.remedy.no_room.clone() else { return Ok(true) };
+        let wanted_bytes = match no_room {
+            Error::NeedsRoom(needed) => needed.least_bytes.max(self.folder.room_bytes),
+            _ => self.folder.room_bytes,
+        };
+        if self.folder.has_room(wanted_bytes) {
+            self.remedy.no_room = None;
             self.remedy.tries_until_cleaning = 0;
             return Ok(true);
         }
@@ -197,9 +203,10 @@ impl Supervisor {
                 }
                 return Err(error);
             }
+            Err(error @ Error::NeedsRoom(_)) if no_room == Error::Full => return Err(error),
             _ => {}
         }
-        self.access.set_failure(Error::Full);
+        self.access.set_failure(no_room);
         Ok(false)
     }
 
@@ -249,7 +256,7 @@ impl Supervisor {
             // Reads that were under way keep the files locked for a moment.
             Error::Locked => return,
             Error::Damaged(_) => self.remedy.repair = true,
-            Error::Full => self.remedy.wait_for_room = true,
+            Error::Full | Error::NeedsRoom(_) => self.remedy.no_room = Some(failure.clone()),
             _ => {}
         }
         if self.logged.as_ref() != Some(&failure) {

@@ -1,7 +1,8 @@
 //! The bound on a store's size, and how close it is to that and to the end of its disk.
 //!
 //! A store's folder stays within [`Options::slack_bytes`] plus 1.5 times the largest flat size of
-//! its last 1,000 roots. Files that a clone shares count in full.
+//! its last 1,000 roots. Files that a clone shares count in full. Only a heal that keeps the last complete
+//! root may take more, and it gives that back when it ends.
 
 use crate::Options;
 use crate::meta::Meta;
@@ -17,6 +18,9 @@ pub struct DiskUse {
     pub bytes: u64,
     /// The size that it keeps them under.
     pub limit_bytes: u64,
+    /// The number of the last complete root, while it stays on the disk beside a heal. Only for that may the
+    /// files pass the limit.
+    pub kept_root: Option<u64>,
 }
 
 impl Options {

@@ -1,15 +1,14 @@
 //! Writes that are too large for the memory, or for the room on the disk, and so are made in pieces.
 //!
 //! Pieces of blocks are provisional, so nothing that they replace is cleaned until the last. If the disk
-//! cannot hold both, they take the place of the base, and the store cleans between them. Pieces on trial
-//! never do that.
+//! cannot hold both, they take the place of a base that [may go](super::heal_room), and the store cleans between
+//! them. Pieces on trial never do that.
 
 use std::collections::BTreeSet;
 
 use larkspur_chain::TrustedHeader;
 
 use super::{Store, Written};
-use crate::index::Version;
 use crate::meta::Meta;
 use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
@@ -74,6 +73,7 @@ impl Store {
             let bytes = changes.records.len() as u64;
             if !self.fits(bytes) && !self.must_reopen() {
                 if self.writer.meta().provisional {
+                    self.ensure_base_may_go(bytes)?;
                     self.make_final()?;
                     continue;
                 }
@@ -98,16 +98,6 @@ impl Store {
             }
             piece.start = piece.end();
         }
-    }
-
-    /// Once a heal has begun, cleaning costs the base, and a full disk does not make a small heal give that
-    /// up. So if the store's own garbage has taken the room for one, it is cleaned away first.
-    pub(super) fn make_room_to_heal(&mut self) -> Result<()> {
-        if !self.maintenance.is_crowded_by_garbage(&self.writer)? {
-            return Ok(());
-        }
-        self.reader.drop_roots_before(Version::MAX);
-        self.maintenance.reclaim(&mut self.writer)
     }
 
     /// Plans `piece`, which it first shrinks until it fits the memory.

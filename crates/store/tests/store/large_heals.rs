@@ -1,9 +1,9 @@
-//! The last complete root outlasts a heal for as long as there is room for both.
+//! The last complete root outlasts a heal for as long as the disk has room for both.
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::AccountState;
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::{Error, Options, RoomNeeded, Store, Submitted};
 use larkspur_trie::{Proven, Span, Tree};
 use rayon::prelude::*;
 
@@ -103,31 +103,121 @@ fn a_heal_that_fills_a_quota_by_itself_does_not_keep_the_store_from_being_cleane
     assert!(disk.used_bytes() + 100_000 < full_bytes);
 }
 
-/// Returns the disk as it was just before the heal's root was declared, and the state before the heal.
-fn heal_within_the_size_limit() -> (SimFs, World) {
-    let (disk, before, after, writes) = before_a_heal();
-    let options = Options { slack_bytes: 400_000, ..options() };
-    let mut store = disk.open_store(options.clone()).unwrap();
-    for (done, proven) in writes.iter().enumerate() {
-        store.write(proven).unwrap();
-        assert!(disk.used_bytes() <= options.disk_limit_bytes(store.stored_bytes()));
-        assert!(store.has_base() || done > 10, "the root goes while there is room for it");
+/// The heal of [`before_a_heal`] does not fit beside the last root under this limit.
+fn tight() -> Options {
+    Options { slack_bytes: 100_000, ..options() }
+}
+
+/// The folder is within its limit, or says that it keeps the root of `kept`, and does.
+fn assert_within_limit_unless_keeping(disk: &SimFs, store: &Store, kept: &World) {
+    let disk_use = store.reader().disk_use().unwrap();
+    if disk.used_bytes() > disk_use.limit_bytes {
+        assert_eq!(disk_use.kept_root, Some(kept.header().number));
+        assert_commands_see(disk, kept);
     }
-    let unfinished = disk.copy();
-    store.declare(after.header()).unwrap();
-    (unfinished, before)
+}
+
+/// Declares the root of `world`, after which the folder must come back under its limit.
+fn assert_gives_room_back(disk: &SimFs, mut store: Store, world: &World, options: &Options) {
+    store.declare(world.header()).unwrap();
+    while store.maintain().unwrap() {}
+    assert_eq!(store.reader().disk_use().unwrap().kept_root, None);
+    assert!(disk.used_bytes() <= options.disk_limit_bytes(store.stored_bytes()));
+    assert_commands_see(disk, world);
 }
 
 #[test]
-fn a_heal_that_does_not_fit_beside_the_last_root_ends_within_the_size_limit() {
-    heal_within_the_size_limit();
+fn a_heal_that_does_not_fit_beside_the_last_root_leaves_it_on_the_disk() {
+    let (disk, before, after, writes) = before_a_heal();
+    let mut has_passed_limit = false;
+    for options in [tight(), Options { slack_bytes: 400_000, ..options() }] {
+        let disk = disk.copy();
+        let mut store = disk.open_store(options.clone()).unwrap();
+        for proven in &writes {
+            store.write(proven).unwrap();
+            assert_within_limit_unless_keeping(&disk, &store, &before);
+            has_passed_limit |= disk.used_bytes() > options.disk_limit_bytes(store.stored_bytes());
+        }
+        assert_commands_see(&disk, &before);
+        assert_gives_room_back(&disk, store, &after, &options);
+    }
+    assert!(has_passed_limit);
 }
 
 #[test]
-#[should_panic(expected = "the last complete root is gone")]
-fn known_issue_a_heal_that_does_not_fit_beside_the_last_root_leaves_it_on_the_disk() {
-    let (disk, before) = heal_within_the_size_limit();
-    assert_commands_see(&disk, &before);
+fn a_store_cleans_before_a_heal_over_many_blocks_and_not_before_one_over_few() {
+    let (disk, mut world, ..) = before_a_heal();
+    let mut store = disk.open_store(Options { slack_bytes: 400_000, ..options() }).unwrap();
+    let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
+    while garbage_bytes(&store) < 60_000 {
+        let block = world.large_block(0, 20, 0);
+        world.commit(&mut store, block).unwrap();
+    }
+    let (number, before_bytes) = (world.header().number, garbage_bytes(&store));
+    store.make_room_to_heal_to(number + 8).unwrap();
+    assert_eq!(garbage_bytes(&store), before_bytes);
+    store.make_room_to_heal_to(number + 100).unwrap();
+    assert!(garbage_bytes(&store) < before_bytes / 2, "{}", garbage_bytes(&store));
+    assert!(store.reader().latest().is_some());
+}
+
+/// Heals as a node does on a disk that stays too small. Returns the room that it ends up waiting for.
+fn heal_on_a_small_disk(disk: &SimFs, options: &Options, writes: &[Proven]) -> Option<RoomNeeded> {
+    let mut store = disk.open_store(options.clone()).unwrap();
+    for proven in writes {
+        let mut written = store.write(proven).and_then(|_| store.reader().checkpoint());
+        if written == Err(Error::Full) {
+            drop(store);
+            store = disk.open_store(options.clone()).unwrap();
+            written = store.recover_room().and_then(|()| store.write(proven).map(drop));
+        }
+        match written {
+            Err(Error::NeedsRoom(needed)) => return Some(needed),
+            written => written.unwrap(),
+        }
+    }
+    store.reader().checkpoint().unwrap();
+    None
+}
+
+#[test]
+fn on_a_disk_too_small_for_both_a_root_with_confirmed_blocks_waits_for_room_or_for_its_operator() {
+    let (sound, before, after, writes) = before_a_heal();
+    let submitted = Submitted { header: before.header(), block: Bytes::new() };
+    sound.open_store(tight()).unwrap().save_submitted(&submitted).unwrap();
+    for is_quota in [false, true] {
+        let with_room = |disk: &SimFs, bytes| {
+            let copy = disk.copy();
+            copy.set_capacity(Some(bytes));
+            if is_quota {
+                copy.hide_capacity();
+            }
+            copy
+        };
+        let small_bytes = sound.used_bytes() + 200_000;
+        let disk = with_room(&sound, small_bytes);
+        let other_root = Options { give_up_root: Some(before.header().number - 1), ..tight() };
+        let needed = heal_on_a_small_disk(&disk, &other_root, &writes).expect("it has not waited");
+        assert_eq!(needed.block, before.header().number);
+        assert_commands_see(&disk, &before);
+
+        let larger = with_room(&disk, disk.used_bytes() + needed.most_bytes);
+        assert_eq!(heal_on_a_small_disk(&larger, &tight(), &writes), None);
+        assert_commands_see(&larger, &before);
+        assert_gives_room_back(&larger, larger.open_store(tight()).unwrap(), &after, &tight());
+
+        let let_go = Options { give_up_root: Some(needed.block), ..tight() };
+        assert_eq!(heal_on_a_small_disk(&disk, &let_go, &writes), None);
+        assert_gives_room_back(&disk, disk.open_store(tight()).unwrap(), &after, &tight());
+    }
+}
+
+#[test]
+fn on_a_disk_too_small_for_both_a_root_that_was_only_followed_gives_way() {
+    let (disk, _, after, writes) = before_a_heal();
+    disk.set_capacity(Some(disk.used_bytes() + 200_000));
+    assert_eq!(heal_on_a_small_disk(&disk, &tight(), &writes), None);
+    assert_gives_room_back(&disk, disk.open_store(tight()).unwrap(), &after, &tight());
 }
 
 #[test]
@@ -191,14 +281,15 @@ fn code_that_a_long_heal_leaves_unnamed_goes_from_the_memory_and_the_last_root_k
 }
 
 #[test]
-fn blocks_of_many_portions_that_are_replayed_over_a_heal_keep_within_the_size_limit() {
-    let (disk, _, mut after, writes) = before_a_heal();
+fn blocks_of_many_portions_that_are_replayed_over_a_heal_pass_the_size_limit_only_to_keep_the_root()
+{
+    let (disk, before, mut after, writes) = before_a_heal();
     let options = Options { slack_bytes: 400_000, write_bytes: 200_000, ..options() };
     let mut store = disk.open_store(options.clone()).unwrap();
     heal(&mut store, &writes[..2]);
     for _ in 0..20 {
         store.replay(&[after.large_block(0, 200, 0)], after.header()).unwrap();
-        let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
-        assert!(disk.used_bytes() <= limit_bytes, "{} of {limit_bytes}", disk.used_bytes());
+        assert_within_limit_unless_keeping(&disk, &store, &before);
     }
+    assert_commands_see(&disk, &before);
 }

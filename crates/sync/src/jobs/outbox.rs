@@ -137,7 +137,7 @@ mod tests {
         let writes = [(600, 1), (600, 1), (1, 1), (1, 2), (1, 2)];
         assert_eq!(writes.map(|(bytes, pivot)| setup.add(bytes, pivot)), [1, 1, 2, 3, 3]);
         setup.1.begin_write(0, None, START);
-        setup.0.push(Change::Healed(Vec::new()));
+        setup.0.push(Change::Healed(Vec::new(), 2));
         assert_eq!(setup.add(1, 2), 5);
         assert_eq!(setup.take(false, START), [2, 1, 2, 0]);
     }

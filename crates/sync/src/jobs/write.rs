@@ -19,8 +19,8 @@ pub struct Write(pub(crate) Change);
 pub(crate) enum Change {
     /// Ranges and code that were verified against one pivot.
     Proven(Vec<Proven>),
-    /// Leaves and empty spans that healing has found.
-    Healed(Vec<HealedSpan>),
+    /// Leaves and empty spans that healing has found, and the number of its pivot.
+    Healed(Vec<HealedSpan>, u64),
     /// Nothing changes, but every debt is compared with its account, and reported again.
     ReadDebts,
     /// Nothing changes yet. See [`Store::doubt_tip`].
@@ -130,7 +130,7 @@ impl Write {
             Change::RollForward(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
             Change::Submitted { block, .. } => block.len(),
             Change::Proven(_)
-            | Change::Healed(_)
+            | Change::Healed(..)
             | Change::ReadDebts
             | Change::DoubtTip
             | Change::Declare(_)
@@ -142,7 +142,10 @@ impl Write {
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
         let outcome = match self.0 {
             Change::Proven(proven) => Outcome::Stored(store.write_all(&proven)?),
-            Change::Healed(spans) => Outcome::Stored(store.write(&Proven::from_healed(spans))?),
+            Change::Healed(spans, pivot) => {
+                store.make_room_to_heal_to(pivot)?;
+                Outcome::Stored(store.write(&Proven::from_healed(spans))?)
+            }
             Change::ReadDebts => {
                 store.check_debts()?;
                 Outcome::Stored(all_debts(store))

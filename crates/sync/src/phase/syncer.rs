@@ -719,7 +719,7 @@ impl Syncer {
     fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite, now: Duration) {
         self.before_write();
         let since = match change {
-            Change::Healed(_) => self.healed_since.take().unwrap_or(now),
+            Change::Healed(..) => self.healed_since.take().unwrap_or(now),
             _ => now,
         };
         self.backlog.begin_write(bytes, pivot, since);

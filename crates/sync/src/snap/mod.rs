@@ -459,7 +459,7 @@ impl SnapSync {
     fn write_healed(&mut self, healed: Healed, backlog: &Backlog) -> NewWrite {
         let Healed { spans, bytes, pivot } = healed;
         self.last_accounts_write = backlog.next_write();
-        NewWrite { change: Change::Healed(spans), bytes, pivot: Some(pivot) }
+        NewWrite { change: Change::Healed(spans, pivot.number), bytes, pivot: Some(pivot) }
     }
 
     /// Work for `peer`. Accounts come last, so that debts stay few.

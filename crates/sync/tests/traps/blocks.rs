@@ -134,7 +134,9 @@ fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
     let (mut joiner, chain) = left_behind();
     (joiner.options.heal_bytes, joiner.options.slack_bytes) = (0, 0);
     joiner.crash();
+    joiner.disk.set_seems_full(true);
     let (joiner, chain) = heal_for(writes, (joiner, chain))?;
+    joiner.disk.set_seems_full(false);
     assert!(!joiner.store().has_base());
     Some((joiner, chain))
 }

@@ -26,6 +26,7 @@ struct State {
     faults: Faults,
     capacity_bytes: Option<u64>,
     is_capacity_hidden: bool,
+    seems_full: bool,
     /// Each lock, and whether it is shared.
     locks: BTreeMap<PathBuf, Weak<bool>>,
     /// The files that have been opened. One keeps its room for as long as it is open.
@@ -156,6 +157,11 @@ impl SimFs {
     /// Makes that limit a quota, which the disk does not report.
     pub fn hide_capacity(&self) {
         self.0.lock().is_capacity_hidden = true;
+    }
+
+    /// Has the disk report that it has no room, and take writes all the same.
+    pub fn set_seems_full(&self, seems_full: bool) {
+        self.0.lock().seems_full = seems_full;
     }
 
     /// The size of all files together. One with several names counts once.
@@ -299,6 +305,9 @@ impl FileSystem for SimFs {
 
     fn free_bytes(&self, _dir: &Path) -> Option<u64> {
         let state = self.0.lock();
+        if state.seems_full {
+            return Some(0);
+        }
         let reported_bytes = state.capacity_bytes.filter(|_| !state.is_capacity_hidden);
         reported_bytes.map(|all| all.saturating_sub(state.used_bytes()))
     }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use larkspur_adversary::{SeededRng, spread};
 use larkspur_simfs::{SimFs, Survives};
+use larkspur_store::Store;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -44,6 +45,28 @@ pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) ->
         )));
     }
     Ok(())
+}
+
+/// Whether a store may be over its size limit: while a heal keeps the last root and the store says so, and
+/// after that only until its writer rests.
+#[derive(Default)]
+pub(super) struct Overdraft {
+    /// The root that was last kept, until the room for it is due back.
+    kept_root: Option<u64>,
+}
+
+impl Overdraft {
+    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to clean.
+    pub(super) fn observe(&mut self, store: &Store, rests: bool) {
+        let kept_root = store.reader().disk_use().and_then(|it| it.kept_root);
+        if kept_root.is_some() || rests {
+            self.kept_root = kept_root;
+        }
+    }
+
+    pub(super) fn is_allowed(&self) -> bool {
+        self.kept_root.is_some()
+    }
 }
 
 /// Harms one file: mostly by a flipped byte, and now and then by cutting it short or removing it.

@@ -148,7 +148,7 @@ impl ActiveFaults {
     /// Whether a fault accounts for a failure of the store.
     pub(super) fn explain(&self, failure: &Error) -> bool {
         match failure {
-            Error::Full => !self.full.max(self.nearly_full).is_zero(),
+            Error::Full | Error::NeedsRoom(_) => !self.full.max(self.nearly_full).is_zero(),
             Error::Damaged(_) => !self.is_sound() || self.has_had_io_errors,
             Error::Io(_) => self.has_had_io_errors || self.has_bad_sectors,
             _ => false,

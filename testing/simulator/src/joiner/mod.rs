@@ -347,7 +347,11 @@ impl Joiner {
         if thread == Thread::Writer && process.writes_for_peers() {
             self.validator.on_peers_write();
         }
-        if process.run(thread, env.time.rng()) {
+        let has_more = process.run(thread, env.time.rng());
+        if let Some(store) = process.store().filter(|_| thread == Thread::Writer) {
+            self.watch.overdraft.observe(store, !writes && !has_more);
+        }
+        if has_more {
             self.plan(job_time(env), JoinerEvent::Run(thread), env);
         }
         if thread == Thread::Writer {

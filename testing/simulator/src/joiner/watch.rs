@@ -12,7 +12,7 @@ use larkspur_sync::ChainReader;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::disk::{is_durable, is_within_bound};
+use super::disk::{Overdraft, is_durable, is_within_bound};
 use crate::promises::{self, Verdict, name, promise};
 use crate::world::Env;
 
@@ -49,6 +49,7 @@ pub(super) struct Watch {
     may_be_at_mark: bool,
     /// How many writes have healed the store while it held a root.
     writes_in_heals: u64,
+    pub(super) overdraft: Overdraft,
 }
 
 impl Watch {
@@ -69,6 +70,7 @@ impl Watch {
         self.latest = store.reader().latest().map(|(header, _)| header);
         self.was_complete = store.head().is_some();
         self.may_be_at_mark = it.is_full;
+        self.overdraft.observe(store, false);
         if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
         }
@@ -194,13 +196,26 @@ impl Watch {
         is_durable
     }
 
+    fn is_within_limit(&self, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+        let flat_bytes = env.chain.peak_flat_bytes.filter(|_| env.setup.has_tight_disk());
+        let Some(flat_bytes) = flat_bytes else { return Ok(()) };
+        let verdict = is_within_bound(it.disk, env.setup, flat_bytes);
+        if verdict.is_ok() || !self.overdraft.is_allowed() {
+            return verdict;
+        }
+        // A store that takes the room for a root must have that root.
+        let says_so = it.store.reader().disk_use().is_some_and(|it| it.kept_root.is_some());
+        match it.store.base().filter(|_| says_so && it.is_sound) {
+            Some(base) => self.is_stored(it, &base, env),
+            None => Ok(()),
+        }
+    }
+
     /// Reads from it as a client or a peer might, and now and then makes a check of its whole state.
     pub(super) fn inspect(&self, it: &Subject<'_>, env: &mut Env<'_>) -> Verdict {
+        self.is_within_limit(it, env)?;
         let (reader, chain, rng) = (it.store.reader(), env.chain, env.time.rng());
         promises::serves_truly(&reader, chain, rng)?;
-        if let Some(flat_bytes) = chain.peak_flat_bytes.filter(|_| env.setup.has_tight_disk()) {
-            is_within_bound(it.disk, env.setup, flat_bytes)?;
-        }
         if let Some(synced) = &it.synced {
             let readable = it.known.ancestors(synced, reader.held());
             let stranger = readable.iter().find(|header| !chain.is_ancestor(header, synced));
