@@ -9,6 +9,7 @@ use alloy_rlp::{Decodable, Encodable, Header};
 use larkspur_trie::{EMPTY_CODE, Kind, Leaves, Malformed};
 
 use crate::rlp::put_list;
+use crate::{AccountEdit, BlockChanges};
 
 /// The largest encoded block on any network, and so the largest code too. With its header it fits
 /// one devp2p message of 10 MiB. It holds about 100,000 changes, or 340 of Ethereum's largest codes.
@@ -67,24 +68,9 @@ impl Block {
     /// Decodes a block, and checks its size, order and form.
     pub fn decode(input: &[u8]) -> Result<Self, Malformed> {
         let block = EncodedBlock::new(Bytes::copy_from_slice(input))?;
-        let accounts = (0..block.account_count()).map(|at| block.account(at).into_owned());
+        let accounts = (0..block.account_count()).map(|at| block.change(at));
         Ok(Self { accounts: accounts.collect(), codes: block.codes })
     }
-}
-
-/// A block in either form, for whoever applies it.
-pub trait BlockChanges {
-    /// How many accounts it changes.
-    fn account_count(&self) -> usize;
-
-    /// The key of the account at this index. The keys ascend.
-    fn key(&self, at: usize) -> &B256;
-
-    /// What happens to that account.
-    fn account(&self, at: usize) -> Cow<'_, AccountChange>;
-
-    /// See [`Block::codes`].
-    fn codes(&self) -> &[Bytes];
 }
 
 impl BlockChanges for Block {
@@ -96,8 +82,9 @@ impl BlockChanges for Block {
         &self.accounts[at].key
     }
 
-    fn account(&self, at: usize) -> Cow<'_, AccountChange> {
-        Cow::Borrowed(&self.accounts[at])
+    fn account(&self, at: usize) -> AccountEdit<'_> {
+        let AccountChange { wipe, state, ref slots, .. } = self.accounts[at];
+        AccountEdit { update: state.into(), wipe, slots: Cow::Borrowed(slots) }
     }
 
     fn codes(&self) -> &[Bytes] {
@@ -140,6 +127,10 @@ impl EncodedBlock {
         Ok(Self { bytes, starts, codes })
     }
 
+    fn change(&self, at: usize) -> AccountChange {
+        AccountChange::decode(&mut self.change_at(at)).expect(CHECKED)
+    }
+
     fn change_at(&self, at: usize) -> &[u8] {
         &self.bytes[self.starts[at] as usize..]
     }
@@ -156,8 +147,9 @@ impl BlockChanges for EncodedBlock {
         fields[1..=size_of::<B256>()].try_into().expect(CHECKED)
     }
 
-    fn account(&self, at: usize) -> Cow<'_, AccountChange> {
-        Cow::Owned(AccountChange::decode(&mut self.change_at(at)).expect(CHECKED))
+    fn account(&self, at: usize) -> AccountEdit<'_> {
+        let AccountChange { wipe, state, slots, .. } = self.change(at);
+        AccountEdit { update: state.into(), wipe, slots: Cow::Owned(slots) }
     }
 
     fn codes(&self) -> &[Bytes] {

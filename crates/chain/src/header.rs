@@ -26,9 +26,9 @@ pub struct Header {
     pub timestamp_ms: u64,
     /// The root of the state after its block.
     pub root: B256,
-    /// The keccak256 of its encoded block.
+    /// The keccak256 of its encoded block. From a root source, that of its access list, or zero if it has none.
     pub block_hash: B256,
-    /// The size of that block, so that a node knows what it asks a peer for.
+    /// The size of that block, so that a node knows what it asks a peer for. From a root source, zero.
     pub block_bytes: u64,
     /// The hash of the network's [`Genesis`](crate::Genesis). It keeps a signature from counting on
     /// a network that was reset with the same id and validators.
@@ -119,6 +119,12 @@ impl SignedHeader {
     ) -> Self {
         let header = Header { next_validators: validators_hash(&next_validators), ..header };
         Self { next_validators, ..Self::sign(header, keys) }
+    }
+
+    /// Whether its `block_hash` is that of an Ethereum access list, whose size no header gives.
+    pub fn names_access_list(&self) -> bool {
+        let Header { block_hash, block_bytes, .. } = self.header;
+        self.signatures.is_empty() && block_bytes == 0 && !block_hash.is_zero()
     }
 
     /// Who made each signature, if anyone. The work is done as the iterator advances.

@@ -4,14 +4,18 @@
 //! [`TrustedHeader`], and that header's hashes vouch for a state root and a [`Block`]. Some
 //! headers appoint the next validators, and a [`ValidatorHistory`] follows those.
 
+mod access_list;
 mod block;
+mod changes;
 mod header;
 mod network;
 pub mod rlp;
 mod trust;
 mod validators;
 
-pub use block::{AccountChange, AccountState, Block, BlockChanges, EncodedBlock, MAX_BLOCK_BYTES};
+pub use access_list::{AccessList, BadAccessList, MAX_LIST_CHANGES};
+pub use block::{AccountChange, AccountState, Block, EncodedBlock, MAX_BLOCK_BYTES};
+pub use changes::{AccountEdit, AccountPatch, AccountUpdate, BlockBody, BlockChanges};
 pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};
 pub use network::{Epoch, EthChain, Genesis, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;

@@ -4,6 +4,7 @@ use std::mem;
 use std::ops::Range;
 
 use alloy_primitives::B256;
+use larkspur_chain::AccountPatch;
 use larkspur_trie::{
     Kind, Leaves, Malformed, Path, Proven, ProvenRange, ProvenSubtree, Span, Subtree, Tree, Value,
     precedes,
@@ -26,6 +27,8 @@ pub(crate) struct Edit<'a> {
     pub root: Option<B256>,
     /// If it is a range of accounts that came with their storage, what proved both.
     pub inline: Option<&'a Proven>,
+    /// If it changes only some fields of one account, those. Its leaf then only keeps the place.
+    pub patch: Option<&'a AccountPatch>,
 }
 
 impl<'a> Edit<'a> {
@@ -34,7 +37,16 @@ impl<'a> Edit<'a> {
         let ProvenRange { tree, span, at, root, subtrees, .. } = range;
         let leaves = proven.leaves(*tree);
         let at = at.clone();
-        Self { tree: *tree, span: *span, leaves, at, subtrees, root: *root, inline: None }
+        Self {
+            tree: *tree,
+            span: *span,
+            leaves,
+            at,
+            subtrees,
+            root: *root,
+            inline: None,
+            patch: None,
+        }
     }
 
     /// The storage that came with its accounts in `span`.
@@ -245,6 +257,11 @@ impl Page {
     pub(crate) fn set_value(&mut self, at: usize, value: &[u8]) {
         debug_assert!(self.known.iter().all(|it| !it.path.covers(&self.entries[at].key)));
         self.entries[at].value = Extent::append(value, &mut self.buffer);
+    }
+
+    /// Removes a leaf that [`Self::edit`] has just written.
+    pub(crate) fn remove(&mut self, at: usize) -> Entry {
+        self.entries.remove(at)
     }
 
     /// Makes room in its buffer for this much inline storage.

@@ -36,8 +36,16 @@ fn edits_keep_no_stale_hash_and_can_be_reverted() {
         let leaves = &Leaves::from_iter(new);
         let tree = Tree::Storage(a);
         let at = 0..leaves.len();
-        let before =
-            page.edit(&[Edit { tree, span, leaves, at, subtrees: &[], root: None, inline: None }]);
+        let before = page.edit(&[Edit {
+            tree,
+            span,
+            leaves,
+            at,
+            subtrees: &[],
+            root: None,
+            inline: None,
+            patch: None,
+        }]);
         assert_eq!(leaves_of(&page), Leaves::from_iter(model.clone()));
 
         let mut revert = Vec::new();

@@ -85,7 +85,7 @@ impl Reader {
         let Published { held, given_up, working, .. } = &mut *self.published.write();
         // A root source's block that is not `header`'s parent has been reorganised away. Whether older
         // ones have is not known here, so readers must ask which of them lead to the head.
-        let is_replaced = |old: &TrustedHeader| !header.is_signed() && old.contradicts(&header);
+        let is_replaced = |old: &TrustedHeader| !header.is_final() && old.contradicts(&header);
         let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
         held.retain(|(old, _)| (oldest..header.number).contains(&old.number) && !is_replaced(old));
         given_up.retain(|number| (oldest..header.number).contains(number));

@@ -212,8 +212,13 @@ impl Draft {
 
     /// The inline storage that an account had before it was edited.
     pub(super) fn inline_before(&self, account: &B256) -> &[u8] {
-        let at = self.before.binary_search_by_key(account, |entry| entry.key);
-        at.map_or(&[], |at| self.page.inline(&self.before[at]))
+        self.entry_before(account).map_or(&[], |entry| self.page.inline(entry))
+    }
+
+    /// The entry that had this key before it was edited.
+    pub(super) fn entry_before(&self, key: &B256) -> Option<&Entry> {
+        let at = self.before.binary_search_by_key(key, |entry| entry.key).ok()?;
+        Some(&self.before[at])
     }
 }
 

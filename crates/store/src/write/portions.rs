@@ -6,10 +6,8 @@
 //! An account goes with each portion that has any of its slots, and its code goes with it, since code
 //! that nothing names may be collected at any time.
 
-use std::borrow::Cow;
-
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{AccountChange, BlockChanges};
+use larkspur_chain::{AccountEdit, AccountUpdate, BlockChanges};
 use larkspur_trie::{Proven, Span, Tree};
 
 use super::set::Batch;
@@ -76,7 +74,7 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
                     |&(block, at): &(u32, u32)| blocks[block as usize].account(at as usize);
                 let changes = Vec::from_iter(rest[..count].iter().map(change));
                 let debt = debts.and_then(|debts| debts.get(account));
-                self.add_account(&changes, debt.map(|debt| &debt.gaps), &mut batch);
+                self.add_account(*account, &changes, debt.map(|debt| &debt.gaps), &mut batch);
             }
             if self.next_slot.is_none() {
                 self.next_change += count;
@@ -103,21 +101,33 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
     /// Adds what `changes`, oldest first, do to one account, with as many slots as there is room for.
     fn add_account(
         &mut self,
-        changes: &[Cow<'_, AccountChange>],
+        key: B256,
+        changes: &[AccountEdit<'_>],
         gaps: Option<&Gaps>,
         batch: &mut Batch,
     ) {
-        let AccountChange { key, state, .. } = *changes[changes.len() - 1];
+        let update = changes.iter().map(|change| change.update).reduce(AccountUpdate::then);
         let first_slot = self.next_slot.take();
         batch.open_span(Tree::Accounts, Span::only(key));
         self.room -= 1;
-        let Some(state) = state else { return };
-        batch.push_account(key, state);
-        if let Ok(at) = self.codes.binary_search_by_key(&state.code_hash, |(hash, _)| *hash) {
+        let code_hash = match update {
+            None | Some(AccountUpdate::Delete) => return,
+            Some(AccountUpdate::Set(state)) => {
+                batch.push_account(key, state);
+                Some(state.code_hash)
+            }
+            Some(AccountUpdate::Patch(patch)) => {
+                batch.push_patch(key, patch);
+                patch.code_hash
+            }
+        };
+        if let Ok(at) = self.codes.binary_search_by_key(&code_hash, |(hash, _)| Some(*hash)) {
             self.add_code(at, batch);
         }
 
-        let wipe = changes.iter().rposition(|change| change.wipe || change.state.is_none());
+        let wipe = changes
+            .iter()
+            .rposition(|change| change.wipe || change.update == AccountUpdate::Delete);
         let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
         let all = newest_first.flat_map(|change| change.slots.iter());
         let mut slots = Vec::from_iter(all.filter(|(key, _)| Some(**key) >= first_slot));

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::AccountState;
+use larkspur_chain::{AccountPatch, AccountState};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree, precedes};
 
 use crate::pages::Edit;
@@ -111,6 +111,8 @@ pub(crate) struct Batch {
     slots: Leaves,
     account_spans: Spans,
     slot_spans: Spans,
+    /// Each with the index of its account's span.
+    patches: Vec<(usize, AccountPatch)>,
     codes: Vec<(B256, Bytes)>,
 }
 
@@ -154,6 +156,15 @@ impl Batch {
         self.push(Tree::Accounts, key, &account.slim());
     }
 
+    /// Adds an account of which only some fields change. It must be alone in its span.
+    pub(super) fn push_patch(&mut self, key: B256, patch: AccountPatch) {
+        self.push_account(
+            key,
+            patch.applied_to(AccountState::EMPTY).unwrap_or(AccountState::EMPTY),
+        );
+        self.patches.push((self.account_spans.len() - 1, patch));
+    }
+
     pub(crate) fn set_codes(&mut self, codes: Vec<Bytes>) {
         self.codes = Proven::from_codes(codes).codes().to_vec();
     }
@@ -171,8 +182,12 @@ impl Batch {
             subtrees: &[],
             root: None,
             inline: None,
+            patch: None,
         };
-        let edits = self.account_spans.iter().chain(&self.slot_spans).map(edit).collect();
+        let mut edits = Vec::from_iter(self.account_spans.iter().chain(&self.slot_spans).map(edit));
+        for (at, patch) in &self.patches {
+            edits[*at].patch = Some(patch);
+        }
         WriteSet { edits, codes: self.codes.iter().collect(), roots, layout: Layout::Usual }
     }
 }

@@ -17,6 +17,7 @@ mod marks;
 mod mending;
 mod model;
 mod outages;
+mod patches;
 mod pieces;
 mod recovery;
 mod released;

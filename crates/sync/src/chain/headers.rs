@@ -111,7 +111,7 @@ impl Headers {
     /// root source gave in an earlier run.
     pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         let is_same = self.get(header.number).map(|known| known.hash() == header.hash());
-        if self.newest().is_some_and(|newest| !newest.is_signed() || header.is_from_root_source()) {
+        if self.newest().is_some_and(|newest| !newest.is_final() || header.is_from_root_source()) {
             return is_same != Some(true);
         }
         let is_stale_beside_fresh_head =

@@ -185,7 +185,7 @@ impl Chain {
     /// trust period of its next block's validators is over.
     pub(crate) fn can_check_block(&self, number: u64) -> bool {
         let oldest_epoch = self.known.validators.oldest_trusted_epoch(self.known.unix_ms);
-        self.headers().newest().is_some_and(TrustedHeader::is_signed)
+        self.headers().newest().is_some_and(TrustedHeader::has_block)
             && oldest_epoch.is_some_and(|oldest| oldest <= self.least_epoch(number))
     }
 

@@ -259,7 +259,7 @@ impl Follower {
         let shortfall = blocks_shortfall(head, newest.number, peers, now);
         self.has_waited_in_vain |= waited > patience;
         self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
-        let gives_up = !newest.is_signed()
+        let gives_up = !newest.has_block()
             || (self.has_waited_in_vain && !is_jam)
             || self.has_left_jam
             || self.bad_block_after == Some(head)

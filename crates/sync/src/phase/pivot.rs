@@ -162,7 +162,7 @@ impl PivotSelector {
             return true;
         }
         let since = *self.old_head_since.get_or_insert(inputs.now);
-        head.is_signed() && (inputs.rolled_to > 0 || inputs.now >= since + self.window)
+        head.is_final() && (inputs.rolled_to > 0 || inputs.now >= since + self.window)
     }
 
     fn review(&mut self, mut inputs: PivotInputs<'_>) -> Option<Pivot> {
@@ -204,7 +204,7 @@ impl PivotSelector {
         let since_ms = known.map_or(inputs.unix_ms, |(_, since_ms)| since_ms.min(inputs.unix_ms));
         let number = inputs.rolled_to;
         self.rolled_to = Some((number, since_ms));
-        let Some(head) = inputs.headers.newest().filter(|head| head.is_signed()) else { return 0 };
+        let Some(head) = inputs.headers.newest().filter(|head| head.is_final()) else { return 0 };
         let has_gone_back = head.number < number && head.timestamp_ms >= since_ms;
         if has_gone_back { 0 } else { number }
     }

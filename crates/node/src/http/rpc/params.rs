@@ -192,7 +192,7 @@ impl BlockId {
         match self {
             Self::Latest => true,
             // A root source can reorganise, and does not say what is final. A signature is final.
-            Self::Safe | Self::Finalized => header.is_signed(),
+            Self::Safe | Self::Finalized => header.is_final(),
             Self::Number(number) => header.number == number,
             Self::Hash(hash) => header.hash() == hash,
         }

@@ -1,0 +1,142 @@
+//! What a block changes, in the one form in which the store takes it.
+//!
+//! Our own blocks say what each account becomes. An access list gives only the fields that changed.
+
+use std::borrow::Cow;
+
+use alloy_primitives::{B256, Bytes, U256};
+use larkspur_trie::{EMPTY_CODE, Leaves, Malformed};
+
+use crate::{AccessList, AccountState, EncodedBlock, SignedHeader};
+
+/// A block in any form, for whoever applies it.
+pub trait BlockChanges {
+    /// How many accounts it changes.
+    fn account_count(&self) -> usize;
+
+    /// The key of the account at this index. The keys ascend.
+    fn key(&self, at: usize) -> &B256;
+
+    /// What happens to that account.
+    fn account(&self, at: usize) -> AccountEdit<'_>;
+
+    /// See [`Block::codes`](crate::Block::codes).
+    fn codes(&self) -> &[Bytes];
+}
+
+/// What happens to one account and its storage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AccountEdit<'a> {
+    /// What happens to the account itself.
+    pub update: AccountUpdate,
+    /// Whether all its storage is dropped before `slots` are written.
+    pub wipe: bool,
+    /// The slots that change, by ascending key. An empty value deletes.
+    pub slots: Cow<'a, Leaves>,
+}
+
+/// What happens to an account's nonce, balance and code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccountUpdate {
+    /// It is deleted, with its storage.
+    Delete,
+    /// It becomes this, even if that is empty.
+    Set(AccountState),
+    /// Some fields change.
+    Patch(AccountPatch),
+}
+
+/// The new values of those fields of an account that change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountPatch {
+    /// See [`AccountState::nonce`].
+    pub nonce: Option<u64>,
+    /// See [`AccountState::balance`].
+    pub balance: Option<U256>,
+    /// See [`AccountState::code_hash`].
+    pub code_hash: Option<B256>,
+}
+
+impl AccountState {
+    /// No nonce, no balance and no code. An account that does not exist reads as this.
+    pub const EMPTY: Self = Self { nonce: 0, balance: U256::ZERO, code_hash: EMPTY_CODE };
+}
+
+impl AccountPatch {
+    /// What it makes of an `old` account. One that ends empty is deleted, as EIP-161 says.
+    pub fn applied_to(&self, old: AccountState) -> Option<AccountState> {
+        let new = AccountState {
+            nonce: self.nonce.unwrap_or(old.nonce),
+            balance: self.balance.unwrap_or(old.balance),
+            code_hash: self.code_hash.unwrap_or(old.code_hash),
+        };
+        (new != AccountState::EMPTY).then_some(new)
+    }
+}
+
+impl AccountUpdate {
+    /// This and a `later` one, as one.
+    pub fn then(self, later: Self) -> Self {
+        let Self::Patch(patch) = later else { return later };
+        match self {
+            Self::Delete => patch.applied_to(AccountState::EMPTY).into(),
+            Self::Set(state) => patch.applied_to(state).into(),
+            Self::Patch(earlier) => Self::Patch(AccountPatch {
+                nonce: patch.nonce.or(earlier.nonce),
+                balance: patch.balance.or(earlier.balance),
+                code_hash: patch.code_hash.or(earlier.code_hash),
+            }),
+        }
+    }
+}
+
+impl From<Option<AccountState>> for AccountUpdate {
+    fn from(state: Option<AccountState>) -> Self {
+        state.map_or(Self::Delete, Self::Set)
+    }
+}
+
+/// What a header's `block_hash` is the hash of, well formed.
+#[derive(Debug)]
+pub enum BlockBody {
+    /// A block of our own chain.
+    Own(EncodedBlock),
+    /// The access list of an Ethereum block.
+    AccessList(AccessList),
+}
+
+impl BlockBody {
+    /// Reads `bytes` in the form that `header` names.
+    pub fn new(header: &SignedHeader, bytes: Bytes) -> Result<Self, Malformed> {
+        if header.names_access_list() {
+            AccessList::decode(&bytes).map(Self::AccessList).map_err(|_| Malformed)
+        } else {
+            EncodedBlock::new(bytes).map(Self::Own)
+        }
+    }
+
+    fn changes(&self) -> &dyn BlockChanges {
+        match self {
+            Self::Own(block) => block,
+            Self::AccessList(list) => list,
+        }
+    }
+}
+
+impl BlockChanges for BlockBody {
+    fn account_count(&self) -> usize {
+        self.changes().account_count()
+    }
+
+    fn key(&self, at: usize) -> &B256 {
+        self.changes().key(at)
+    }
+
+    fn account(&self, at: usize) -> AccountEdit<'_> {
+        self.changes().account(at)
+    }
+
+    fn codes(&self) -> &[Bytes] {
+        self.changes().codes()
+    }
+}
