@@ -1,6 +1,6 @@
-# Beside lagging peers, the blocks before a misdated handover are fetched again
+# Beside lagging peers, the blocks before a misdated handover were fetched again
 
-Open. It is what remains of [a fixed bug](bug-blocks-before-a-misdated-handover.md).
+Fixed. It is what remained of [a fixed bug](bug-blocks-before-a-misdated-handover.md).
 
 ## How it showed
 
@@ -14,13 +14,19 @@ It lasts until it does, and at most for as long as a header is fresh.
 
 ## Fix
 
-None is built. Without a later head, the exception would make the newest of those headers the head, and reads would be answered at a root that retired validators had dated ahead.
-The blocks could wait apart, in memory and on disk, until they are stale. But a stray block of retired keys would then keep the node from asking for the real one.
+Such blocks now wait apart, in memory and on disk, until they are stale or a later head vouches for them (`sync/chain/early.rs`). Only the fetcher and the checkpoint know of them.
+
+| option | |
+|---|---|
+| Trust them, since parent hashes lead to them from the handover. | Reads could be answered at a root that retired validators had dated ahead. And a peer that lags by two blocks gives no such line. |
+| Do not ask for them. | Their time is not known before they come. |
+| Keep them apart. | Chosen. It had been turned down because a stray block of retired keys would keep the node from asking for the real one. It does, while it is fresh and no known child contradicts it. But the same keys can date a stray back, and that is taken in at once. |
 
 ## Cost
 
-None.
+They count toward the blocks that may wait, so no more memory.
 
 ## Test
 
-`known_issue_blocks_before_a_misdated_handover_are_fetched_once_beside_a_lagging_peer` in `testing/simulator/src/tests.rs`.
+`without_a_later_head_those_blocks_are_fetched_once_and_applied_only_when_they_are_stale` in `crates/sync/tests/traps/handovers.rs`, and the seed, as
+`blocks_before_a_misdated_handover_are_fetched_once_beside_a_lagging_peer` in `testing/simulator/src/tests.rs`.

@@ -16,7 +16,7 @@ that long ago is taken for a misdated stray, and dropped. The fetcher then still
 
 Such a header is kept if a known header names it as its parent, and the head is fresh and of a later epoch. No stray is anybody's parent, and the node cannot take it for the head.
 
-The blocks are thus taken from the handover backward, one in each round trip. If they are more than may wait in memory, the first ones still wait until they are stale.
+The blocks are thus taken from the handover backward. That took a round trip for each, until they were [kept meanwhile](bug-blocks-before-a-handover-fetched-again.md). If they are more than may wait in memory, the first ones still wait until they are stale.
 
 ## Cost
 

@@ -130,4 +130,4 @@ These are **open**. None gives a wrong answer or loses data.
 |---|---|
 | 110115552, 110129542, 110147987, 1000110031245 | [Behind, with no blocks](bug-no-blocks-and-behind.md). |
 | 110124307, 110150256 | The folder passed its limit, with [pages of 4,000 bytes](bug-smaller-pages-pass-the-limit.md). |
-| 1000110022864, 2000110057615 | [A block was fetched again](bug-block-fetched-again-after-faults.md). |
+| 1000110022864, 2000110057615 | [A block was fetched again](bug-block-fetched-again-after-faults.md). Fixed since. |

@@ -117,6 +117,7 @@ impl Engine {
         self.review_claims();
         self.chain.restore_own_headers();
         self.chain.restore_saved_blocks();
+        self.chain.review_early_blocks();
         self.advance_store();
         self.finish_submissions();
         self.announce();

@@ -13,12 +13,18 @@ use crate::jobs::SavedBlock;
 
 /// Blocks that match trusted headers. Clones share them, so that serving threads can answer.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Blocks(Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>);
+pub(crate) struct Blocks {
+    usable: ByNumber,
+    /// Those whose headers will be trusted [only later](super::early). They are neither applied nor served.
+    early: ByNumber,
+}
+
+type ByNumber = Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>;
 
 impl Blocks {
     /// The answer to a request for `count` blocks from `first` on, in about `bytes`.
     pub(super) fn answer(&self, first: u64, count: u32, bytes: u64) -> Response {
-        let blocks = self.0.read();
+        let blocks = self.usable.read();
         let run = (first..=u64::MAX).map_while(|number| blocks.get(&number));
         Response::blocks(
             run.map(|(header, block)| (header.signed().clone(), block.clone())),
@@ -34,7 +40,7 @@ impl Blocks {
         count: usize,
         bytes: usize,
     ) -> Vec<(TrustedHeader, Bytes)> {
-        let blocks = self.0.read();
+        let blocks = self.usable.read();
         let mut run = Vec::new();
         let mut taken = 0;
         for (header, block) in (first..=u64::MAX).take(count).map_while(|at| blocks.get(&at)) {
@@ -47,22 +53,43 @@ impl Blocks {
         run
     }
 
-    /// All blocks from number `first` on, whether or not any are missing between.
+    /// All blocks from number `first` on, early ones too, whether or not any are missing between.
     pub(crate) fn all_from(&self, first: u64) -> Vec<SavedBlock> {
-        let blocks = self.0.read();
-        let blocks = blocks.range(first..).map(|(_, (header, block))| (header.signed(), block));
-        blocks
-            .map(|(signed, block)| SavedBlock { signed: signed.clone(), block: block.clone() })
-            .collect()
+        let (early, usable) = (self.early.read(), self.usable.read());
+        let blocks = BTreeMap::from_iter(early.range(first..).chain(usable.range(first..)));
+        let saved = |(header, block): &(TrustedHeader, Bytes)| SavedBlock {
+            signed: header.signed().clone(),
+            block: block.clone(),
+        };
+        blocks.into_values().map(saved).collect()
+    }
+
+    /// Whether block `number` need not be fetched.
+    pub(crate) fn has_come(&self, number: u64) -> bool {
+        self.contains(number) || self.early.read().contains_key(&number)
+    }
+
+    pub(super) fn insert_early(&self, header: TrustedHeader, block: Bytes) {
+        self.early.write().insert(header.number, (header, block));
+    }
+
+    /// Removes the newest early block that `is_due`.
+    pub(super) fn take_early(
+        &self,
+        is_due: impl Fn(&TrustedHeader) -> bool,
+    ) -> Option<(TrustedHeader, Bytes)> {
+        let mut early = self.early.write();
+        let number = early.values().rfind(|(header, _)| is_due(header))?.0.number;
+        early.remove(&number)
     }
 
     pub(super) fn retain(&self, keep: impl Fn(&TrustedHeader) -> bool) {
-        self.0.write().retain(|_, (header, _)| keep(header));
+        self.usable.write().retain(|_, (header, _)| keep(header));
     }
 
     /// The lowest of `numbers` whose block is here.
     pub(crate) fn first_within(&self, numbers: RangeInclusive<u64>) -> Option<u64> {
-        let blocks = self.0.read();
+        let blocks = self.usable.read();
         blocks
             .range(numbers.start()..)
             .next()
@@ -72,22 +99,22 @@ impl Blocks {
 
     /// The header that `child` names as its parent, if its block is here.
     pub(super) fn parent_of(&self, child: &TrustedHeader) -> Option<TrustedHeader> {
-        let blocks = self.0.read();
+        let blocks = self.usable.read();
         let (header, _) = blocks.get(&child.number.checked_sub(1)?)?;
         (header.hash() == child.parent).then(|| header.clone())
     }
 
     pub(crate) fn contains(&self, number: u64) -> bool {
-        self.0.read().contains_key(&number)
+        self.usable.read().contains_key(&number)
     }
 
     pub(crate) fn insert(&self, header: TrustedHeader, block: Bytes) {
-        self.0.write().insert(header.number, (header, block));
+        self.usable.write().insert(header.number, (header, block));
     }
 
     /// The numbers of the newest blocks with none missing between.
     pub(crate) fn numbers(&self) -> Option<RangeInclusive<u64>> {
-        let blocks = self.0.read();
+        let blocks = self.usable.read();
         let newest = *blocks.keys().next_back()?;
         let run = blocks.keys().rev().zip((0..=newest).rev()).take_while(|(is, next)| *is == next);
         let (_, oldest) = run.last()?;
@@ -97,7 +124,7 @@ impl Blocks {
     /// Forgets the oldest blocks, while they are before `oldest` or take more than `max_bytes` in
     /// all. Blocks from `needed` on are always kept.
     pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) {
-        let mut blocks = self.0.write();
+        let mut blocks = self.usable.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
         while let Some(first) = blocks.first_entry()
             && *first.key() < needed

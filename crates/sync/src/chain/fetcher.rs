@@ -101,7 +101,7 @@ impl Fetcher {
                 break;
             }
             self.wanted.end = number + 1;
-            if !self.blocks.contains(number) {
+            if !self.blocks.has_come(number) {
                 self.lacking.push(number);
             }
         }
@@ -149,7 +149,7 @@ impl Fetcher {
         let is_free = |number: &u64| {
             offered.contains(number)
                 && !self.asked.contains(number)
-                && !self.blocks.contains(*number)
+                && !self.blocks.has_come(*number)
         };
         let first = self.lacking.iter().copied().find(is_free)?;
         let (mut numbers, mut bytes, mut largest) = (first..first, 0, 0);

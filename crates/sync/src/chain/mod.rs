@@ -3,6 +3,7 @@
 
 mod blocks;
 mod claims;
+mod early;
 mod equivocations;
 mod fetcher;
 mod freshness;
@@ -230,8 +231,14 @@ impl Chain {
 
     /// Takes in a header that we asked for or have applied, and its block unless that is empty.
     pub(crate) fn insert_block(&mut self, header: TrustedHeader, block: Bytes) {
-        if self.insert_header(header.clone(), Source::Past) && !block.is_empty() {
+        let is_trusted = self.insert_header(header.clone(), Source::Past);
+        if block.is_empty() {
+            return;
+        }
+        if is_trusted {
             self.blocks.insert(header, block);
+        } else if self.is_early(&header) {
+            self.blocks.insert_early(header, block);
         }
     }
 

@@ -5,21 +5,25 @@
 //! it. Most blocks are applied long before that is due, and are never saved.
 //!
 //! If the earlier one leaves the window, the node turns to later blocks. But a validator can still bring
-//! it, so those that wait for it stay saved, as far as there is room.
+//! it, so those that wait for it stay saved, as far as there is room. So do those that were replayed over
+//! a heal which can still be taken back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use larkspur_chain::TrustedHeader;
 use larkspur_store::SavedBlock;
 
+use super::Held;
 use crate::chain::Blocks;
 
 /// Which of the blocks in memory a crash would lose.
 #[derive(Debug)]
 pub(crate) struct WaitingBlocks {
     blocks: Blocks,
-    /// When each block arrived that is neither applied nor saved.
+    /// When each block of the window arrived that is not saved. One that is not needed now may be again,
+    /// since a heal can end before its pivot, or be taken back.
     unsaved: BTreeMap<u64, Duration>,
     /// The number of the last block that is saved, if any is.
     last_saved: Option<u64>,
@@ -49,26 +53,32 @@ impl WaitingBlocks {
     }
 
     pub(crate) fn on_block(&mut self, number: u64, now: Duration) {
-        if !self.blocks.contains(number) {
+        if !self.blocks.has_come(number) {
             self.unsaved.insert(number, now);
         }
     }
 
-    /// Takes in the store's durable `tip`, and the `oldest` number of the window. Unless the window has
+    /// Takes in where the store stands, and the `oldest` number of the window. Unless the window has
     /// the block after the tip, the node goes on with block `next_to_roll`. It would try the tip on disk again
     /// after a crash, even one that the follower has given up.
-    pub(crate) fn review(&mut self, tip: Option<u64>, oldest: u64, next_to_roll: u64) {
+    pub(crate) fn review(&mut self, held: &Held, oldest: u64, next_to_roll: u64) {
+        let after = |header: &TrustedHeader| header.number.saturating_add(1);
         self.next = next_to_roll;
-        match tip.map(|tip| tip.saturating_add(1)) {
+        match held.tip.as_ref().map(after) {
             Some(after_tip) if after_tip >= oldest => {
+                let base = held.base.as_ref().filter(|_| held.has_base);
                 self.next = after_tip;
-                self.for_tip = after_tip..self.end();
+                self.for_tip = base.map_or(after_tip, after).max(oldest)..self.end();
             }
             Some(_) => self.for_tip.start = oldest,
             None => self.for_tip = 0..0,
         }
-        let (next, for_tip) = (self.next, &self.for_tip);
-        self.unsaved.retain(|number, _| *number >= next || for_tip.contains(number));
+        self.unsaved = self.unsaved.split_off(&oldest.min(self.next));
+    }
+
+    /// Whether the node might fetch block `number` if it crashed now.
+    fn is_needed(&self, number: u64) -> bool {
+        number >= self.next || self.for_tip.contains(&number)
     }
 
     /// The number after the last block that is saved or is to be.
@@ -79,11 +89,12 @@ impl WaitingBlocks {
 
     /// Since when the saved blocks have been out of date, if they are.
     pub(crate) fn unsaved_since(&self) -> Option<Duration> {
-        let is_useless = |last: u64| last < self.next && !self.for_tip.contains(&last);
-        if self.last_saved.is_some_and(is_useless) && self.unsaved.is_empty() {
+        let needed = self.unsaved.iter().filter(|(number, _)| self.is_needed(**number));
+        let since = needed.map(|(_, arrived)| *arrived).min();
+        if since.is_none() && self.last_saved.is_some_and(|last| !self.is_needed(last)) {
             return Some(Duration::ZERO);
         }
-        self.unsaved.values().min().copied()
+        since
     }
 
     /// The blocks to save in place of those that are saved.
@@ -99,7 +110,9 @@ impl WaitingBlocks {
             }
         }
         waiting.reverse();
-        self.unsaved.clear();
+        let mut unsaved = std::mem::take(&mut self.unsaved);
+        unsaved.retain(|number, _| !self.is_needed(*number));
+        self.unsaved = unsaved;
         self.last_saved = waiting.last().map(|it| it.signed.header.number);
         waiting
     }

@@ -245,8 +245,7 @@ impl Syncer {
         now: Duration,
         replies_wait: bool,
     ) -> Option<Checkpoint> {
-        let tip = self.held.tip.as_ref().map(|tip| tip.number);
-        self.waiting_blocks.review(tip, headers.oldest_number(), self.next_to_roll());
+        self.waiting_blocks.review(&self.held, headers.oldest_number(), self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
         let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
         if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::Bytes;
 use larkspur_chain::{Distrust, Epoch, Header, Network, SecretKey, SignedHeader, address_of};
 use larkspur_sync::{Config, Engine, Event, Now, PeerId, Reputation, Resume};
 use larkspur_trie::Tree;
@@ -268,8 +269,8 @@ fn no_block_is_asked_for_whose_validators_a_newer_network_file_has_left_behind()
     }
 }
 
-#[test]
-fn a_node_that_was_away_takes_the_fresh_blocks_before_a_handover_that_is_dated_far_ahead() {
+/// A node at block zero, and the four fresh blocks that it has missed. The third is a handover that is dated far ahead.
+fn away_during_a_misdated_handover() -> (Chain, Joiner, Vec<(SignedHeader, Bytes)>) {
     let mut chain = Chain::new();
     let mut joiner = joiner(&chain);
     joiner.connect(0);
@@ -287,19 +288,48 @@ fn a_node_that_was_away_takes_the_fresh_blocks_before_a_handover_that_is_dated_f
         let signer = key(if number <= 3 { 1 } else { 2 });
         blocks.push((SignedHeader::sign_handover(header, next, &[signer]), block));
     }
+    (chain, joiner, blocks)
+}
+
+fn send_missed(blocks: &[(SignedHeader, Bytes)], exchange: &mut Exchange) -> bool {
+    exchange.response = match exchange.request {
+        Request::GetHandovers { .. } => Response::Handovers(vec![blocks[2].0.clone()]),
+        Request::GetBlocks { first, count, bytes } => {
+            Response::blocks(blocks.iter().skip(first as usize - 1).cloned(), count, bytes)
+        }
+        _ => return false,
+    };
+    true
+}
+
+#[test]
+fn a_node_that_was_away_takes_the_fresh_blocks_before_a_handover_that_is_dated_far_ahead() {
+    let (chain, mut joiner, blocks) = away_during_a_misdated_handover();
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![blocks[3].0.clone()]));
     joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4), state_bytes: None });
-    let send = |exchange: &mut Exchange| {
-        exchange.response = match exchange.request {
-            Request::GetHandovers { .. } => Response::Handovers(vec![blocks[2].0.clone()]),
-            Request::GetBlocks { first, count, bytes } => {
-                Response::blocks(blocks.iter().skip(first as usize - 1).cloned(), count, bytes)
-            }
-            _ => return false,
-        };
-        true
-    };
-    joiner.run_for(&chain, Duration::from_secs(2), send);
+    joiner.run_for(&chain, Duration::from_secs(2), |exchange| send_missed(&blocks, exchange));
     assert_eq!(joiner.synced_at().map(|header| *header), Some(blocks[3].0.header));
+}
+
+#[test]
+fn without_a_later_head_those_blocks_are_fetched_once_and_applied_only_when_they_are_stale() {
+    let (chain, mut joiner, blocks) = away_during_a_misdated_handover();
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![blocks[2].0.clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=2), state_bytes: None });
+    let mut copies = 0;
+    let mut send = |exchange: &mut Exchange| {
+        let is_sent = send_missed(&blocks, exchange);
+        if let Response::Blocks(sent) = &exchange.response {
+            copies += sent.len();
+        }
+        is_sent
+    };
+    joiner.run_for(&chain, Duration::from_secs(2), &mut send);
+    assert_eq!(joiner.store().base().unwrap().number, 0);
+    joiner.unix_ms += joiner.config.max_age().as_millis() as u64;
+    joiner.run_for(&chain, Duration::from_secs(2), &mut send);
+    assert_eq!(joiner.store().base().unwrap().number, 2);
+    assert_eq!((copies, joiner.synced_at()), (2, None));
 }
