@@ -16,6 +16,7 @@ pub mod ideal;
 mod joiner;
 mod links;
 mod lonely;
+mod node;
 mod peers;
 mod promises;
 pub mod search;

@@ -14,6 +14,7 @@ mod history;
 mod model;
 mod oracle;
 mod pool;
+pub mod recipients;
 mod sizes;
 pub mod spec;
 mod splitmix;

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use larkspur_chain::TrustedHeader;
 use larkspur_net::{Contact, Event, NetworkHandle, PeerId};
+use larkspur_state::recipients::{Recipients, Role, Step};
 use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response};
 
 use super::producer::Made;
-use super::recipients::{Recipients, Role, Step};
 use crate::scenario;
 
 /// How often the recipients are looked at: soon enough after a kill that no root is late.

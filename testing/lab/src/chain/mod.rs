@@ -7,7 +7,6 @@ mod announcer;
 mod log;
 mod process;
 mod producer;
-mod recipients;
 
 use larkspur_chain::Network;
 

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use larkspur_net::NetworkHandle;
+use larkspur_state::recipients::Role;
 
 use super::announcer::{Announcer, News};
 use super::producer::Producer;
-use super::recipients::Role;
 use crate::actor::{Actor, Error, contact, lines};
 use crate::scenario::Scenario;
 

@@ -64,7 +64,7 @@ impl Joiner {
 
     pub(crate) fn on_dial_ended(&mut self, other: End, env: &mut Env<'_>) {
         if let Some(process) = &mut self.process {
-            process.network_mut().on_dial_ended(other, env.time.now());
+            process.network_mut().on_dial_ended(other.id(), env.time.now());
             self.poll_within(POLL_AFTER_CHANGE, env);
         }
     }
@@ -166,7 +166,7 @@ impl Joiner {
         env.links.set_read_limit(link, End::Joiner(self.index), network.read_limit(link));
         let Some(asked) = asked else {
             if env.setup.timed.is_none() {
-                self.refetch.on_message((link, is_honest), &raw, env)?;
+                self.refetch.on_message((link, is_honest), &raw, env.chain, env.time.now())?;
             }
             self.check_waste(link, &raw, env)?;
             self.tell(EngineEvent::Message(link, raw), env);

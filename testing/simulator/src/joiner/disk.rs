@@ -8,11 +8,9 @@ use larkspur_store::Store;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::node::VALIDATORS;
 use crate::promises::{Verdict, Violation};
 use crate::setup::Setup;
-
-/// Where a joiner keeps its history of validators.
-pub(super) const VALIDATORS: &str = "/validators";
 
 /// A copy of `disk` that has only what was synced.
 pub(crate) fn synced_copy(disk: &SimFs) -> SimFs {

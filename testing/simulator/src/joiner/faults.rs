@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_simfs::Survives;
 use larkspur_store::Error;
 
-use super::process::{FilesRead, Thread};
+use crate::node::{FilesRead, Thread};
 use crate::setup::{Fault, Kind};
 
 /// When each lasting fault ends. A time in the past means that there is none.

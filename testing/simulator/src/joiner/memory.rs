@@ -7,6 +7,7 @@ use larkspur_adversary::Behaviour;
 
 use crate::chain::Chain;
 use crate::links::ALWAYS_READ_BYTES;
+use crate::node::Weights;
 use crate::promises::{Verdict, Violation};
 use crate::setup::Setup;
 
@@ -21,16 +22,6 @@ const BRANCH_BYTES: usize = 1 << 10;
 
 /// The store's cache of the branches that old roots had.
 const UNDONE_BYTES: usize = 1_024 * BRANCH_BYTES;
-
-/// What the parts of a process owned.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Weights {
-    pub(super) engine: usize,
-    pub(super) store: usize,
-    pub(super) network: usize,
-    /// Whether the store may have been keeping what it takes to undo a heal.
-    pub(super) is_healing: bool,
-}
 
 pub(super) fn is_within_bound(weights: Weights, setup: &Setup, chain: &Chain) -> Verdict {
     let Some(flat_bytes) = chain.peak_flat_bytes.filter(|_| setup.has_tight_memory()) else {

@@ -1,14 +1,10 @@
 //! A machine that joins: its disk, the node's process on it, its faults, and the checks of it.
 
-mod budgets;
 mod connections;
 mod disk;
 mod faults;
 mod memory;
-mod network;
 mod operator;
-mod process;
-mod refetch;
 mod validator;
 mod waste;
 mod watch;
@@ -18,7 +14,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur::supervisor::{Folder, Trust};
 use larkspur_chain::{Distrust, Equivocation, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
 use larkspur_store::{Options, Store};
@@ -27,16 +22,14 @@ use rand::Rng;
 
 pub(crate) use self::disk::synced_copy;
 use self::faults::{ActiveFaults, Rot};
-use self::network::SimNetwork;
 use self::operator::Operator;
-use self::process::{Process, Thread};
-use self::refetch::Refetch;
 use self::validator::Validator;
 use self::waste::Waste;
 pub(crate) use self::watch::FRESH_ROOTS;
 use self::watch::{Subject, Watch};
 use crate::chain::Chain;
 use crate::links::End;
+use crate::node::{Process, Refetch, Settings, Thread};
 use crate::promises::{self, Verdict, Violation};
 use crate::setup::{Kind, Setup};
 use crate::timeline::{Event, Timeline};
@@ -248,19 +241,12 @@ impl Joiner {
 
     fn start(&mut self, env: &mut Env<'_>) -> Verdict {
         env.time.trace(format_args!("joiner {} starts", self.index));
-        let (fs, network) = (Arc::new(self.disk.clone()), self.operator.network_file(env.chain));
-        let trust =
-            Trust::open(fs.clone(), disk::VALIDATORS.into(), network, env.setup.root_source);
-        let genesis = trust.0.network().signed_genesis();
-        let folder = Folder {
-            fs,
-            path: SimFs::STORE.into(),
-            options: larkspur_store::Options { genesis, ..env.setup.store.clone() },
-            room_bytes: env.setup.store.file_bytes,
+        let settings = Settings {
+            network: self.operator.network_file(env.chain),
+            id: End::Joiner(self.index).id(),
+            peers_seed: env.time.rng().random(),
         };
-        let (own, seed, now) = (End::Joiner(self.index), env.time.rng().random(), env.time.now());
-        let network = |needs_peers| SimNetwork::new(own, env.setup, needs_peers, seed, now);
-        match Process::start(env.setup.engine(trust.0.network()), trust, folder, network) {
+        match Process::start(&self.disk, env.setup, settings, env.time.now()) {
             Err(larkspur_store::Error::OtherGenesis) => {
                 return Err(Violation::Stuck("it disowns its store".into()));
             }
@@ -532,7 +518,7 @@ impl Joiner {
         survives: Option<Survives>,
         env: &mut Env<'_>,
     ) -> Verdict {
-        self.refetch.on_stopped(self.active_faults.until(), env);
+        self.refetch.on_stopped(self.active_faults.until(), env.setup, env.time.now());
         self.active_faults.keep_down((env.time.now() + lasts).min(env.setup.calm));
         self.active_faults.on_store_closed(env.time.now());
         self.count_work(env);

@@ -3,8 +3,8 @@
 
 use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
 
-use super::process::Process;
 use crate::chain::Chain;
+use crate::node::Process;
 use crate::promises::{Violation, name, promise};
 use crate::world::Env;
 

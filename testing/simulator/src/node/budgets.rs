@@ -1,4 +1,4 @@
-//! A joiner's real budgets of memory and processor time, on a tokio clock that follows virtual time.
+//! A node's real budgets of memory and processor time, on a tokio clock that follows virtual time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use larkspur_sync::PeerId;
 use larkspur_wire::{Host, Raw};
 use tokio::runtime::{Builder, Runtime};
 
-pub(super) struct SimBudgets {
+pub(crate) struct SimBudgets {
     shared: Arc<Budgets>,
     /// For each link that has a place.
     readers: BTreeMap<PeerId, Reader>,
@@ -29,10 +29,10 @@ struct Reader {
 
 /// A message of which only the start has come.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Arriving {
-    pub(super) link: PeerId,
-    pub(super) bytes: usize,
-    pub(super) since: Duration,
+pub(crate) struct Arriving {
+    pub(crate) link: PeerId,
+    pub(crate) bytes: usize,
+    pub(crate) since: Duration,
 }
 
 /// A runtime whose time stands still until it is set.
@@ -52,28 +52,28 @@ impl Clock {
 }
 
 impl SimBudgets {
-    pub(super) fn new(memory_bytes: usize, now: Duration) -> Self {
+    pub(crate) fn new(memory_bytes: usize, now: Duration) -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let mut clock = Clock { runtime: runtime.expect("it needs no files or threads"), now };
         let shared = clock.at(now, || Budgets::new(memory_bytes));
         Self { shared, readers: BTreeMap::new(), clock }
     }
 
-    pub(super) fn links(&self) -> impl Iterator<Item = PeerId> {
+    pub(crate) fn links(&self) -> impl Iterator<Item = PeerId> {
         self.readers.keys().copied()
     }
 
-    pub(super) fn of(&self, link: PeerId) -> Option<&PeerBudget> {
+    pub(crate) fn of(&self, link: PeerId) -> Option<&PeerBudget> {
         self.readers.get(&link).map(|reader| &*reader.budget)
     }
 
     /// Charges `host` for an inbound handshake. Returns false if it has to wait.
-    pub(super) fn pay_for_handshake(&mut self, host: Host, now: Duration) -> bool {
+    pub(crate) fn pay_for_handshake(&mut self, host: Host, now: Duration) -> bool {
         let budget = self.shared.open(host);
         self.clock.at(now, || budget.pay_for_handshake().now_or_never().is_some())
     }
 
-    pub(super) fn on_admitted(&mut self, link: PeerId, host: Host, inbound: bool) {
+    pub(crate) fn on_admitted(&mut self, link: PeerId, host: Host, inbound: bool) {
         let budget = self.shared.open(host);
         if inbound {
             budget.refund_handshake();
@@ -82,18 +82,18 @@ impl SimBudgets {
             .insert(link, Reader { budget, arriving: None, pause: None, unread: VecDeque::new() });
     }
 
-    pub(super) fn on_closed(&mut self, link: PeerId) {
+    pub(crate) fn on_closed(&mut self, link: PeerId) {
         self.readers.remove(&link);
     }
 
-    pub(super) fn charge_offence(&mut self, link: PeerId, now: Duration) {
+    pub(crate) fn charge_offence(&mut self, link: PeerId, now: Duration) {
         if let Some(reader) = self.readers.get(&link) {
             self.clock.at(now, || reader.budget.charge_offence());
         }
     }
 
     /// Charges the memory of a message at its first byte, unless an earlier one is still arriving.
-    pub(super) fn on_first_byte(&mut self, link: PeerId, bytes: usize, now: Duration) {
+    pub(crate) fn on_first_byte(&mut self, link: PeerId, bytes: usize, now: Duration) {
         if let Some(reader) = self.readers.get_mut(&link).filter(|it| it.arriving.is_none()) {
             let charge = self.clock.at(now, || reader.budget.charge_memory(bytes));
             reader.arriving = Some((charge, Arriving { link, bytes, since: now }));
@@ -101,14 +101,14 @@ impl SimBudgets {
     }
 
     /// The messages that are arriving, each with whether its connection has been evicted.
-    pub(super) fn arriving(&self) -> impl Iterator<Item = (Arriving, bool)> {
+    pub(crate) fn arriving(&self) -> impl Iterator<Item = (Arriving, bool)> {
         self.readers.values().filter_map(|reader| {
             Some((reader.arriving.as_ref()?.1, reader.budget.evicted().now_or_never().is_some()))
         })
     }
 
     /// Charges a message that has been read, and that `took` so long to handle.
-    pub(super) fn on_message(
+    pub(crate) fn on_message(
         &mut self,
         link: PeerId,
         (kind, bytes): (MessageKind, usize),
@@ -132,14 +132,14 @@ impl SimBudgets {
     }
 
     /// Whether reading `link` is paused, because its address is overdrawn.
-    pub(super) fn is_paused(&mut self, link: PeerId, now: Duration) -> bool {
+    pub(crate) fn is_paused(&mut self, link: PeerId, now: Duration) -> bool {
         let Some(Reader { pause, .. }) = self.readers.get_mut(&link) else { return false };
         pause.take_if(|pause| self.clock.at(now, || pause.as_mut().now_or_never()).is_some());
         pause.is_some()
     }
 
     /// The messages that have come during a pause.
-    pub(super) fn unread(&mut self, link: PeerId) -> Option<&mut VecDeque<(Raw, Option<Asked>)>> {
+    pub(crate) fn unread(&mut self, link: PeerId) -> Option<&mut VecDeque<(Raw, Option<Asked>)>> {
         self.readers.get_mut(&link).map(|reader| &mut reader.unread)
     }
 }

@@ -1,23 +1,23 @@
-//! A joiner's real peer manager and budgets, with the little that a connection does between them and the engine.
+//! A node's real peer manager and budgets, with the little that a connection does between them and the engine.
 
 use std::time::Duration;
 
 use alloy_rlp::Encodable;
-use larkspur_net::Contact;
 use larkspur_net::limits::{MessageKind, PeerBudget};
 use larkspur_net::peer_manager::{Action, Arrival, Discovered, PeerManager};
+use larkspur_net::{Contact, NodeId};
 use larkspur_sync::{Engine, PeerId, Reputation};
 use larkspur_wire::{Class, Floor, Raw, Request};
 
 use super::budgets::SimBudgets;
 use crate::heap::weigh;
-use crate::links::{ALWAYS_READ_BYTES, End};
+use crate::links::ALWAYS_READ_BYTES;
 use crate::setup::Setup;
 
 /// What framing adds to a message on the wire.
 const FRAME_BYTES: usize = 48;
 
-pub(super) struct SimNetwork {
+pub(crate) struct SimNetwork {
     manager: PeerManager,
     /// The peer manager counts time from the start of its process.
     started: Duration,
@@ -25,38 +25,37 @@ pub(super) struct SimNetwork {
 }
 
 impl SimNetwork {
-    pub(super) fn new(
-        own: End,
+    pub(crate) fn new(
+        own: NodeId,
         setup: &Setup,
         needs_peers: bool,
         seed: u64,
         now: Duration,
     ) -> Self {
-        let manager =
-            PeerManager::new(own.id(), setup.max_peers, needs_peers, Some(Floor::LEAST), seed);
+        let manager = PeerManager::new(own, setup.max_peers, needs_peers, Some(Floor::LEAST), seed);
         Self { manager, started: now, budgets: SimBudgets::new(setup.message_bytes, now) }
     }
 
     /// Ends it, and returns the memory that its peer manager had. Unread messages would be in sockets.
-    pub(super) fn weigh(self) -> usize {
+    pub(crate) fn weigh(self) -> usize {
         weigh(self.manager)
     }
 
-    pub(super) fn budgets(&mut self) -> &mut SimBudgets {
+    pub(crate) fn budgets(&mut self) -> &mut SimBudgets {
         &mut self.budgets
     }
 
-    pub(super) fn has(&self, link: PeerId) -> bool {
+    pub(crate) fn has(&self, link: PeerId) -> bool {
         self.budgets.of(link).is_some()
     }
 
     /// The links whose peers the engine finds useful.
-    pub(super) fn useful(&self) -> impl Iterator<Item = PeerId> {
+    pub(crate) fn useful(&self) -> impl Iterator<Item = PeerId> {
         let is_useful = |link: &PeerId| self.manager.reputation(*link) == Some(Reputation::Useful);
         self.budgets.links().filter(is_useful)
     }
 
-    pub(super) fn on_discovered(&mut self, contact: Contact, now: Duration) {
+    pub(crate) fn on_discovered(&mut self, contact: Contact, now: Duration) {
         let record = contact.addr.to_string();
         let discovered =
             Discovered { record, contact, sequence: 1, holds_state: true, relay: None };
@@ -64,7 +63,7 @@ impl SimNetwork {
     }
 
     /// Returns whether the link gets a place.
-    pub(super) fn admit(&mut self, arrival: Arrival, now: Duration) -> bool {
+    pub(crate) fn admit(&mut self, arrival: Arrival, now: Duration) -> bool {
         let Arrival { peer, host, inbound, .. } = arrival;
         let is_admitted = self.manager.admit(now - self.started, arrival).is_ok();
         if is_admitted {
@@ -73,11 +72,11 @@ impl SimNetwork {
         is_admitted
     }
 
-    pub(super) fn on_dial_ended(&mut self, other: End, now: Duration) {
-        self.manager.dial_ended(now - self.started, other.id());
+    pub(crate) fn on_dial_ended(&mut self, other: NodeId, now: Duration) {
+        self.manager.dial_ended(now - self.started, other);
     }
 
-    pub(super) fn on_closed(&mut self, link: PeerId, now: Duration) {
+    pub(crate) fn on_closed(&mut self, link: PeerId, now: Duration) {
         if self.manager.reputation(link) == Some(Reputation::Liar) {
             self.budgets.charge_offence(link, now);
         }
@@ -85,7 +84,7 @@ impl SimNetwork {
         self.manager.closed(now - self.started, link);
     }
 
-    pub(super) fn on_sent(&mut self, link: PeerId, raw: &Raw) {
+    pub(crate) fn on_sent(&mut self, link: PeerId, raw: &Raw) {
         if let Some(budget) = self.budgets.of(link)
             && let Ok((_, encoding, request)) = Request::decode(raw)
         {
@@ -94,13 +93,13 @@ impl SimNetwork {
     }
 
     /// The largest message that is read from a link now.
-    pub(super) fn read_limit(&self, link: PeerId) -> usize {
+    pub(crate) fn read_limit(&self, link: PeerId) -> usize {
         self.budgets.of(link).map_or(0, PeerBudget::max_reply_bytes).max(ALWAYS_READ_BYTES)
     }
 
     /// Charges a message, which takes `gossip_time` to handle if it is gossip. Returns false if the sender
     /// has sent too much unasked, and has lost its place.
-    pub(super) fn on_received(
+    pub(crate) fn on_received(
         &mut self,
         link: PeerId,
         raw: &Raw,
@@ -131,26 +130,26 @@ impl SimNetwork {
         is_allowed
     }
 
-    pub(super) fn report_peer(&mut self, link: PeerId, reputation: Reputation, now: Duration) {
+    pub(crate) fn report_peer(&mut self, link: PeerId, reputation: Reputation, now: Duration) {
         if self.manager.reputation(link).is_some_and(|known| known != reputation) {
             self.manager.report_peer(now - self.started, link, reputation);
         }
     }
 
-    pub(super) fn set_needs_peers(&mut self, needs_peers: bool) {
+    pub(crate) fn set_needs_peers(&mut self, needs_peers: bool) {
         self.manager.set_needs_peers(needs_peers);
     }
 
-    pub(super) fn on_stale(&mut self) {
+    pub(crate) fn on_stale(&mut self) {
         self.manager.on_stale();
     }
 
-    pub(super) fn on_serving(&mut self) {
+    pub(crate) fn on_serving(&mut self) {
         self.manager.on_serving();
     }
 
     /// Passes on what the engine has learnt, as the driver does at each tick.
-    pub(super) fn report(&mut self, engine: &Engine, now: Duration) {
+    pub(crate) fn report(&mut self, engine: &Engine, now: Duration) {
         for peer in engine.report().peers {
             self.manager.report_delivered(now - self.started, peer.id, peer.delivered_bytes);
         }
@@ -159,7 +158,7 @@ impl SimNetwork {
         }
     }
 
-    pub(super) fn poll(&mut self, now: Duration) -> Vec<Action> {
+    pub(crate) fn poll(&mut self, now: Duration) -> Vec<Action> {
         self.manager.poll(now - self.started)
     }
 }

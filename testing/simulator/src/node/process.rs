@@ -8,15 +8,20 @@ use std::time::Duration;
 use larkspur::supervisor::{Access, Folder, Opened, RETRY, Supervisor, Trust};
 use larkspur_adversary::SeededRng;
 use larkspur_adversary::lies::Asked;
-use larkspur_chain::ValidatorHistory;
-use larkspur_store::{Repair, Result, Store};
-use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, TICK, Write};
+use larkspur_chain::Network;
+use larkspur_net::NodeId;
+use larkspur_simfs::SimFs;
+use larkspur_store::{Options, Repair, Result, Store};
+use larkspur_sync::{Action, Checkpoint, Engine, Event, Job, Now, Ready, TICK, Write};
 use larkspur_wire::Response;
 use rand::Rng;
 
-use super::memory::Weights;
 use super::network::SimNetwork;
 use crate::heap::weigh;
+use crate::setup::Setup;
+
+/// Where a node keeps its history of validators.
+pub(crate) const VALIDATORS: &str = "/validators";
 
 /// The pause between two passes of the background scrub.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -31,15 +36,34 @@ pub(crate) enum Thread {
 
 /// What reading the files has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FilesRead {
+pub(crate) enum FilesRead {
     /// The node has said that they are sound, as it must find out after an unclean stop.
     Checked,
     /// Its background scrub has been through all of them.
     Scrubbed,
 }
 
+/// What the parts of a process owned.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weights {
+    pub(crate) engine: usize,
+    pub(crate) store: usize,
+    pub(crate) network: usize,
+    /// Whether the store may have been keeping what it takes to undo a heal.
+    pub(crate) is_healing: bool,
+}
+
+/// What a process is started with, besides the setup.
+pub(crate) struct Settings {
+    /// Its network file.
+    pub(crate) network: Network,
+    pub(crate) id: NodeId,
+    /// Where the choices of its peer manager come from.
+    pub(crate) peers_seed: u64,
+}
+
 /// A node's process, from its start to its end.
-pub(super) struct Process {
+pub(crate) struct Process {
     engine: Engine,
     supervisor: Supervisor,
     trust: Trust,
@@ -67,12 +91,22 @@ struct Opening {
 
 impl Process {
     /// An error is one at which a real node exits.
-    pub(super) fn start(
-        config: Config,
-        (trust, history): (Trust, ValidatorHistory),
-        folder: Folder,
-        network: impl FnOnce(bool) -> SimNetwork,
+    pub(crate) fn start(
+        disk: &SimFs,
+        setup: &Setup,
+        Settings { network, id, peers_seed }: Settings,
+        now: Duration,
     ) -> Result<Self> {
+        let fs = Arc::new(disk.clone());
+        let (trust, history) =
+            Trust::open(fs.clone(), VALIDATORS.into(), network, setup.root_source);
+        let config = setup.engine(trust.network());
+        let folder = Folder {
+            fs,
+            path: SimFs::STORE.into(),
+            options: Options { genesis: trust.network().signed_genesis(), ..setup.store.clone() },
+            room_bytes: setup.store.file_bytes,
+        };
         let inbox = mpsc::channel();
         let events = inbox.0.clone();
         let access = Arc::new(Access::new(move |event| drop(events.send(event))));
@@ -81,7 +115,7 @@ impl Process {
         Ok(Self {
             engine: Engine::with_validators(history, config),
             supervisor,
-            network: network(needs_peers),
+            network: SimNetwork::new(id, setup, needs_peers, peers_seed, now),
             trust,
             access,
             inbox,
@@ -94,7 +128,7 @@ impl Process {
     }
 
     /// Ends it.
-    pub(super) fn weigh(self) -> Weights {
+    pub(crate) fn weigh(self) -> Weights {
         let is_healing = self.store().is_none_or(|store| store.head().is_none());
         let Self { engine, supervisor, trust, network, access, inbox, pool, opening, .. } = self;
         // Messages that wait for the engine have a budget of their own.
@@ -104,45 +138,45 @@ impl Process {
         Weights { engine, store: weigh((supervisor, access)), network, is_healing }
     }
 
-    pub(super) fn engine(&self) -> &Engine {
+    pub(crate) fn engine(&self) -> &Engine {
         &self.engine
     }
 
-    pub(super) fn access(&self) -> &Access {
+    pub(crate) fn access(&self) -> &Access {
         &self.access
     }
 
-    pub(super) fn network_mut(&mut self) -> &mut SimNetwork {
+    pub(crate) fn network_mut(&mut self) -> &mut SimNetwork {
         &mut self.network
     }
 
-    pub(super) fn report_to_network(&mut self, now: Duration) {
+    pub(crate) fn report_to_network(&mut self, now: Duration) {
         if std::mem::take(&mut self.has_news) {
             self.network.report(&self.engine, now);
         }
     }
 
-    pub(super) fn trust(&self) -> &Trust {
+    pub(crate) fn trust(&self) -> &Trust {
         &self.trust
     }
 
     /// The store, while it is open and has not failed.
-    pub(super) fn store(&self) -> Option<&Store> {
+    pub(crate) fn store(&self) -> Option<&Store> {
         self.supervisor.store().filter(|_| self.access.is_open())
     }
 
     /// Whether the store is to be opened again without a failure.
-    pub(super) fn is_taking_back(&self) -> bool {
+    pub(crate) fn is_taking_back(&self) -> bool {
         self.access.failure().is_none() && self.supervisor.store().is_some_and(Store::must_reopen)
     }
 
-    pub(super) fn tell(&self, event: Event) {
+    pub(crate) fn tell(&self, event: Event) {
         self.inbox.0.send(event).expect("it has the other end");
     }
 
     /// Tries to open the store if that is due, and returns whether it did. Checking its files will take
     /// `check_time`, if they need that.
-    pub(super) fn open(&mut self, now: Duration, check_time: Duration) -> bool {
+    pub(crate) fn open(&mut self, now: Duration, check_time: Duration) -> bool {
         if self.opening.is_some() || now < self.retry_at {
             return false;
         }
@@ -156,12 +190,12 @@ impl Process {
         true
     }
 
-    pub(super) fn take_repair(&mut self) -> Option<Repair> {
+    pub(crate) fn take_repair(&mut self) -> Option<Repair> {
         self.supervisor.take_repair()
     }
 
     /// Closes the store, unless it is closed.
-    pub(super) fn close(&mut self, now: Duration) {
+    pub(crate) fn close(&mut self, now: Duration) {
         if self.opening.take().is_some() {
             self.supervisor.close();
             self.retry_at = now + RETRY;
@@ -169,7 +203,7 @@ impl Process {
     }
 
     /// Reads the files if that is due. Returns nothing if it is not, or if they are damaged.
-    pub(super) fn read_files(&mut self, now: Duration) -> Option<FilesRead> {
+    pub(crate) fn read_files(&mut self, now: Duration) -> Option<FilesRead> {
         let opening = self.opening.as_mut().filter(|opening| now >= opening.read_at)?;
         opening.read_at = now + SCRUB_REST;
         let read = if std::mem::take(&mut opening.is_first_read) {
@@ -182,19 +216,19 @@ impl Process {
         self.access.is_open().then_some(read)
     }
 
-    pub(super) fn has_writes(&self) -> bool {
+    pub(crate) fn has_writes(&self) -> bool {
         self.opening.as_ref().is_some_and(|opening| !opening.writes.is_empty())
     }
 
     /// Whether its writer's next job is anything else than a validator's block.
-    pub(super) fn writes_for_peers(&self) -> bool {
+    pub(crate) fn writes_for_peers(&self) -> bool {
         let next = self.opening.as_ref().and_then(|opening| opening.writes.front());
         next.is_some_and(|write| !write.is_submitted())
     }
 
     /// Lets a thread do its next piece of work. Returns whether the writer, with nothing to write, has
     /// more of the store's own work to do.
-    pub(super) fn run(&mut self, thread: Thread, rng: &mut SeededRng) -> bool {
+    pub(crate) fn run(&mut self, thread: Thread, rng: &mut SeededRng) -> bool {
         match (thread, &mut self.opening) {
             (Thread::Pool, _) if !self.pool.is_empty() => {
                 match self.pool.swap_remove(rng.random_range(0..self.pool.len())) {
@@ -221,7 +255,7 @@ impl Process {
     }
 
     /// Gives the engine its events, unless it has none and is resting. Returns a thread for each new job, and what concerns the network.
-    pub(super) fn think(&mut self, now: Now) -> (Vec<Thread>, Vec<Action>) {
+    pub(crate) fn think(&mut self, now: Now) -> (Vec<Thread>, Vec<Action>) {
         let (mut threads, mut rest) = (Vec::new(), Vec::new());
         let mut events = self.inbox.1.try_iter().peekable();
         if events.peek().is_none() && now.monotonic + TICK <= self.step_due {
@@ -256,7 +290,7 @@ impl Process {
     }
 
     /// Its answer to another node. No time passes while it is made.
-    pub(super) fn answer(&self, Asked { request, encoding, .. }: &Asked) -> Response {
+    pub(crate) fn answer(&self, Asked { request, encoding, .. }: &Asked) -> Response {
         self.access.answer(self.engine.chain(), request, *encoding, Duration::MAX)
     }
 }

@@ -12,9 +12,12 @@ const REDIAL: Duration = Duration::from_secs(1);
 
 /// What a node is in the scenario.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Role {
+pub enum Role {
+    /// An honest node that holds the state at the start.
     Honest,
+    /// A node that misbehaves.
     Bad,
+    /// An honest node that joins.
     Joiner,
 }
 
@@ -34,8 +37,10 @@ impl Role {
 
 /// What to do about a node, by its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Step {
+pub enum Step {
+    /// Connect to it.
     Dial(usize),
+    /// Disconnect from it.
     Drop(usize),
 }
 
@@ -46,7 +51,8 @@ struct Recipient {
     seen: Option<Instant>,
 }
 
-pub(super) struct Recipients {
+/// The nodes of a run, and which of them have a seat.
+pub struct Recipients {
     guests: Vec<Recipient>,
     /// How long a node keeps its seat without being seen to follow.
     patience: Duration,
@@ -55,31 +61,29 @@ pub(super) struct Recipients {
 }
 
 impl Recipients {
-    pub(super) fn new(
-        roles: impl Iterator<Item = Role>,
-        root_interval: Duration,
-        now: Instant,
-    ) -> Self {
+    /// For nodes of these `roles`, none of which is connected.
+    pub fn new(roles: impl Iterator<Item = Role>, root_interval: Duration, now: Instant) -> Self {
         let guests = roles.map(|role| Recipient { role, dialled: None, seen: None }).collect();
         // One root may be late; two are a fault. A window of roots can be as short as four.
         Self { guests, patience: (root_interval * 2).max(REDIAL), honest_seen: now }
     }
 
     /// A node has connected, or has shown that it has the newest block or wants it.
-    pub(super) fn seen(&mut self, node: usize, now: Instant) {
+    pub fn seen(&mut self, node: usize, now: Instant) {
         self.guests[node].seen = Some(now);
         if self.guests[node].role == Role::Honest {
             self.honest_seen = now;
         }
     }
 
-    pub(super) fn gone(&mut self, node: usize) {
+    /// A node has disconnected.
+    pub fn gone(&mut self, node: usize) {
         self.guests[node].seen = None;
     }
 
     /// Fills the empty seats, and sends away followers for whom there is none. A node that is
     /// connected and does not follow stays: it may be healing, and needs the headers.
-    pub(super) fn steps(&mut self, now: Instant) -> Vec<Step> {
+    pub fn steps(&mut self, now: Instant) -> Vec<Step> {
         let within = |time: Option<Instant>, span| time.is_some_and(|time| now - time < span);
         let any_honest = self.guests.iter().any(|recipient| recipient.role == Role::Honest);
         let honest_follow = any_honest && within(Some(self.honest_seen), self.patience);

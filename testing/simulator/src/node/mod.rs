@@ -1,0 +1,10 @@
+//! A real node's process in virtual time. Whoever owns one decides when its threads run, and carries
+//! its messages: a seed's [joiner](crate::joiner) does that at random, to find defects.
+
+mod budgets;
+mod network;
+mod process;
+mod refetch;
+
+pub(crate) use self::process::{FilesRead, Process, Settings, Thread, VALIDATORS, Weights};
+pub(crate) use self::refetch::Refetch;
