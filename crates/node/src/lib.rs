@@ -25,5 +25,5 @@ pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;
 pub use rpc_client::{CallError, RpcClient};
-pub use settings::{SecretUrl, Settings};
+pub use settings::{CallSettings, SecretUrl, Settings};
 pub use status::{Equivocation, Liar, Peer, Staller, Status, VERSION};

@@ -11,10 +11,10 @@ use std::time::Duration;
 use clap::builder::TypedValueParser;
 use clap::error::ErrorKind;
 use clap::{Arg, ArgAction, Command, Parser, value_parser};
+use larkspur_evm::Fork;
 use larkspur_net::NodeUrl;
 use larkspur_sync::RollForward;
-use serde::Deserialize;
-use serde::de::IntoDeserializer;
+use serde::de::{DeserializeOwned, IntoDeserializer};
 use ureq::http::Uri;
 
 use crate::{Advertised, units};
@@ -82,7 +82,7 @@ pub struct Settings {
 
     /// `always` keeps the part of the state that is already downloaded current with blocks, so that
     /// little is left to heal; `never` joins by ranges and healing alone
-    #[arg(long, value_name = "WHEN", default_value = "always", value_parser = parse_roll_forward)]
+    #[arg(long, value_name = "WHEN", default_value = "always", value_parser = parse_name::<RollForward>)]
     pub roll_forward: RollForward,
 
     /// Let a heal replace the state at this block if the disk cannot hold both, though this node has
@@ -97,6 +97,19 @@ pub struct Settings {
     /// Append one line of JSON to this file for each state request served
     #[arg(long, value_name = "FILE")]
     pub request_log: Option<PathBuf>,
+
+    /// How calls are run.
+    #[command(flatten)]
+    pub calls: CallSettings,
+}
+
+/// How calls are run, by a node or on a pinned backup.
+#[derive(Clone, Debug, clap::Args)]
+pub struct CallSettings {
+    /// The rules for eth_call and estimates: paris, shanghai, cancun, prague, osaka or amsterdam
+    /// [default: the block's own on an Ethereum chain, and otherwise osaka]
+    #[arg(long, value_name = "FORK", value_parser = parse_name::<Fork>)]
+    pub evm_fork: Option<Fork>,
 }
 
 /// A checkpoint must have room for a reply of useful size.
@@ -127,8 +140,8 @@ fn has_sound_port(url: &Uri) -> bool {
     ends_with_host || url.port().is_some()
 }
 
-fn parse_roll_forward(text: &str) -> Result<RollForward, serde::de::value::Error> {
-    RollForward::deserialize(text.into_deserializer())
+fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
+    T::deserialize(text.into_deserializer())
 }
 
 impl Default for Settings {

@@ -81,6 +81,7 @@ impl Served {
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
         let site = Site {
+            evm_fork: None,
             node: node.clone(),
             monitor,
             network: 7,
@@ -335,7 +336,7 @@ fn a_malformed_call_is_told_what_is_wrong() {
         node.fails(method, params, -32602, words);
     }
     node.fails("eth_getLogs", json!([]), -32601, "Method not found");
-    node.fails("eth_call", json!([{}, "latest", {}, {}]), -32601, "anvil --fork-url");
+    node.fails("eth_sendRawTransaction", json!(["0x00"]), -32601, "anvil --fork-url");
     node.fails("eth_subscribe", json!(["newHeads"]), -32601, "WebSocket");
     assert_eq!(node.post("{ not json")["error"]["code"], -32700);
 }

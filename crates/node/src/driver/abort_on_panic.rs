@@ -7,15 +7,21 @@ use std::sync::Once;
 use std::time::Duration;
 use std::{panic, process, thread};
 
+use crate::http::is_evm_thread;
+
 /// How long the panic's message may wait for a standard error that nobody reads.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Has every panic end the process, also one that a runtime would catch.
-pub(super) fn install() {
+/// Has every panic end the process, also one that a runtime would catch. The EVM's threads are
+/// exempt: they change nothing, and a stranger chooses what they run.
+pub(crate) fn install() {
     static INSTALLED: Once = Once::new();
     INSTALLED.call_once(|| {
         let print_message = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
+            if is_evm_thread() {
+                return;
+            }
             // Without another thread the message is still worth the risk: it may say why there is none.
             let _timer = thread::Builder::new().spawn(|| {
                 thread::sleep(MESSAGE_TIMEOUT);

@@ -9,7 +9,7 @@
 //! Only the store writer ever writes to the store, so a stalled disk holds up neither peers nor
 //! `/status`. What is done about the store is decided in [`supervisor`](crate::supervisor).
 
-mod abort_on_panic;
+pub(crate) mod abort_on_panic;
 mod calls;
 mod clock;
 mod config;

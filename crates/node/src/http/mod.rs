@@ -33,6 +33,7 @@ use self::listener::Listener;
 pub use self::pinned::{Pinned, PinnedStatus};
 pub use self::probes::Probes;
 use self::rpc::Rpc;
+pub(crate) use self::rpc::is_evm_thread;
 pub use self::site::Site;
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call.

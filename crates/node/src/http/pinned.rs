@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
+use larkspur_evm::Fork;
 use larkspur_store::{Reader, View};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ pub struct Pinned {
     state: View,
     extras: Extras,
     root_source: Option<RpcClient>,
+    evm_fork: Option<Fork>,
     commit: &'static str,
 }
 
@@ -53,10 +55,11 @@ impl Pinned {
         reader: Reader,
         extras: Extras,
         root_source: Option<RpcClient>,
+        evm_fork: Option<Fork>,
         commit: &'static str,
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        Some(Self { reader, header, state, extras, root_source, commit })
+        Some(Self { reader, header, state, extras, root_source, evm_fork, commit })
     }
 
     pub(super) fn routes(self) -> Router {
@@ -115,6 +118,10 @@ impl StateSource for Pinned {
 
     fn extras(&self) -> Option<&Extras> {
         Some(&self.extras)
+    }
+
+    fn evm_fork(&self) -> Option<Fork> {
+        self.evm_fork
     }
 
     /// There are no peers to repair it from. The caller has been given the error.

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use larkspur_evm::Fork;
+
 use crate::{Backend, Monitor, RpcClient};
 
 /// The node that is served.
@@ -16,4 +18,6 @@ pub struct Site {
     pub memory_bytes: u64,
     /// Its root source, if it has one, which is asked for a block's transactions.
     pub root_source: Option<RpcClient>,
+    /// Its `--evm-fork`.
+    pub evm_fork: Option<Fork>,
 }

@@ -230,6 +230,7 @@ impl Launcher {
             network: network.id,
             memory_bytes: self.settings.memory_bytes,
             root_source: self.settings.root_source.clone().map(RpcClient::new),
+            evm_fork: self.settings.calls.evm_fork,
         };
         let server =
             Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?;

@@ -31,7 +31,8 @@ use tracing::warn;
 
 use self::socket::{Socket, Tracker};
 use self::table::{MAX_CONNECTIONS, State, Table};
-use self::turns::{Turn, Turns};
+use self::turns::Turn;
+pub(super) use self::turns::Turns;
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
 /// allow less.

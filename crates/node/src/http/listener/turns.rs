@@ -14,7 +14,7 @@ const BYTES_PER_TURN: usize = 2 << 20;
 /// A turn lasts until this is dropped.
 pub(in crate::http) type Turn = [OwnedSemaphorePermit; 2];
 
-pub(super) struct Turns {
+pub(in crate::http) struct Turns {
     all: Arc<Semaphore>,
     /// One client always leaves half of the turns to others.
     per_client: usize,
@@ -24,7 +24,10 @@ pub(super) struct Turns {
 
 impl Turns {
     pub(super) fn new(max_buffered_bytes: usize) -> Self {
-        let turns = (max_buffered_bytes / BYTES_PER_TURN).max(2);
+        Self::with_count((max_buffered_bytes / BYTES_PER_TURN).max(2))
+    }
+
+    pub(in crate::http) fn with_count(turns: usize) -> Self {
         Self {
             all: Arc::new(Semaphore::new(turns)),
             per_client: turns / 2,
@@ -34,7 +37,7 @@ impl Turns {
 
     /// Waits for a turn. A client's surplus requests wait in a
     /// queue of its own, so they are not ahead of anyone else's.
-    pub(super) async fn take(&self, client: Host) -> Turn {
+    pub(in crate::http) async fn take(&self, client: Host) -> Turn {
         let own = self.semaphore_of(client).acquire_owned().await;
         let shared = self.all.clone().acquire_owned().await;
         [own, shared].map(|permit| permit.expect("the semaphores are never closed"))

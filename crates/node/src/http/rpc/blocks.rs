@@ -20,7 +20,7 @@ use crate::source_client::{SourceClient, SourceError};
 const BY_NUMBER: &str = "eth_getBlockByNumber";
 const BY_HASH: &str = "eth_getBlockByHash";
 
-/// Nothing is executed here, but a fork takes this as the limit for its own calls. It is mainnet's.
+/// No block is executed here, but estimates and forks take this as their limit. It is mainnet's at Osaka.
 const GAS_LIMIT: u64 = 60_000_000;
 
 /// The keccak256 of an empty RLP list.
@@ -132,6 +132,12 @@ pub(super) fn header_json(header: &TrustedHeader) -> Result<Value, Error> {
     let mut block = block_json(header)?;
     block.retain(|name, _| !BODY_FIELDS.contains(&name.as_str()));
     Ok(block.into())
+}
+
+/// The header as a call sees it, which is as clients see it.
+pub(super) fn ethereum_header(header: &TrustedHeader) -> Result<larkspur_evm::Header, Error> {
+    serde_json::from_value(block_json(header)?.into())
+        .map_err(|_| Error::UnknownFork(header.number))
 }
 
 /// Only the hashes of a block's transactions are stored, so the root source is asked for the rest.

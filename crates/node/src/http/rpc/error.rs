@@ -4,6 +4,7 @@ use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::{
     INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE, OVERSIZED_RESPONSE_CODE,
 };
+use larkspur_evm::Failure;
 
 use crate::source_client::SourceError;
 use crate::{Reason, SubmitError};
@@ -37,11 +38,22 @@ pub(in crate::http) enum Error {
          with --root-source"
     )]
     UnknownFees,
+    #[error(transparent)]
+    Call(Failure),
+    #[error("the EVM failed, which is a bug: {0}")]
+    EvmPanicked(String),
+    #[error(
+        "block {0} is of a fork that this node does not know, so it runs no call there. Upgrade it, or \
+         name the fork with --evm-fork"
+    )]
+    UnknownFork(u64),
+    #[error("the call needs the hash of block {0}, which is not held")]
+    UnknownBlockHash(u64),
     #[error("the call was interrupted")]
     Interrupted,
     #[error(
-        "Larkspur holds state and executes nothing. Fork it with `anvil --fork-url THIS_URL`, and \
-         send calls and transactions to anvil"
+        "Larkspur makes no blocks, and so takes no transactions. To try one, fork it with \
+         `anvil --fork-url THIS_URL`"
     )]
     NoExecution,
     #[error("subscriptions need a WebSocket (ws:// at this address), and a call outside a batch")]
@@ -59,7 +71,11 @@ impl Error {
             Self::NotHeld { .. }
             | Self::NoTransactions(_)
             | Self::UnknownTransaction
+            | Self::UnknownBlockHash(_)
             | Self::UnknownFees => "not_held",
+            Self::Call(_) => "call_failed",
+            Self::EvmPanicked(_) => "failed",
+            Self::UnknownFork(_) => "unsupported",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Submit(SubmitError::Undecided(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
@@ -68,22 +84,39 @@ impl Error {
     }
 }
 
+impl From<larkspur_evm::Error<Self>> for Error {
+    fn from(error: larkspur_evm::Error<Self>) -> Self {
+        match error {
+            larkspur_evm::Error::State(error) => error,
+            larkspur_evm::Error::Call(failure) => Self::Call(failure),
+        }
+    }
+}
+
 /// The codes are those of EIP-1474.
 impl From<Error> for ErrorObjectOwned {
     fn from(error: Error) -> Self {
-        let code = match error {
-            Error::Params(_) => INVALID_PARAMS_CODE,
-            Error::NoFilter => -32000,
+        let code = match &error {
+            // Clients decode a contract's own errors from this.
+            Error::Call(Failure::Reverted(data)) => {
+                return Self::owned(3, error.to_string(), Some(data));
+            }
+            Error::Params(_) | Error::Call(Failure::Params(_)) => INVALID_PARAMS_CODE,
+            Error::NoFilter | Error::Call(_) => -32000,
+            Error::UnknownFork(_) => -32004,
             Error::NotHeld { .. }
             | Error::NoTransactions(_)
             | Error::UnknownTransaction
+            | Error::UnknownBlockHash(_)
             | Error::UnknownFees => -32001,
             Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
             Error::Syncing(_) => -32002,
             Error::Submit(SubmitError::Refused(_)) => -32003,
             // That list has no code for this.
             Error::Submit(SubmitError::Undecided(_)) => -32020,
-            Error::Store(_) | Error::RootSource(_) | Error::Interrupted => INTERNAL_ERROR_CODE,
+            Error::Store(_) | Error::RootSource(_) | Error::EvmPanicked(_) | Error::Interrupted => {
+                INTERNAL_ERROR_CODE
+            }
             Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => METHOD_NOT_FOUND_CODE,
         };
         Self::owned(code, error.to_string(), None::<()>)

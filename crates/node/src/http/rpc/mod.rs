@@ -4,6 +4,7 @@ mod admin;
 mod answer;
 mod blocks;
 mod error;
+mod evm;
 mod fees;
 mod filters;
 mod heads;
@@ -39,6 +40,8 @@ use tower::layer::util::Identity;
 
 use self::answer::{Answer, Question};
 pub(super) use self::error::Error;
+use self::evm::Evm;
+pub(crate) use self::evm::is_evm_thread;
 use self::filters::Filters;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
@@ -65,6 +68,8 @@ const MAX_BATCH_CALLS: u32 = 1_000;
 enum Waits {
     No,
     Yes,
+    /// It runs the EVM, which has a pool of its own.
+    ForEvm,
 }
 
 /// A method's name, and how it is answered from a `Context`.
@@ -72,7 +77,7 @@ type Method<Context, T = Value> =
     (&'static str, Waits, fn(&Context, &mut Params) -> Result<T, Error>);
 
 /// The methods that need only a state.
-const STATE_METHODS: [Method<dyn StateSource>; 18] = [
+const STATE_METHODS: [Method<dyn StateSource>; 16] = [
     ("eth_getAccount", Waits::Yes, reads::trie_account),
     ("eth_getAccountInfo", Waits::Yes, reads::account_info),
     ("eth_getBalance", Waits::Yes, reads::balance),
@@ -85,8 +90,6 @@ const STATE_METHODS: [Method<dyn StateSource>; 18] = [
     ("eth_chainId", Waits::No, |source, _| Ok(json!(U64::from(source.network())))),
     ("net_version", Waits::No, |source, _| Ok(json!(source.network().to_string()))),
     ("web3_clientVersion", Waits::No, |_, _| Ok(json!(VERSION))),
-    ("eth_call", Waits::No, |_, _| Err(Error::NoExecution)),
-    ("eth_estimateGas", Waits::No, |_, _| Err(Error::NoExecution)),
     ("eth_sendRawTransaction", Waits::No, |_, _| Err(Error::NoExecution)),
     ("eth_sendTransaction", Waits::No, |_, _| Err(Error::NoExecution)),
     // A WebSocket answers these two itself, so they get here only over HTTP or in a batch.
@@ -103,6 +106,13 @@ const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 7] = [
     ("eth_getBlockByNumber", Waits::Yes, blocks::by_number),
     ("eth_getTransactionByHash", Waits::Yes, transactions::by_hash),
     ("eth_getTransactionReceipt", Waits::Yes, transactions::receipt),
+];
+
+/// The methods that run the EVM.
+const EVM_METHODS: [Method<Evm>; 3] = [
+    ("eth_call", Waits::ForEvm, Evm::call),
+    ("eth_createAccessList", Waits::ForEvm, Evm::access_list),
+    ("eth_estimateGas", Waits::ForEvm, Evm::estimate_gas),
 ];
 
 /// The methods of block filters.
@@ -155,6 +165,7 @@ impl Rpc {
         for more in [
             bind(STATE_METHODS, &source, &source, &metrics),
             bind(CHAIN_METHODS, &source, &source, &metrics),
+            bind(EVM_METHODS, &Arc::new(Evm::new(source.clone())), &source, &metrics),
             bind(FILTER_METHODS, &filters, &source, &metrics),
         ] {
             methods.merge(more).expect("the names are distinct");
@@ -243,6 +254,7 @@ fn bind<Context: Send + Sync + ?Sized + 'static, T: Into<Answer> + 'static>(
                 let started = Instant::now();
                 let outcome = match waits {
                     Waits::No => run(),
+                    Waits::ForEvm => evm::run(&caller, run).await,
                     Waits::Yes => {
                         let run_and_release = move || {
                             let answer = run();

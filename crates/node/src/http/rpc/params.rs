@@ -14,8 +14,11 @@ use super::error::Error;
 /// What go-ethereum allows in one `eth_getProof`.
 const MAX_SLOTS: usize = 1_024;
 
-/// No method takes more. `eth_call` has four, and must get as far as its own error.
+/// No method takes more than `eth_call`.
 const MAX_PARAMS: usize = 4;
+
+/// The longest transaction or override. It is go-ethereum's limit for a whole request.
+const MAX_OBJECT_BYTES: usize = 5 << 20;
 
 /// The longest text that names a block. It is over twice the longest valid one.
 const MAX_BLOCK_ID_BYTES: usize = 512;
@@ -82,6 +85,17 @@ impl<'a> Params<'a> {
 
     pub(super) fn plain<T: DeserializeOwned>(&mut self, rule: &str) -> Result<T, Error> {
         self.take(rule, |json| from_str(json).ok())
+    }
+
+    /// An object, unless it is left out or `null`.
+    pub(super) fn object<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, Error> {
+        let Some(json) = self.rest.next() else { return Ok(None) };
+        if json.get().len() > MAX_OBJECT_BYTES {
+            return Err(Error::Params(format!("{name} is over {} MiB", MAX_OBJECT_BYTES >> 20)));
+        }
+        // The complaint may quote a value.
+        from_str(json.get())
+            .map_err(|why| Error::Params(format!("{name}: {:.200}", why.to_string())))
     }
 
     /// A list of at most `most` numbers; none, if it is left out.

@@ -5,6 +5,7 @@
 
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use larkspur_store::Error::Damaged;
+use larkspur_store::Reader;
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Tree};
 use serde_json::{Value, json};
 
@@ -93,13 +94,17 @@ fn account_with_code(
     let (address, block) = (params.address()?, params.block()?);
     let (_, view) = source.open(block)?;
     let account = view.account(&keccak256(address))?.unwrap_or_default();
-    let hash = account.code_hash;
-    if hash == EMPTY_CODE {
-        return Ok((account, Bytes::new()));
-    }
-    let code = source.reader()?.code(&hash)?;
+    let code = named_code(&source.reader()?, &account.code_hash)?;
     drop(view);
-    Ok((account, code.ok_or_else(|| Damaged(format!("code {hash} is missing")))?))
+    Ok((account, code))
+}
+
+/// The code that an account of a view names, which must be there for as long as that view is kept.
+pub(super) fn named_code(reader: &Reader, hash: &B256) -> Result<Bytes, Error> {
+    if *hash == EMPTY_CODE {
+        return Ok(Bytes::new());
+    }
+    Ok(reader.code(hash)?.ok_or_else(|| Damaged(format!("code {hash} is missing")))?)
 }
 
 fn slot_key(slot: StorageSlot) -> B256 {

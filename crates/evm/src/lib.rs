@@ -1,0 +1,22 @@
+//! Read-only calls against one state, by revm, with the results and messages that go-ethereum gives.
+//!
+//! Nothing is written, and no block is executed. A call has bounds on its gas, time and memory. A read
+//! of the state that fails ends the call with that failure: the contract never sees a zero in its place.
+
+mod access_list;
+mod call;
+mod database;
+mod error;
+mod estimate;
+mod rules;
+mod transaction;
+mod watchdog;
+
+pub use alloy_consensus::Header;
+pub use alloy_rpc_types_eth::state::StateOverride;
+pub use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
+
+pub use self::call::{Call, GAS_CAP, Request};
+pub use self::database::State;
+pub use self::error::{Error, Failure};
+pub use self::rules::{Fork, ForkConfig, Rules};

@@ -1,0 +1,75 @@
+//! Ends a run that has passed its deadline or its memory.
+//!
+//! It ends the whole run, as a failed read does. If it only failed the frame, the caller of that would
+//! go on, and return something that no other node returns.
+
+use std::time::Instant;
+
+use revm::context::{ContextError, ContextTr, JournalTr};
+use revm::inspector::JournalExt;
+use revm::interpreter::{
+    CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, Interpreter,
+};
+use revm::{Database, Inspector};
+
+use crate::Failure;
+
+/// The memory of all frames together. All the gas of a call buys one frame 10 MB.
+pub(crate) const MAX_MEMORY_BYTES: u64 = 32 << 20;
+
+/// The changes, first reads and logs of a run, of about 200 bytes each. All the gas of a call buys half
+/// as many first reads of slots, but ten times as many writes to transient storage.
+const MAX_ENTRIES: usize = 200_000;
+
+/// A check costs about as much as ten plain instructions.
+const STEPS_PER_CHECK: u32 = 1_024;
+
+pub(crate) struct Watchdog {
+    deadline: Instant,
+    steps: u32,
+}
+
+impl Watchdog {
+    pub(crate) fn new(deadline: Instant) -> Self {
+        Self { deadline, steps: 0 }
+    }
+
+    /// Has the run fail if it is past a limit, and says whether it is.
+    fn stops(&self, context: &mut impl Watched, frame_end: Option<InstructionResult>) -> bool {
+        let journal = context.journal_ref();
+        let failure = if frame_end == Some(InstructionResult::MemoryLimitOOG)
+            || journal.journal().len() + journal.logs().len() > MAX_ENTRIES
+        {
+            Failure::Memory
+        } else if Instant::now() >= self.deadline {
+            Failure::Timeout
+        } else {
+            return false;
+        };
+        if context.error().is_ok() {
+            *context.error() = Err(ContextError::Db(failure.into()));
+        }
+        true
+    }
+}
+
+trait Watched: ContextTr<Journal: JournalExt, Db: Database<Error: From<Failure>>> {}
+
+impl<C: ContextTr<Journal: JournalExt, Db: Database<Error: From<Failure>>>> Watched for C {}
+
+impl<C: Watched> Inspector<C> for Watchdog {
+    fn step(&mut self, interpreter: &mut Interpreter, context: &mut C) {
+        self.steps = self.steps.wrapping_add(1);
+        if self.steps.is_multiple_of(STEPS_PER_CHECK) && self.stops(context, None) {
+            interpreter.halt_fatal();
+        }
+    }
+
+    fn call_end(&mut self, context: &mut C, _: &CallInputs, outcome: &mut CallOutcome) {
+        self.stops(context, Some(outcome.result.result));
+    }
+
+    fn create_end(&mut self, context: &mut C, _: &CreateInputs, outcome: &mut CreateOutcome) {
+        self.stops(context, Some(outcome.result.result));
+    }
+}
