@@ -1,4 +1,4 @@
-//! The behaviours that a scenario can give a peer.
+//! The behaviours that a scenario can give a peer or a joiner.
 
 use std::fmt;
 use std::str::FromStr;
@@ -56,6 +56,19 @@ pub enum Behaviour {
     Laggard,
     /// Never earns a ban, and sends all the useless bytes that it can.
     Waster,
+    /// A joiner that takes all that it can, from the servers first, and passes nothing on.
+    Freeloader,
+    /// A joiner that says that it has everything, and then refuses or stalls.
+    Boaster,
+    /// A joiner that serves rightly until it is relied on, and then alters what it serves.
+    Poisoner,
+}
+
+impl Behaviour {
+    /// Whether it is that of a bad joiner, and not of a peer.
+    pub fn is_of_bad_joiner(self) -> bool {
+        matches!(self, Self::Freeloader | Self::Boaster | Self::Poisoner)
+    }
 }
 
 impl fmt::Display for Behaviour {

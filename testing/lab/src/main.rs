@@ -46,6 +46,12 @@ enum Command {
     /// A bad peer of a run
     #[command(hide = true)]
     Peer(peer::Args),
+    /// A process that carries some of a run's connections
+    #[command(hide = true)]
+    Relay(link::relay::Args),
+    /// What every process of a run begins as
+    #[command(hide = true)]
+    Child(runner::child::Args),
 }
 
 fn main() -> ExitCode {
@@ -77,6 +83,8 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Links => link::gauge()?,
         Command::Chain(args) => chain::main(args)?,
         Command::Peer(args) => peer::main(&args)?,
+        Command::Child(args) => match runner::child::main(&args)? {},
+        Command::Relay(args) => link::relay::main(&args)?,
     }
     Ok(true)
 }

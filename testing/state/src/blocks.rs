@@ -1,7 +1,7 @@
 //! Drawing the changes of the next block.
 //!
-//! A block changes exactly `changes_per_root` distinct leaves, each to something new. Wipes, and
-//! contracts that come back, are on top of that. When there are too few leaves to change, it adds
+//! A block changes exactly `changes_per_root` distinct leaves (more in a burst), each to something new.
+//! Wipes, and contracts that come back, are on top of that. When there are too few leaves to change, it adds
 //! some, and when there is no contract left, its slots' share goes to accounts.
 
 use std::collections::BTreeMap;
@@ -95,7 +95,8 @@ impl<'a> Draft<'a> {
     pub(super) fn draw(model: &'a mut Model) {
         model.head += 1;
         let rng = model.genesis.rng(Topic::Block, model.head, 0);
-        let spec::Chain { changes_per_root, wipes_per_root, .. } = model.draws.chain;
+        let changes = model.draws.chain.changes_of(model.head);
+        let wipes_per_root = model.draws.chain.wipes_per_root;
         let mut draft = Self { model, rng };
 
         let wipes = draft.rng.round(wipes_per_root).min(draft.model.draws.contracts.len());
@@ -104,11 +105,11 @@ impl<'a> Draft<'a> {
         returns.into_iter().for_each(|contract| draft.bring_back(contract));
 
         let accounts = match draft.model.draws.contracts.len() {
-            0 => changes_per_root,
-            _ => draft.rng.round(f64::from(changes_per_root) / 3.0),
+            0 => changes,
+            _ => draft.rng.round(f64::from(changes) / 3.0),
         };
         draft.change(Kind::Account, accounts);
-        draft.change(Kind::Slot, changes_per_root - accounts);
+        draft.change(Kind::Slot, changes - accounts);
     }
 
     fn record(&mut self, leaf: Leaf, version: Option<u32>) {

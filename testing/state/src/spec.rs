@@ -94,6 +94,8 @@ pub struct Chain {
     pub retained_roots: u32,
     /// How many leaves a block changes: a third accounts, two thirds slots.
     pub changes_per_root: u32,
+    /// The times at which blocks change more.
+    pub burst: Option<Burst>,
     /// The exponent of the Zipf law for which leaves change; zero is uniform.
     pub hot_skew: f64,
     /// The share of the changes that add a leaf.
@@ -110,7 +112,42 @@ pub struct Chain {
     pub handover_every: Option<u32>,
 }
 
+/// A while in which blocks have a multiple of their usual changes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    /// The time until the first begins, and from one beginning to the next.
+    #[serde(with = "humantime_serde")]
+    pub every: Duration,
+    /// How long each lasts.
+    #[serde(rename = "for", with = "humantime_serde")]
+    pub lasts: Duration,
+    /// What `changes_per_root` is multiplied by.
+    pub factor: f64,
+}
+
+impl Burst {
+    /// How much of the chain's first `time` lies in bursts.
+    fn time_within(&self, time: Duration) -> Duration {
+        let since_first = time.saturating_sub(self.every);
+        let whole = (since_first.as_nanos() / self.every.as_nanos()) as u32;
+        self.lasts * whole + self.lasts.min(since_first - self.every * whole)
+    }
+}
+
 impl Chain {
+    /// How many leaves block `number` changes.
+    ///
+    /// Time is counted in root intervals, so that the blocks depend on no clock. A block whose
+    /// interval lies partly in a burst gets that part of the extra changes.
+    pub fn changes_of(&self, number: u32) -> u32 {
+        let Some(burst) = self.burst else { return self.changes_per_root };
+        let until = |number| burst.time_within(self.root_interval * number);
+        let in_burst = until(number) - until(number.saturating_sub(1));
+        let factor = 1.0 + (burst.factor - 1.0) * in_burst.div_duration_f64(self.root_interval);
+        (f64::from(self.changes_per_root) * factor).round() as u32
+    }
+
     /// The shares of block `number`'s changes that add a leaf, and that remove one.
     pub fn inserts_and_deletes(&self, number: u32) -> (f64, f64) {
         match self.reverse_every {
@@ -128,6 +165,7 @@ impl Default for Chain {
             root_interval: Duration::from_secs(2),
             retained_roots: 128,
             changes_per_root: 2_000,
+            burst: None,
             hot_skew: 1.0,
             inserts: 0.15,
             deletes: 0.05,

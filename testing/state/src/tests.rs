@@ -159,6 +159,17 @@ fn blocks_insert_and_delete_their_shares_and_a_third_of_their_changes_are_accoun
 }
 
 #[test]
+fn a_burst_multiplies_the_changes_of_the_blocks_that_it_covers() {
+    let second = std::time::Duration::from_secs(1);
+    let burst = Some(spec::Burst { every: 8 * second, lasts: 3 * second, factor: 3.0 });
+    let chain = Chain { changes_per_root: 30, burst, wipes_per_root: 0.0, ..Chain::default() };
+    let mut model = Model::new(Genesis::new(1, &state()), &chain);
+    model.reach(11);
+    let changes: Vec<_> = (1..=11).map(|number| model.changes(number).len()).collect();
+    assert_eq!(changes, [30, 30, 30, 30, 90, 60, 30, 30, 90, 60, 30]);
+}
+
+#[test]
 fn inserts_and_deletes_change_places_again_and_again() {
     let (changes_per_root, reverse_every) = (300, Some(3));
     let chain = Chain { changes_per_root, reverse_every, wipes_per_root: 0.0, ..Chain::default() };

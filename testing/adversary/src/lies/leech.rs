@@ -17,15 +17,15 @@ const SAMPLE_BYTES: u64 = 1024;
 /// Real contracts from all over the state, since a request for invented ones is cheap to turn down.
 #[derive(Debug)]
 pub struct KnownContracts {
-    contracts: Vec<B256>,
-    codes: Vec<B256>,
+    pub(super) contracts: Vec<B256>,
+    pub(super) codes: Vec<B256>,
 }
 
 fn any_key(rng: &mut SeededRng) -> B256 {
     rng.random::<[u8; 32]>().into()
 }
 
-fn from_anywhere(rng: &mut SeededRng) -> Span {
+pub(super) fn from_anywhere(rng: &mut SeededRng) -> Span {
     Span { first: any_key(rng), ..Span::ALL }
 }
 

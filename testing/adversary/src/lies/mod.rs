@@ -9,6 +9,7 @@ mod draft;
 mod forger;
 mod gappy;
 mod garbage;
+mod joiners;
 mod laggard;
 mod leech;
 mod replica;
@@ -27,6 +28,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Behaviour;
 use crate::SeededRng;
+pub use joiners::Appetite;
 pub use laggard::Lag;
 pub use leech::KnownContracts;
 pub use replica::Replica;
@@ -138,6 +140,8 @@ impl Asked {
 pub struct Victim {
     /// Whether its join is nearly done.
     pub nearly_done: bool,
+    /// How many of its requests for state the liar has answered on this connection.
+    pub answered: u32,
     /// How long it waits for an answer.
     pub patience: Duration,
 }
@@ -223,6 +227,11 @@ impl Liar {
             }
             Behaviour::Leech | Behaviour::Flood => {
                 vec![headers, Gossip::Holding { roots: None, blocks: None, state_bytes: None }]
+            }
+            Behaviour::Freeloader => joiners::claim_nothing(),
+            Behaviour::Boaster => {
+                self.count("claims to have everything");
+                vec![headers, joiners::claim_everything(newest.number)]
             }
             _ => vec![headers, replica.holding()],
         }
@@ -317,6 +326,11 @@ impl Liar {
                     garbage::instead_of(asked, &truth(), self.bulk_bytes, rng);
                 (misbehaviour, acts.into())
             }
+            Behaviour::Freeloader => refusal(),
+            Behaviour::Boaster if rng.random() => refusal(),
+            Behaviour::Boaster => ("requests ignored", Plan::default()),
+            Behaviour::Poisoner if !joiners::is_relied_on(victim) => return None,
+            Behaviour::Poisoner => at_once(corrupt::alter(truth(), rng)?),
             Behaviour::Hoarder if !victim.nearly_done => return None,
             Behaviour::Hoarder => {
                 ("requests hoarded", late(victim.patience.mul_f64(rng.random_range(0.85..0.95))))

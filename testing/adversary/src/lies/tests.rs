@@ -8,7 +8,8 @@ use larkspur_wire::Class;
 use super::*;
 use crate::fixture::{chain, questions};
 
-const FAR_FROM_DONE: Victim = Victim { nearly_done: false, patience: Duration::from_secs(20) };
+const FAR_FROM_DONE: Victim =
+    Victim { nearly_done: false, answered: 0, patience: Duration::from_secs(20) };
 
 /// What was asked, the honest act, and what the liar planned.
 struct Exchange {
@@ -243,4 +244,37 @@ fn a_wary_waster_gossips_most_of_what_a_node_allows_and_never_more() {
         assert!(!allowance.is_overdrawn(Floor::LEAST, now));
     }
     assert!(sent > 700 * Floor::LEAST.bytes_per_second, "{sent}");
+}
+
+#[test]
+fn a_freeloader_keeps_asking_for_what_a_node_offers_and_gives_nothing() {
+    all(Behaviour::Freeloader, |it| it.response().is_refusal());
+    let (chain, rng) = (chain(), &mut SeededRng::seed_from_u64(0));
+    let replica = chain.replica(Behaviour::Honest);
+    let (known, mut appetite) = (KnownContracts::gather(replica, 100, 1), Appetite::default());
+    assert_eq!(appetite.request(&known, replica, rng), None);
+    appetite.on_gossip(&replica.holding());
+    for _ in 0..10 {
+        let asked: Vec<_> = std::iter::from_fn(|| appetite.request(&known, replica, rng)).collect();
+        assert_eq!(asked.len(), 4);
+        for raw in asked {
+            let (id, encoding, request) = Request::decode(&raw).unwrap();
+            assert!(!replica.answer(&request, encoding).is_refusal() && appetite.on_reply(id));
+        }
+    }
+}
+
+#[test]
+fn a_boaster_claims_every_root_and_then_refuses_or_stalls() {
+    let gossip = Liar::new(Behaviour::Boaster, 1, 0).announce(chain().replica(Behaviour::Honest));
+    assert!(matches!(&gossip[1], Gossip::Holding { roots, .. } if *roots == Some(0..=5)));
+    let done = all(Behaviour::Boaster, |it| it.plan.acts.is_empty() || it.response().is_refusal());
+    assert_eq!(done, ["refusals", "requests ignored"]);
+}
+
+#[test]
+fn a_poisoner_is_right_until_its_victim_relies_on_it() {
+    all(Behaviour::Poisoner, Exchange::is_right);
+    let (exchanges, _) = interview(Behaviour::Poisoner, Victim { answered: 8, ..FAR_FROM_DONE });
+    assert!(exchanges.iter().all(|it| !it.is_right()));
 }

@@ -5,6 +5,7 @@
 
 mod announcer;
 mod log;
+mod pace;
 mod process;
 mod producer;
 

@@ -3,6 +3,8 @@
 //! One thread makes blocks and another talks to peers, so a slow disk delays no answer.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -11,6 +13,7 @@ use larkspur_net::NetworkHandle;
 use larkspur_state::recipients::Role;
 
 use super::announcer::{Announcer, News};
+use super::pace::Pace;
 use super::producer::Producer;
 use crate::actor::{Actor, Error, contact, lines};
 use crate::scenario::Scenario;
@@ -61,8 +64,10 @@ pub fn main(args: Args) -> Result<(), Error> {
     let announcer = Announcer::new(network, guests, &scenario.chain);
     thread::spawn(move || announcer.run(&heard));
 
+    let was_paused = Arc::default();
+    signal_hook::flag::register(signal_hook::consts::SIGCONT, Arc::clone(&was_paused))?;
     loop {
-        let Err(error) = produce(&scenario, &datadir.state(), &args.log, &news);
+        let Err(error) = produce(&scenario, &datadir.state(), &args.log, &news, &was_paused);
         eprintln!("{error}");
         let lost =
             matches!(error, Error::NoState | Error::Store(larkspur_store::Error::Damaged(_)));
@@ -90,6 +95,7 @@ fn produce(
     dir: &Path,
     log: &Path,
     news: &Sender<News>,
+    was_paused: &AtomicBool,
 ) -> Result<std::convert::Infallible, Error> {
     let announce = |made| {
         news.send(News::Made(made)).ok();
@@ -102,14 +108,10 @@ fn produce(
 
     let interval = scenario.chain.root_interval;
     let age = Duration::from_millis(crate::now_ms().saturating_sub(producer.head().timestamp_ms));
-    let mut due = Instant::now() + interval.saturating_sub(age);
+    let mut pace = Pace::new(interval, Instant::now() + interval.saturating_sub(age));
     loop {
-        thread::sleep(due.saturating_duration_since(Instant::now()));
-        // A pause means no new roots, not a burst of them when it ends.
-        if due.elapsed() > interval / 2 {
-            due = Instant::now();
-        }
+        thread::sleep(pace.next().saturating_duration_since(Instant::now()));
+        pace.begin(Instant::now(), was_paused.swap(false, Relaxed));
         producer.make(announce)?;
-        due += interval;
     }
 }

@@ -118,7 +118,8 @@ impl Judge {
                 case.rotted |= action == Action::BitRot;
             }
             Note::Struck(action) => {
-                case.was_cut_off |= matches!(action, Action::Cut | Action::Pause);
+                case.was_cut_off |=
+                    matches!(action, Action::Cut | Action::Partition | Action::Pause);
                 case.faults.push(action);
             }
             Note::Lifted(action) => {

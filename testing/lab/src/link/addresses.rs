@@ -9,7 +9,8 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 /// An octet that the lab chooses runs from 1 to this. That leaves 127.0.0.0/16 to other programs,
 /// and no address looks like a network's or a broadcast address.
@@ -22,11 +23,11 @@ const FIRST_PORT: u16 = 17_000;
 const PORT_CHOICES: u64 = 1_000;
 
 /// The addresses of one run. Every machine of a run derives the same ones from the same token.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addresses {
     token: u64,
     /// The doors of the first nodes. Any later node has its door at its private address.
-    doors: Arc<[SocketAddr]>,
+    doors: Vec<SocketAddr>,
     is_direct: bool,
 }
 
@@ -37,6 +38,13 @@ pub enum Public {
     Of(usize),
     /// The address that this node has in the one subnet of the whole run.
     InOneSubnet(usize),
+    /// An address of a site, whose subnet is that of its first node's private address.
+    InSite {
+        /// That node.
+        first: usize,
+        /// Which of the site's addresses it is.
+        nth: usize,
+    },
 }
 
 impl Addresses {
@@ -49,12 +57,12 @@ impl Addresses {
 
     /// The addresses of the run that `token` stands for, if every node has a subnet to itself.
     pub fn new(token: u64) -> Self {
-        Self { token, doors: Arc::default(), is_direct: false }
+        Self { token, doors: Vec::new(), is_direct: false }
     }
 
     /// The addresses of a run whose nodes listen at these `doors` themselves.
     pub fn direct(token: u64, doors: Vec<SocketAddr>) -> Self {
-        Self { token, doors: doors.into(), is_direct: true }
+        Self { token, doors, is_direct: true }
     }
 
     /// Whether nodes reach each other without the lab.
@@ -68,6 +76,10 @@ impl Addresses {
         let door = |public| {
             let ip = match public {
                 Public::Of(owner) => self.private_ip(owner),
+                Public::InSite { first, nth } => {
+                    let host = (usize::from(self.host()) - 1 + nth) % OCTETS + 1;
+                    in_subnet_of(first, host as u8)
+                }
                 Public::InOneSubnet(owner) => {
                     [127, ONE_SUBNET_OCTET, self.host(), owner as u8 + 1].into()
                 }
@@ -85,7 +97,7 @@ impl Addresses {
 
     /// The source of all that the node sends. Only the lab sees it.
     pub fn private_ip(&self, node: usize) -> IpAddr {
-        Ipv4Addr::new(127, (node % OCTETS + 1) as u8, (node / OCTETS) as u8, self.host()).into()
+        in_subnet_of(node, self.host())
     }
 
     /// The address that other nodes see, on its connections in both directions and in discovery.
@@ -139,6 +151,10 @@ impl Addresses {
         let choice = (self.token / OCTETS as u64 % PORT_CHOICES) as u16;
         FIRST_PORT + 3 * choice + offset
     }
+}
+
+fn in_subnet_of(node: usize, host: u8) -> IpAddr {
+    Ipv4Addr::new(127, (node % OCTETS + 1) as u8, (node / OCTETS) as u8, host).into()
 }
 
 #[cfg(test)]

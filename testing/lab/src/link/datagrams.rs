@@ -10,9 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use super::pace::{Leg, wait_until};
+use super::pace::{End, Leg, wait_until};
 use super::route::{Envelope, Next, Routes};
 
 /// Discovery's packets have at most 1,280 bytes.
@@ -21,9 +21,9 @@ const MAX_DATAGRAM_BYTES: usize = 1500;
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
 /// One socket takes the datagrams of all of a machine's nodes. The kernel grants at most `net.core.rmem_max`.
 const TUNNEL_BUFFER_BYTES: usize = 4 << 20;
-/// How long an outsider's stand-in is kept while no node writes to it. Home routers keep theirs as
-/// long.
-const STAND_IN_IDLE: Duration = Duration::from_secs(120);
+/// How long a router lets replies in after a datagram has gone out, as home routers do. An
+/// outsider's stand-in is kept as long.
+const NAT_MEMORY: Duration = Duration::from_secs(120);
 
 struct Relay {
     routes: Arc<Routes>,
@@ -32,6 +32,8 @@ struct Relay {
     /// A program that the lab did not start has no door. It gets a socket that stands in for it, as
     /// behind NAT.
     stand_ins: Mutex<HashMap<SocketAddr, Arc<UdpSocket>>>,
+    /// When each node behind NAT last wrote to each other node.
+    written: Mutex<HashMap<(usize, usize), Instant>>,
 }
 
 pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
@@ -43,6 +45,7 @@ pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
             .collect::<Result<_, _>>()?,
         tunnel: routes.tunnel().map(bind_tunnel).transpose()?,
         stand_ins: Mutex::default(),
+        written: Mutex::default(),
     });
     for node in 0..routes.nodes() {
         tokio::spawn(relay.clone().serve_door(node));
@@ -112,6 +115,9 @@ impl Relay {
         datagram: Vec<u8>,
     ) -> Option<usize> {
         let (leg, next) = self.routes.route(envelope)?;
+        if !self.passes_nat(&leg) {
+            return None;
+        }
         travel(&leg, datagram.len()).await?;
         let node = self.routes.addresses.listen(envelope.to);
         let sent = match (next, envelope.from) {
@@ -122,6 +128,20 @@ impl Relay {
             }
         };
         sent.ok()
+    }
+
+    /// A node behind NAT hears only from those to whom it has lately written.
+    fn passes_nat(&self, Leg { sender, receiver, .. }: &Leg) -> bool {
+        let behind_nat = |end: &End| {
+            end.own.map(|own| own.place).filter(|node| self.routes.shapes[*node].is_behind_nat)
+        };
+        if let Some(pair) = behind_nat(sender).zip(receiver.node) {
+            self.written.lock().insert(pair, Instant::now());
+        }
+        let Some(inside) = behind_nat(receiver) else { return true };
+        let written =
+            sender.node.and_then(|from| self.written.lock().get(&(inside, from)).copied());
+        written.is_some_and(|at| at.elapsed() < NAT_MEMORY)
     }
 
     fn stand_in(self: &Arc<Self>, outsider: SocketAddr) -> Option<Arc<UdpSocket>> {
@@ -136,7 +156,7 @@ impl Relay {
     }
 
     async fn serve_stand_in(self: Arc<Self>, socket: Arc<UdpSocket>, outsider: SocketAddr) {
-        while let Ok((datagram, source)) = timeout(STAND_IN_IDLE, receive(&socket)).await {
+        while let Ok((datagram, source)) = timeout(NAT_MEMORY, receive(&socket)).await {
             tokio::spawn(self.clone().reply(source, outsider, datagram));
         }
         self.stand_ins.lock().remove(&outsider);

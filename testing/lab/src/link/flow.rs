@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Semaphore, mpsc};
@@ -72,14 +72,14 @@ fn window_bytes(leg: &Leg) -> usize {
 }
 
 async fn take(
-    from: ReadHalf<'_>,
+    mut from: ReadHalf<'_>,
     leg: &Leg,
     turn_bytes: usize,
     window: &Semaphore,
     post: mpsc::UnboundedSender<Parcel>,
 ) -> io::Result<()> {
     loop {
-        let bytes = read(&from, leg, turn_bytes).await;
+        let bytes = read(&mut from, leg, turn_bytes).await;
         let len = bytes.len();
         window.acquire_many(len as u32).await.map_err(io::Error::other)?.forget();
         let done = leg.book(len);
@@ -96,21 +96,18 @@ async fn take(
 
 /// The next bytes, or none at the end. A reset counts as the end, so that it too travels behind the
 /// data.
-async fn read(from: &ReadHalf<'_>, leg: &Leg, turn_bytes: usize) -> Vec<u8> {
+async fn read(from: &mut ReadHalf<'_>, leg: &Leg, turn_bytes: usize) -> Vec<u8> {
     // The buffer is made only once there is something to read: thousands of connections are idle.
-    while from.readable().await.is_ok() {
-        leg.whole().await;
-        let mut bytes = Vec::with_capacity(turn_bytes);
-        match from.try_read_buf(&mut bytes) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            _ => {
-                // The window counts lengths, so short parcels must not hold more than that.
-                bytes.shrink_to_fit();
-                return bytes;
-            }
-        }
+    if from.readable().await.is_err() {
+        return Vec::new();
     }
-    Vec::new()
+    leg.whole().await;
+    let mut bytes = Vec::with_capacity(turn_bytes);
+    // Unlike `try_read`, this takes a short read for an empty socket, which saves a system call.
+    let _ = from.read_buf(&mut bytes).await;
+    // The window counts lengths, so short parcels must not hold more than that.
+    bytes.shrink_to_fit();
+    bytes
 }
 
 async fn deliver(

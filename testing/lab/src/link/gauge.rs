@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Addresses, Links, Machines, Shape};
+use super::{Layout, Links, Shape};
 
 /// Long enough that a connection's first and last turn are lost in the rounding.
 const LENGTH: Duration = Duration::from_secs(10);
@@ -17,7 +17,7 @@ const MBIT: u64 = 125_000;
 type Side = (usize, Option<u64>);
 
 /// Sources, their round trip in milliseconds, and sinks: the extremes of the scenarios.
-const CASES: [(Side, u64, Side); 8] = [
+const CASES: [(Side, u64, Side); 9] = [
     ((1, None), 0, (1, Some(15))),
     ((1, None), 150, (1, Some(1000))),
     ((3, None), 0, (1, Some(1000))),
@@ -25,6 +25,7 @@ const CASES: [(Side, u64, Side); 8] = [
     ((50, Some(10)), 100, (1, Some(1000))),
     ((45, Some(50)), 60, (100, Some(100))),
     ((8, Some(2000)), 10, (1, Some(10_000))),
+    ((8, Some(5000)), 10, (1, Some(25_000))),
     ((16, None), 0, (1, None)),
 ];
 
@@ -47,7 +48,7 @@ fn measure((sources, up): Side, rtt: Duration, (sinks, down): Side) -> io::Resul
     let source = Shape { uplink: up.map(|mbit| mbit * MBIT), rtt, ..Shape::default() };
     let sink = Shape { downlink: down.map(|mbit| mbit * MBIT), ..Shape::default() };
     let shapes = [vec![source; sources], vec![sink; sinks]].concat();
-    let links = Links::start(Addresses::new(rand::random()), &shapes, Machines::default())?;
+    let links = Links::start(Layout::of(&shapes))?;
     let mut copies = Vec::new();
     for source in 0..sources {
         links.offer_copies(source, 2 * LENGTH)?;

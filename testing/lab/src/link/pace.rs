@@ -9,132 +9,115 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-use super::Shape;
+use super::table::{Table, Word};
 
-/// One direction of a link.
-struct Timetable {
-    bytes_per_second: u64,
-    free_from: Mutex<Instant>,
-}
-
-impl Timetable {
-    fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second: bytes_per_second.max(1), free_from: Mutex::new(Instant::now()) }
-    }
-
-    fn book(&self, bytes: usize, now: Instant) -> Instant {
-        let nanos = (bytes as u64 * 1_000_000_000).div_ceil(self.bytes_per_second);
-        let mut free_from = self.free_from.lock();
-        *free_from = now.max(*free_from) + Duration::from_nanos(nanos);
-        *free_from
-    }
-}
-
-/// A node's link, as it is now.
+/// A node's or a site's link, with the rates that it has on one leg.
+#[derive(Clone, Copy)]
 pub(super) struct Link {
-    pub(super) shape: Shape,
-    up: Option<Timetable>,
-    down: Option<Timetable>,
-    cut: watch::Sender<bool>,
-    bytes_in: AtomicU64,
-    bytes_out: AtomicU64,
+    /// Its place in the table.
+    pub(super) place: usize,
+    pub(super) uplink: Option<u64>,
+    pub(super) downlink: Option<u64>,
 }
 
-impl Link {
-    pub(super) fn new(shape: Shape) -> Self {
-        Self {
-            shape,
-            up: shape.uplink.map(Timetable::new),
-            down: shape.downlink.map(Timetable::new),
-            cut: watch::Sender::new(false),
-            bytes_in: AtomicU64::new(0),
-            bytes_out: AtomicU64::new(0),
-        }
-    }
+/// One end of a leg.
+#[derive(Clone, Copy, Default)]
+pub(super) struct End {
+    /// None for a program that the lab did not start.
+    pub(super) node: Option<usize>,
+    /// The node's link, if it is this machine's to impose.
+    pub(super) own: Option<Link>,
+    /// The link of its site, if the leg crosses that too.
+    pub(super) site: Option<Link>,
+}
 
-    pub(super) fn set_cut(&self, cut: bool) {
-        self.cut.send_replace(cut);
-    }
-
-    pub(super) fn bytes_in(&self) -> u64 {
-        self.bytes_in.load(Relaxed)
-    }
-
-    pub(super) fn bytes_out(&self) -> u64 {
-        self.bytes_out.load(Relaxed)
+impl End {
+    fn links(&self) -> impl Iterator<Item = &Link> {
+        self.own.iter().chain(&self.site)
     }
 }
 
 /// The part of the way from one node to another that is this machine's to impose.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Leg {
-    pub(super) sender: Option<Arc<Link>>,
-    pub(super) receiver: Option<Arc<Link>>,
+    pub(super) table: Arc<Table>,
+    pub(super) sender: End,
+    pub(super) receiver: End,
     pub(super) delay: Duration,
 }
 
 impl Leg {
     /// The way back.
     pub(super) fn reversed(&self) -> Self {
-        Self { sender: self.receiver.clone(), receiver: self.sender.clone(), delay: self.delay }
+        Self { sender: self.receiver, receiver: self.sender, ..self.clone() }
     }
 
     /// The most that can pass in a second.
     pub(super) fn rate(&self) -> Option<u64> {
-        self.timetables().map(|table| table.bytes_per_second).min()
+        self.timetables().map(|(rate, _)| rate).min()
     }
 
-    /// Books both links at once, and returns when the later one is done. Connections that each wait
+    /// Books all links at once, and returns when the last is done. Connections that each wait
     /// for that take turns on whichever link is their bottleneck, which gives every one its max-min
     /// fair share.
     pub(super) fn book(&self, bytes: usize) -> Instant {
-        let now = Instant::now();
-        self.timetables().map(|table| table.book(bytes, now)).max().unwrap_or(now)
+        let now_ns = monotonic_ns();
+        let (now, mut done_ns) = (Instant::now(), now_ns);
+        for (rate, free_from) in self.timetables() {
+            let length_ns = (bytes as u64 * 1_000_000_000).div_ceil(rate.max(1));
+            let end = |free_ns: u64| free_ns.max(now_ns) + length_ns;
+            let (Ok(free_ns) | Err(free_ns)) =
+                free_from.fetch_update(Relaxed, Relaxed, |free_ns| Some(end(free_ns)));
+            done_ns = done_ns.max(end(free_ns));
+        }
+        now + Duration::from_nanos(done_ns - now_ns)
     }
 
     /// How long bytes booked now would queue.
     pub(super) fn backlog(&self) -> Duration {
-        let free_from = self.timetables().map(|table| *table.free_from.lock()).max();
-        free_from.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()))
+        let free_ns = self.timetables().map(|(_, free_from)| free_from.load(Relaxed)).max();
+        Duration::from_nanos(free_ns.unwrap_or(0).saturating_sub(monotonic_ns()))
     }
 
     /// Counts bytes that have come to the end of the leg.
     pub(super) fn delivered(&self, bytes: usize) {
-        if let Some(sender) = &self.sender {
-            sender.bytes_out.fetch_add(bytes as u64, Relaxed);
-        }
-        if let Some(receiver) = &self.receiver {
-            receiver.bytes_in.fetch_add(bytes as u64, Relaxed);
-        }
-    }
-
-    pub(super) fn is_cut(&self) -> bool {
-        self.ends().any(|link| *link.cut.borrow())
-    }
-
-    /// Waits until neither end is cut off.
-    pub(super) async fn whole(&self) {
-        while self.is_cut() {
-            for link in self.ends() {
-                // The sender lives in `link`, so the wait cannot fail.
-                let _ = link.cut.subscribe().wait_for(|cut| !cut).await;
+        for (end, word) in [(&self.sender, Word::BytesOut), (&self.receiver, Word::BytesIn)] {
+            for link in end.links() {
+                self.table.word(link.place, word).fetch_add(bytes as u64, Relaxed);
             }
         }
     }
 
-    fn ends(&self) -> impl Iterator<Item = &Arc<Link>> {
-        self.sender.iter().chain(&self.receiver)
+    pub(super) fn is_cut(&self) -> bool {
+        let keeps_apart = |end: &End, other: &End| {
+            end.own.is_some_and(|own| self.table.keeps_apart(own.place, other.node))
+        };
+        keeps_apart(&self.sender, &self.receiver) || keeps_apart(&self.receiver, &self.sender)
     }
 
-    fn timetables(&self) -> impl Iterator<Item = &Timetable> {
-        let up = self.sender.as_ref().and_then(|link| link.up.as_ref());
-        let down = self.receiver.as_ref().and_then(|link| link.down.as_ref());
-        up.into_iter().chain(down)
+    /// Waits until no fault keeps its ends apart.
+    pub(super) async fn whole(&self) {
+        if self.is_cut() {
+            self.table.wait_until(|| !self.is_cut()).await;
+        }
     }
+
+    /// The rate of each limited link on the way, and when it is next free.
+    fn timetables(&self) -> impl Iterator<Item = (u64, &AtomicU64)> {
+        let up = |link: &Link| Some((link.uplink?, self.table.word(link.place, Word::UpFreeFrom)));
+        let down =
+            |link: &Link| Some((link.downlink?, self.table.word(link.place, Word::DownFreeFrom)));
+        self.sender.links().filter_map(up).chain(self.receiver.links().filter_map(down))
+    }
+}
+
+/// The clock of an `Instant`, as a number that means the same in every process.
+fn monotonic_ns() -> u64 {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 /// Sleeps, except when `time` has come: the timer would round that up to its next tick.

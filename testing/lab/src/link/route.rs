@@ -2,13 +2,15 @@
 //!
 //! It passes the sender's machine, which applies the sender's link and the round trip, and then the
 //! receiver's machine, which applies the receiver's link. On one machine these are the same step.
+//! A site's link goes with its nodes' own, and all of them are on one machine.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::pace::{Leg, Link};
-use super::{Addresses, Machines, Shape};
+use super::pace::{End, Leg, Link};
+use super::table::Table;
+use super::{Addresses, Layout, Machines, Shape, SiteLink};
 
 /// A turn is about a millisecond of the slowest link, which keeps queues short; but smaller turns
 /// than these cost too many system calls, and larger ones do not fit a socket's buffer.
@@ -35,8 +37,10 @@ pub(super) enum Next {
 /// Every node's link and place.
 pub(super) struct Routes {
     pub(super) addresses: Addresses,
-    links: Vec<Arc<Link>>,
+    pub(super) shapes: Vec<Shape>,
+    sites: Vec<SiteLink>,
     machines: Machines,
+    pub(super) table: Arc<Table>,
     /// How much a connection sends in a turn. It is the same for all, or shares would not be even.
     /// None if no link is limited.
     pub(super) turn_bytes: Option<usize>,
@@ -46,15 +50,18 @@ impl Routes {
     /// The run's token, two nodes and a flag.
     pub(super) const ENVELOPE_BYTES: usize = 8 + 2 + 2 + 1;
 
-    pub(super) fn new(addresses: Addresses, shapes: &[Shape], machines: Machines) -> Self {
-        let slowest =
-            shapes.iter().flat_map(|shape| [shape.uplink, shape.downlink]).flatten().min();
+    pub(super) fn new(Layout { addresses, shapes, sites, machines }: Layout, table: Table) -> Self {
+        let own = shapes.iter().flat_map(|shape| [shape.uplink, shape.downlink]);
+        let shared = sites.iter().flat_map(|site| [site.uplink, site.downlink]);
+        let slowest = own.chain(shared).flatten().min();
         // Each turn through a tunnel is a packet, which a virtual machine pays for whatever its
         // size.
         let turns = if machines.tunnels.is_empty() { 1000 } else { 100 };
         Self {
             addresses,
-            links: shapes.iter().map(|shape| Arc::new(Link::new(*shape))).collect(),
+            shapes,
+            sites,
+            table: Arc::new(table),
             machines,
             turn_bytes: slowest
                 .map(|rate| (rate / turns).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()) as usize),
@@ -62,11 +69,12 @@ impl Routes {
     }
 
     pub(super) fn nodes(&self) -> usize {
-        self.links.len()
+        self.shapes.len()
     }
 
-    pub(super) fn link(&self, node: usize) -> &Link {
-        &self.links[node]
+    /// Where a site's link is in the table.
+    pub(super) fn place_of_site(&self, site: usize) -> usize {
+        self.nodes() + site
     }
 
     /// Where this machine's tunnel listens, if there are other machines.
@@ -94,28 +102,53 @@ impl Routes {
         let sent = sent != 0;
         let valid = u64::from_be_bytes(token) == self.addresses.token()
             && from.max(to) < self.nodes()
-            && self.local(if sent { to } else { from }).is_some();
+            && self.is_local(if sent { to } else { from });
         valid.then_some(Envelope { from: Some(from), to, sent })
     }
 
     /// What this machine does with the traffic. Outsiders reach only its own nodes.
     pub(super) fn route(&self, envelope: Envelope) -> Option<(Leg, Next)> {
         let Envelope { from, to, sent } = envelope;
-        let (sender, receiver) = (from.and_then(|from| self.local(from)), self.local(to));
-        let delay = from.into_iter().chain([to]).map(|node| self.links[node].shape.rtt).max()? / 2;
-        match (from, sent) {
-            (_, true) => Some((Leg { sender: None, receiver, delay: Duration::ZERO }, Next::Node)),
+        let site = |node: usize| self.shapes[node].site;
+        let is_inside = site(to).is_some() && from.and_then(site) == site(to);
+        let rtt = from.into_iter().chain([to]).map(|node| self.shapes[node].rtt).max()?;
+        let leg = Leg {
+            table: self.table.clone(),
+            sender: from.map_or(End::default(), |from| self.end(from, is_inside)),
+            receiver: self.end(to, is_inside),
+            delay: if is_inside || sent { Duration::ZERO } else { rtt / 2 },
+        };
+        match from {
+            _ if sent => Some((leg, Next::Node)),
             // Labs that share a host share the doors, and the kernel may have picked the wrong one.
-            (Some(from), _) if sender.is_none() => {
-                Some((Leg::default(), self.onward(from, to, false)))
+            Some(from) if !self.is_local(from) => {
+                let leg = Leg { receiver: End::default(), delay: Duration::ZERO, ..leg };
+                Some((leg, self.onward(from, to, false)))
             }
-            _ if receiver.is_some() => Some((Leg { sender, receiver, delay }, Next::Node)),
-            _ => Some((Leg { sender, receiver, delay }, self.onward(from?, to, true))),
+            _ if self.is_local(to) => Some((leg, Next::Node)),
+            _ => Some((leg, self.onward(from?, to, true))),
         }
     }
 
-    fn local(&self, node: usize) -> Option<Arc<Link>> {
-        Some(&self.links[node]).filter(|link| link.shape.machine == self.machines.here).cloned()
+    fn is_local(&self, node: usize) -> bool {
+        self.shapes[node].machine == self.machines.here
+    }
+
+    /// A node's end of a leg. On one that stays inside a site, its link counts and does not limit.
+    fn end(&self, node: usize, is_inside: bool) -> End {
+        let Shape { uplink, downlink, site, .. } = self.shapes[node];
+        let bare = End { node: Some(node), own: None, site: None };
+        if !self.is_local(node) {
+            return bare;
+        }
+        if is_inside {
+            return End { own: Some(Link { place: node, uplink: None, downlink: None }), ..bare };
+        }
+        let site = site.map(|site| {
+            let SiteLink { uplink, downlink } = self.sites[site];
+            Link { place: self.place_of_site(site), uplink, downlink }
+        });
+        End { own: Some(Link { place: node, uplink, downlink }), site, ..bare }
     }
 
     fn onward(&self, from: usize, to: usize, sent: bool) -> Next {
@@ -124,7 +157,7 @@ impl Routes {
         bytes[8..10].copy_from_slice(&(from as u16).to_be_bytes());
         bytes[10..12].copy_from_slice(&(to as u16).to_be_bytes());
         bytes[12] = sent.into();
-        let machine = self.links[if sent { to } else { from }].shape.machine;
+        let machine = self.shapes[if sent { to } else { from }].machine;
         Next::Tunnel(self.machines.tunnels[machine], bytes)
     }
 }

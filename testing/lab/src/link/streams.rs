@@ -3,15 +3,16 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::flow;
+use super::pace::wait_until;
 use super::route::{Envelope, Next, Routes};
 
 /// Loopback's own 64 KiB segments and megabytes of buffer would hide a slow link from the nodes for
@@ -25,8 +26,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Accepting fails when descriptors run out; trying again at once would only spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
-    for node in 0..routes.nodes() {
+/// Serves the doors that fall to relay `index` of `count`. A node behind NAT has none.
+pub(super) fn start(routes: &Arc<Routes>, index: usize, count: usize) -> io::Result<()> {
+    tokio::spawn(routes.table.clone().notice_changes());
+    let nodes = (index..routes.nodes()).step_by(count);
+    for node in nodes.filter(|node| !routes.shapes[*node].is_behind_nat) {
         let socket = near_socket(routes)?;
         socket.set_reuseport(routes.tunnel().is_some())?;
         tokio::spawn(accept(
@@ -36,7 +40,9 @@ pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
         ));
     }
     if let Some(address) = routes.tunnel() {
-        tokio::spawn(accept(routes.clone(), listen(far_socket()?, address)?, None));
+        let socket = far_socket()?;
+        socket.set_reuseport(count > 1)?;
+        tokio::spawn(accept(routes.clone(), listen(socket, address)?, None));
     }
     Ok(())
 }
@@ -85,7 +91,7 @@ fn listen(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
 /// Serves the door of a node, or the tunnel.
 async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>) {
     loop {
-        let Ok((mut near, source)) = listener.accept().await else {
+        let Ok((mut near, source)) = listener.accept().await.inspect_err(report_shortage) else {
             sleep(ACCEPT_RETRY).await;
             continue;
         };
@@ -98,16 +104,25 @@ async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>)
                 };
                 let (leg, next) = routes.route(envelope)?;
                 // TCP's own handshake takes a round trip.
-                sleep(2 * leg.delay).await;
+                wait_until(Instant::now() + 2 * leg.delay).await;
                 leg.whole().await;
                 let source =
                     envelope.from.map_or(source.ip(), |node| routes.addresses.public_ip(node));
-                Some((connect(&routes, source, envelope.to, next).await.ok()?, leg))
+                let far = connect(&routes, source, envelope.to, next).await;
+                Some((far.inspect_err(report_shortage).ok()?, leg))
             });
             if let Ok(Some((far, leg))) = opened.await {
                 flow::carry(near, far, leg, routes.turn_bytes.unwrap_or_default()).await;
             }
         });
+    }
+}
+
+/// A connection that the lab loses for lack of a descriptor must not pass for the node's failure.
+fn report_shortage(error: &io::Error) {
+    if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) {
+        static ONCE: Once = Once::new();
+        ONCE.call_once(|| eprintln!("{error}"));
     }
 }
 

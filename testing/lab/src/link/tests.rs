@@ -12,8 +12,30 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const QUIET: Duration = Duration::from_millis(300);
 
 fn start(shapes: &[Shape]) -> (Links, Addresses) {
-    let addresses = Addresses::new(rand::random());
-    (Links::start(addresses.clone(), shapes, Machines::default()).unwrap(), addresses)
+    let layout = Layout::of(shapes);
+    (Links::start(layout.clone()).unwrap(), layout.addresses)
+}
+
+/// The labs of two machines.
+fn start_two(addresses: &Addresses, shapes: &[Shape]) -> [Links; 2] {
+    [0, 1].map(|here| {
+        let machines = Machines { tunnels: vec![addresses.door(10), addresses.door(11)], here };
+        Links::start(Layout { addresses: addresses.clone(), machines, ..Layout::of(shapes) })
+            .unwrap()
+    })
+}
+
+/// Whether a datagram from one node's socket comes to another's.
+fn is_heard(
+    addresses: &Addresses,
+    sockets: &[UdpSocket],
+    from: usize,
+    to: usize,
+    wait: Duration,
+) -> bool {
+    sockets[from].send_to(b"ping", addresses.door(to)).unwrap();
+    sockets[to].set_read_timeout(Some(wait)).unwrap();
+    sockets[to].recv(&mut [0; 4]).is_ok()
 }
 
 fn dial(addresses: &Addresses, from: usize, to: usize) -> TcpStream {
@@ -134,13 +156,9 @@ fn datagrams_come_from_the_senders_door_and_outsiders_get_their_replies() {
 #[test]
 fn traffic_between_machines_passes_both_links() {
     let addresses = Addresses::new(rand::random());
-    let tunnels = vec![addresses.door(10), addresses.door(11)];
     let shapes =
         [Shape::default(), Shape { downlink: Some(1_000_000), machine: 1, ..Shape::default() }];
-    let labs = [0, 1].map(|here| {
-        Links::start(addresses.clone(), &shapes, Machines { tunnels: tunnels.clone(), here })
-            .unwrap()
-    });
+    let labs = start_two(&addresses, &shapes);
 
     let (near, far) = (udp(addresses.listen(0)), udp(addresses.listen(1)));
     near.send_to(b"ping", addresses.door(1)).unwrap();
@@ -157,12 +175,8 @@ fn traffic_between_machines_passes_both_links() {
 fn nodes_that_share_an_address_are_seen_there_from_any_machine_and_keep_their_own_links() {
     let addresses =
         Addresses::new(rand::random()).with_public([0, 0, 0, 3].map(Public::Of).into_iter());
-    let tunnels = vec![addresses.door(10), addresses.door(11)];
     let shapes = [0, 0, 1, 0].map(|machine| Shape { machine, ..Shape::default() });
-    let labs = [0, 1].map(|here| {
-        let machines = Machines { tunnels: tunnels.clone(), here };
-        Links::start(addresses.clone(), &shapes, machines).unwrap()
-    });
+    let labs = start_two(&addresses, &shapes);
     let listeners = [0, 1, 2, 3].map(|node| TcpListener::bind(addresses.listen(node)).unwrap());
     let sockets = [0, 1, 2, 3].map(|node| udp(addresses.listen(node)));
 
@@ -180,6 +194,83 @@ fn nodes_that_share_an_address_are_seen_there_from_any_machine_and_keep_their_ow
 #[test]
 fn a_second_lab_cannot_take_the_same_addresses() {
     let (_links, addresses) = start(&[Shape::default()]);
-    let second = Links::start(addresses, &[Shape::default()], Machines::default());
+    let second = Links::start(Layout { addresses, ..Layout::of(&[Shape::default()]) });
     assert_eq!(second.err().map(|error| error.kind()), Some(ErrorKind::AddrInUse));
+}
+
+#[test]
+fn a_sites_nodes_share_one_link_to_others_and_have_no_limit_or_delay_among_themselves() {
+    let inside = Shape { site: Some(0), ..Shape::default() };
+    let remote = Shape { uplink: Some(1), rtt: 2 * PATIENCE, ..inside };
+    let sites = vec![SiteLink { downlink: Some(500_000), uplink: None }];
+    let layout = Layout { sites, ..Layout::of(&[Shape::default(), inside, inside, remote]) };
+    let links = Links::start(layout).unwrap();
+    [0, 3].into_iter().for_each(|source| links.offer_copies(source, PATIENCE).unwrap());
+
+    assert!(links.copy(&[3], 1, QUIET).unwrap().bytes > 1_000);
+    assert_eq!(links.take_site_bytes(0), [0, 0]);
+
+    let began = Instant::now();
+    let copies = [1, 2].map(|sink| links.start_copy(0, sink, Duration::from_secs(1)));
+    let bytes = copies.map(|copy| links.runtime.block_on(copy).unwrap().unwrap().bytes);
+    let [entered, _] = links.take_site_bytes(0);
+    assert!(bytes[0] + bytes[1] <= entered, "{bytes:?} of {entered}");
+    assert!(entered as f64 <= 500_000.0 * began.elapsed().as_secs_f64(), "{entered}");
+}
+
+#[test]
+fn a_node_behind_nat_dials_and_hears_replies_and_cannot_be_reached_otherwise() {
+    let open = Shape::default();
+    let (_links, addresses) = start(&[Shape { is_behind_nat: true, ..open }, open, open]);
+    let listeners = [0, 1].map(|node| TcpListener::bind(addresses.listen(node)).unwrap());
+    assert!(TcpStream::connect(addresses.door(0)).is_err());
+    let _near = dial(&addresses, 0, 1);
+    listeners[1].accept().unwrap();
+
+    let sockets = [0, 1, 2].map(|node| udp(addresses.listen(node)));
+    assert!(is_heard(&addresses, &sockets, 0, 1, PATIENCE));
+    assert!(is_heard(&addresses, &sockets, 1, 0, PATIENCE));
+    assert!(!is_heard(&addresses, &sockets, 2, 0, QUIET));
+}
+
+#[test]
+fn the_nodes_of_a_partition_reach_only_each_other_on_any_machine_until_it_ends() {
+    let addresses = Addresses::new(rand::random());
+    let labs =
+        start_two(&addresses, &[0, 1, 1].map(|machine| Shape { machine, ..Shape::default() }));
+    let sockets = [0, 1, 2].map(|node| udp(addresses.listen(node)));
+    let listener = TcpListener::bind(addresses.listen(2)).unwrap();
+    let mut near = dial(&addresses, 0, 2);
+    let (mut far, _) = listener.accept().unwrap();
+
+    (0..2).for_each(|node| labs[node].partition(node, &[0, 1]));
+    near.write_all(b"late").unwrap();
+    drop(near);
+    assert!(is_heard(&addresses, &sockets, 0, 1, PATIENCE));
+    for (from, to) in [(0, 2), (2, 0), (2, 1)] {
+        assert!(!is_heard(&addresses, &sockets, from, to, QUIET), "{from} to {to}");
+    }
+    far.set_read_timeout(Some(QUIET)).unwrap();
+    assert_eq!(far.read(&mut [0; 4]).unwrap_err().kind(), ErrorKind::WouldBlock);
+
+    (0..2).for_each(|node| labs[node].rejoin(node));
+    far.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(io::read_to_string(far).unwrap(), "late");
+}
+
+#[test]
+fn relays_that_each_have_some_of_the_doors_keep_to_one_rate_together() {
+    let sink = Shape { downlink: Some(1_000_000), ..Shape::default() };
+    let layout = Layout::of(&[Shape::default(), Shape::default(), sink]);
+    let links = Links::open(layout.clone()).unwrap();
+    for index in 0..2 {
+        let table = Table::open(&layout, Some(&links.routes.table.path())).unwrap();
+        let routes = Arc::new(Routes::new(layout.clone(), table));
+        links.runtime.block_on(async { streams::start(&routes, index, 2) }).unwrap();
+        links.offer_copies(index, PATIENCE).unwrap();
+    }
+    let began = Instant::now();
+    let copy = links.copy(&[0, 1], 2, Duration::from_secs(1)).unwrap();
+    assert!(copy.bytes <= links.bytes_in(2));
+    assert!(links.bytes_in(2) as f64 <= 1_000_000.0 * began.elapsed().as_secs_f64());
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use larkspur_adversary::SeededRng;
-use larkspur_adversary::lies::{Asked, Chatter, KnownContracts, Lag, Liar, Plan, Victim};
+use larkspur_adversary::lies::{Appetite, Asked, Chatter, KnownContracts, Lag, Liar, Plan, Victim};
 use larkspur_chain::SignedHeader;
 use larkspur_net::rlpx::DisconnectReason;
 use larkspur_net::{CloseReason, Contact, Event, NetworkHandle, NodeId, PeerId, PeerInfo};
@@ -47,6 +47,12 @@ const LEECH_REQUESTS: usize = 32;
 const LAGGARD_WAITS_UNTIL: f64 = 0.1;
 const LAGGARD_VICTIMS: usize = 96;
 
+/// After a reply this short a freeloader asks again only at the next tick, or it would spin.
+const MAX_REFUSAL_BYTES: usize = 64;
+
+/// A bad joiner dials its missing partners once in this many ticks, as rarely as an honest one.
+const REDIAL_TICKS: u64 = 15;
+
 /// Who a bad peer is, and whom it knows.
 pub(super) struct BadPeerConfig {
     pub(super) behaviour: Behaviour,
@@ -55,6 +61,8 @@ pub(super) struct BadPeerConfig {
     pub(super) honest: HashSet<NodeId>,
     /// The honest peers, and then the joiners.
     pub(super) victims: Vec<Contact>,
+    /// Whom a bad joiner dials.
+    pub(super) partners: Vec<Contact>,
     /// Whether it cannot be the fastest by fair means.
     pub(super) is_outrun: bool,
 }
@@ -68,7 +76,10 @@ struct Peer {
     downloads: bool,
     /// How many of a leech's requests it has not answered.
     owes: usize,
-    /// A laggard's and a waster's dealings with it.
+    /// How many of its requests for state have been answered.
+    answered: u32,
+    /// A freeloader's, a laggard's and a waster's dealings with it.
+    appetite: Appetite,
     lag: Lag,
     boast: Boast,
     chatter: Chatter,
@@ -108,7 +119,7 @@ impl BadPeer {
         flood: Option<Flood>,
         gang: Option<GangMember>,
     ) -> Self {
-        let contracts = (character.behaviour == Behaviour::Leech)
+        let contracts = matches!(character.behaviour, Behaviour::Leech | Behaviour::Freeloader)
             .then(|| KnownContracts::gather(follower.replica(), MAX_ITEMS / 4, character.seed));
         Self {
             liar: Liar::new(Behaviour::Honest, character.seed, BULK_BYTES),
@@ -135,6 +146,9 @@ impl BadPeer {
             }
             self.records.exchange(self.liar.tally())?;
             self.harass(tick.is_multiple_of(5));
+            if tick.is_multiple_of(REDIAL_TICKS) {
+                self.dial_partners();
+            }
             let next_tick = Instant::now() + TICK;
             while Instant::now() < next_tick {
                 let has_served = self.serve_one();
@@ -172,7 +186,7 @@ impl BadPeer {
                 let is_ally = self.character.allies.contains(&info.node);
                 self.waiting.add(peer, Host::of(info.addr.ip()));
                 self.gang.iter_mut().for_each(|gang| gang.on_connected(peer, info.node, is_ally));
-                let (lag, boast, chatter) = Default::default();
+                let (appetite, lag, boast, chatter) = Default::default();
                 self.peers.insert(
                     peer,
                     Peer {
@@ -181,6 +195,8 @@ impl BadPeer {
                         heals: false,
                         downloads: false,
                         owes: 0,
+                        answered: 0,
+                        appetite,
                         lag,
                         boast,
                         chatter,
@@ -208,6 +224,7 @@ impl BadPeer {
         let gossip = Gossip::decode(raw);
         if let Ok(gossip) = &gossip {
             peer.lag.on_gossip(gossip);
+            peer.appetite.on_gossip(gossip);
         }
         if let Ok(Gossip::Headers(mut headers)) = gossip {
             headers.sort_by_key(|signed| signed.header.number);
@@ -234,6 +251,12 @@ impl BadPeer {
             peer.owes -= 1;
             self.liar.count("flood requests answered");
             self.leech(id, 0);
+        } else if let Ok(Class::Response { id: number }) = raw.class()
+            && peer.appetite.on_reply(number)
+            && raw.payload.len() > MAX_REFUSAL_BYTES
+        {
+            self.liar.count("replies taken");
+            self.freeload(id);
         }
         Ok(())
     }
@@ -320,6 +343,29 @@ impl BadPeer {
         }
     }
 
+    fn dial_partners(&self) {
+        for partner in &self.character.partners {
+            let id = partner.id();
+            if self.peers.values().all(|peer| peer.info.node != id) {
+                self.network.dial(*partner);
+            }
+        }
+    }
+
+    /// If it is a freeloader, keeps an honest node busy with its requests.
+    fn freeload(&mut self, id: PeerId) {
+        let (Some(contracts), Some(peer)) = (&self.contracts, self.peers.get_mut(&id)) else {
+            return;
+        };
+        if self.liar.behaviour() != Behaviour::Freeloader {
+            return;
+        }
+        let replica = self.follower.replica();
+        while let Some(raw) = peer.appetite.request(contracts, replica, &mut self.rng) {
+            self.network.send(id, raw);
+        }
+    }
+
     /// If it is a waster, sends every node what gossip it can afford.
     fn chatter(&mut self) {
         let is_waster = self.liar.behaviour() == Behaviour::Waster;
@@ -356,6 +402,7 @@ impl BadPeer {
         let strangers = self.peers.iter().filter(|(_, peer)| !peer.is_ally);
         for peer in strangers.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.leech(peer, 1);
+            self.freeload(peer);
             if pester {
                 let plan = self.liar.pester();
                 self.schedule(Pending { peer, plan, request: None });
@@ -391,10 +438,11 @@ impl BadPeer {
         let Some((turn, asked)) = self.waiting.pop(ready) else { return false };
         let id = turn.peer();
         self.waiting.charge(turn, 1);
-        let peer = &self.peers[&id];
+        let Some(peer) = self.peers.get_mut(&id) else { return true };
         let progress = self.records.progress(peer.info.node);
         let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);
-        let victim = Victim { nearly_done, patience: REPLY_TIMEOUT };
+        let victim = Victim { nearly_done, answered: peer.answered, patience: REPLY_TIMEOUT };
+        peer.answered += u32::from(asked.request.root().is_some());
         let plan = self.liar.answer(&asked, victim, self.follower.replica());
         self.schedule(Pending { peer: id, plan, request: Some(asked.request) });
         true

@@ -1,4 +1,4 @@
-//! `larkspur-lab peer`: a bad peer, as a process of its own.
+//! `larkspur-lab peer`: a bad peer or joiner, as a process of its own.
 //!
 //! It has a real store, follows the real chain and speaks the real protocols, so nothing but its
 //! conduct gives it away. What it says is decided in [`lies`](larkspur_adversary::lies); this module carries it
@@ -25,7 +25,7 @@ use std::{fs, io, thread};
 
 use larkspur_adversary::SeededRng;
 use larkspur_adversary::lies::Replica;
-use larkspur_net::{Enr, NetworkHandle, NodeId, node_id};
+use larkspur_net::{Contact, Enr, NetworkHandle, NodeId, node_id};
 use larkspur_serve::RequestLog;
 use larkspur_state::clone_store;
 use larkspur_store::{Options, Store};
@@ -83,6 +83,9 @@ pub struct Args {
     /// A file with the enode URL of each honest peer, one a line.
     #[arg(long)]
     honest: PathBuf,
+    /// The same, of those that can be dialled.
+    #[arg(long)]
+    sources: PathBuf,
     /// A file with the record of each real node, honest peer or joiner, one a line.
     #[arg(long)]
     victims: PathBuf,
@@ -155,19 +158,23 @@ fn run_rogue(
         u64::from_be_bytes(*node_id(&config.key.public_key()).first_chunk().unwrap_or(&[0; 8]));
     let seed = scenario.seed ^ own;
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
-    let character = BadPeerConfig {
+    let mut character = BadPeerConfig {
         behaviour: args.behaviour,
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
         honest: honest.iter().map(|url| Ok(contact(url)?.id())).collect::<Result<_, Error>>()?,
         victims: read_records(&args.victims)?.iter().filter_map(connection::contact).collect(),
+        partners: Vec::new(),
         is_outrun: is_outrun(args.behaviour, scenario),
     };
 
     config.bootnodes.clone_from(&chain.bootnodes);
     let sources = if args.behaviour == Behaviour::Leech { honest.len() } else { SOURCES };
     let rng = &mut SeededRng::seed_from_u64(seed);
-    config.static_peers = honest.choose_multiple(rng, sources).cloned().collect();
+    config.static_peers = lines(&args.sources)?.choose_multiple(rng, sources).cloned().collect();
+    if args.behaviour.is_of_bad_joiner() {
+        character.partners = partners(&character, args.max_peers, rng);
+    }
     // What it recommends is fixed when it starts, so one that turns later makes up nothing.
     let is_haunting = args.behaviour == Behaviour::Waster && args.turns_after_ms == 0;
     let own_id = node_id(&config.key.public_key());
@@ -191,6 +198,17 @@ fn run_rogue(
         events.send(event).ok();
     })?;
     BadPeer::new(character, network, follower, records, flood, gang).run(&heard)
+}
+
+/// The nodes with which a bad joiner fills its slots: the servers first if it takes, and else the
+/// joiners that it cheats.
+fn partners(character: &BadPeerConfig, slots: usize, rng: &mut SeededRng) -> Vec<Contact> {
+    let takes = character.behaviour == Behaviour::Freeloader;
+    let mut nodes = character.victims.clone();
+    nodes.shuffle(rng);
+    nodes.sort_by_cached_key(|node| character.honest.contains(&node.id()) != takes);
+    nodes.truncate(slots);
+    nodes
 }
 
 /// Whether some honest peers have a faster uplink than some with this behaviour.

@@ -1,5 +1,7 @@
 //! How a joiner kept up once it was synced, apart from the times for which a fault answers.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::InjectedFault;
@@ -38,20 +40,15 @@ pub(super) struct Following(Vec<Vec<Stretch<Standing>>>);
 impl Following {
     /// `strikes` are those on the joiner and on the chain.
     pub(super) fn new(stretches: &[Stretch<Standing>], strikes: &[&InjectedFault]) -> Self {
-        let mut faults: Vec<_> = (strikes.iter())
-            .filter_map(|strike| Some((strike.struck_ms?, strike.lifted_ms.unwrap_or(u64::MAX))))
-            .collect();
-        faults.sort_unstable();
-        let (mut calm_from_ms, mut spells) = (0, Vec::new());
-        for (struck_ms, lifted_ms) in faults.into_iter().chain([(u64::MAX, u64::MAX)]) {
+        let mut spells = Vec::new();
+        for calm in calm_spells(strikes.iter().copied()) {
             let within = stretches.iter().map(|stretch| Stretch {
-                from_ms: stretch.from_ms.max(calm_from_ms),
-                until_ms: stretch.until_ms.min(struck_ms),
+                from_ms: stretch.from_ms.max(calm.start),
+                until_ms: stretch.until_ms.min(calm.end),
                 seen: stretch.seen,
             });
             let within = within.filter(|stretch| stretch.from_ms <= stretch.until_ms);
             spells.push(within.skip_while(|stretch| !stretch.seen.is_ready).collect());
-            calm_from_ms = calm_from_ms.max(lifted_ms);
         }
         Self(spells)
     }
@@ -82,6 +79,20 @@ impl Following {
             overlaps.filter(|(from_ms, until_ms)| *until_ms >= from_ms + MAX_UNREADY_MS);
         too_long.next().map(|(from_ms, _)| from_ms)
     }
+}
+
+/// The times, from zero to the end of time, in which none of `strikes` is in force. Some are empty.
+pub(super) fn calm_spells<'a>(strikes: impl Iterator<Item = &'a InjectedFault>) -> Vec<Range<u64>> {
+    let mut faults: Vec<_> = strikes
+        .filter_map(|strike| Some((strike.struck_ms?, strike.lifted_ms.unwrap_or(u64::MAX))))
+        .collect();
+    faults.sort_unstable();
+    let (mut calm_from_ms, mut spells) = (0, Vec::new());
+    for (struck_ms, lifted_ms) in faults.into_iter().chain([(u64::MAX, u64::MAX)]) {
+        spells.push(calm_from_ms..struck_ms);
+        calm_from_ms = calm_from_ms.max(lifted_ms);
+    }
+    spells
 }
 
 /// How many newer blocks than `number` there were at `at_ms`.

@@ -57,6 +57,8 @@ fn tiles(report: &Report) -> Markup {
     let copy =
         report.plain_copy.as_ref().map(|copy| ("slowest over a real copy", figure(copy.ratio, 3)));
     let tiles = [
+        ("seconds over bound, median", figure(report.bound_ratio.p50, 3)),
+        ("seconds over bound, worst", figure(report.bound_ratio.max, 3)),
         ("wire ratio, p99", figure(report.wire_ratio.p99, 3)),
         ("median join", seconds(report.join_seconds.p50)),
         ("slowest join", seconds(report.join_seconds.max)),
@@ -65,6 +67,12 @@ fn tiles(report: &Report) -> Markup {
     ];
     html! {
         .tiles { @for (label, value) in tiles.into_iter().chain(copy) { div { b { (value) } (label) } } }
+        p.quiet {
+            "The honest peers sent " (report.copies(report.serving_bytes_out)) " during the joins."
+            @for site in &report.sites {
+                " Site " (site.name) " took in " (report.copies(site.bytes_in)) "."
+            }
+        }
     }
 }
 

@@ -1,17 +1,19 @@
 //! Makes the report of the machines' parts, and passes the verdict.
 
 use std::collections::{BTreeMap, HashMap};
+use std::iter::Sum;
+use std::ops::Sub;
 use std::path::PathBuf;
 
 use super::following::{Following, MAX_UNREADY_MS, lag};
 use super::{
     Audit, CopyFigures, Fault, FaultEffect, InjectedFault, Joiner, Part, Peer, Record, Report,
-    Spread,
+    Site, Spread, bound, load,
 };
 use crate::chain::Entry;
 use crate::checker::{self, Findings, Outage, Refetch, Violation};
 use crate::runner::topology::{Member, Role, topology, wire_rate};
-use crate::scenario::{Action, CHAIN, Expect, Scenario};
+use crate::scenario::{Action, CHAIN, Expect, Rate, Scenario};
 
 /// A data folder is held against this much, plus a multiple of the largest flat size of so many roots.
 const DISK_SLACK_BYTES: f64 = (128 << 20) as f64;
@@ -48,9 +50,10 @@ impl Report {
         let run = Run::of(parts)?;
         let identity = &parts[0].run;
         let refetches = run.refetches(request_logs)?;
-        let joiners = run.joiners().enumerate();
-        let joiners: Vec<_> =
-            joiners.map(|(n, member)| run.joiner(member, refetches.get(n))).collect();
+        let joiners = run.joiners().zip(run.bounds()).enumerate();
+        let joiners: Vec<_> = joiners
+            .map(|(n, (member, bound))| run.joiner(member, bound, refetches.get(n)))
+            .collect();
         let join_seconds = Spread::of(joiners.iter().filter_map(|joiner| joiner.seconds));
 
         let mut violations = run.violations();
@@ -68,10 +71,12 @@ impl Report {
             leaves: run.scenario.state.leaves(),
             flat_bytes: run.flat_bytes,
             reads_checked: run.findings().map(|findings| findings.reads_checked).sum(),
+            bound_ratio: Spread::of(joiners.iter().filter_map(|joiner| joiner.bound_ratio)),
             wire_ratio: Spread::of(joiners.iter().filter_map(|joiner| joiner.wire_ratio)),
             plain_copy: run.plain_copy(join_seconds.max),
             join_seconds,
-            serving_cpu_seconds: run.serving_cpu_seconds(),
+            serving_cpu_seconds: run.during_joins(|part| &part.serving_cpu),
+            serving_bytes_out: run.during_joins(|part| &part.serving_bytes_out),
             serving_max_lag_roots: run.lags().max().unwrap_or(0),
             serving_timely_share: run.timely_share(&root_delays),
             serving_root_seconds: Spread::of(root_delays.into_iter()),
@@ -79,10 +84,12 @@ impl Report {
             serving_peak_rss_bytes: run.peak_rss_bytes(Member::is_honest_peer),
             honest_peak_rss_bytes: run.peak_rss_bytes(Member::is_larkspur),
             peak_disk_ratio: run.peak_disk_ratio(),
+            relay_cpu_seconds: parts.iter().map(|part| part.relay_cpu_seconds).sum(),
             roots: run.chain.last().map_or(0, |entry| entry.number),
             run_seconds: run.seconds(run.end_ms()),
             machines: identity.machines,
             missing_machines,
+            sites: run.sites(),
             joiners,
             faults: run.faults(),
             peers: run.peers(),
@@ -161,7 +168,59 @@ impl<'a> Run<'a> {
         (from, ends.fold(from, u64::max))
     }
 
-    fn joiner(&self, member: &Member, refetch: Option<&Refetch>) -> Joiner {
+    /// Each joiner's `bound_seconds`.
+    fn bounds(&self) -> Vec<Option<f64>> {
+        let nodes = |among: fn(&Member) -> bool| -> Vec<_> {
+            self.topology.iter().filter(|it| among(it)).map(|it| self.for_bound(it)).collect()
+        };
+        bound::bounds(
+            self.flat_bytes as f64,
+            &nodes(Member::is_honest_peer),
+            &nodes(Member::is_joiner),
+        )
+    }
+
+    /// A node's links, and when they could carry anything.
+    fn for_bound(&self, member: &Member) -> bound::Node {
+        let moment = |at_ms: Option<u64>| at_ms.map_or(f64::INFINITY, |at_ms| self.seconds(at_ms));
+        let rate = |rate: Option<u64>| rate.map_or(f64::INFINITY, |rate| rate as f64);
+        let record = self.record(member);
+        let left = moment(record.and_then(|record| record.left_ms))..f64::INFINITY;
+        let strikes = self.parts.iter().flat_map(|part| &part.strikes).filter(|strike| {
+            strike.node == member.name
+                && (strike.action.kills() || matches!(strike.action, Action::Pause | Action::Cut))
+        });
+        let outages = strikes.map(|strike| moment(strike.struck_ms)..moment(strike.lifted_ms));
+        let (start, intake) = match &member.role {
+            Role::Joiner(group, _) => {
+                let site = member.site.and_then(|site| self.scenario.sites[site].downlink);
+                let least = [group.downlink, group.disk_rate, site].into_iter().flatten().min();
+                (moment(record.and_then(|record| record.started_ms)), least)
+            }
+            _ => (0.0, None),
+        };
+        bound::Node {
+            start,
+            outages: outages.chain([left]).collect(),
+            uplink: rate(member.shape().uplink),
+            intake: rate(intake.map(Rate::bytes_per_second)),
+        }
+    }
+
+    fn sites(&self) -> Vec<Site> {
+        let sites = self.scenario.sites.iter().enumerate().map(|(index, site)| {
+            let sum = |way: usize| self.parts.iter().map(|part| part.site_bytes[index][way]).sum();
+            Site { name: site.name.clone(), bytes_in: sum(0), bytes_out: sum(1) }
+        });
+        sites.collect()
+    }
+
+    fn joiner(
+        &self,
+        member: &Member,
+        bound_seconds: Option<f64>,
+        refetch: Option<&Refetch>,
+    ) -> Joiner {
         let record = self.record(member).cloned().unwrap_or_default();
         let (joined, seconds) = (record.joined.as_ref(), record.join_seconds());
         let wire_seconds = match &member.role {
@@ -180,6 +239,8 @@ impl<'a> Run<'a> {
             audited: record.audit.as_ref().is_some_and(|audit| self.flaw(audit).is_none()),
             started: record.started_ms.map(|started_ms| self.seconds(started_ms)),
             seconds,
+            bound_seconds,
+            bound_ratio: seconds.zip(bound_seconds).map(|(seconds, bound)| seconds / bound),
             wire_seconds,
             wire_ratio: seconds.zip(wire_seconds).map(|(seconds, wire)| seconds / wire),
             max_lag_roots: self.following(member).max_lag_roots(self.chain),
@@ -301,7 +362,15 @@ impl<'a> Run<'a> {
             .chain(joiners)
             .chain(unready)
             .chain(self.lost_peers())
+            .chain(self.missing_roots())
             .collect()
+    }
+
+    fn missing_roots(&self) -> Option<String> {
+        let part = self.parts.iter().find(|part| part.machine == 0)?;
+        let (interval_ms, time) =
+            (self.root_interval_seconds() * 1e3, (self.clock_ms, part.watched_until_ms));
+        load::shortfall(self.chain, interval_ms, time, part.strikes.iter())
     }
 
     /// The honest peers that never came back from a fault, although the chain went on.
@@ -371,11 +440,15 @@ impl<'a> Run<'a> {
         ratios.reduce(f64::max)
     }
 
-    /// The samples just outside the joins are taken, so this errs against the node.
-    fn serving_cpu_seconds(&self) -> f64 {
+    /// By how much a count grew on all machines while the joins ran. The samples just outside them
+    /// are taken, so this errs against the node.
+    fn during_joins<T: Copy + Sub<Output = T> + Sum>(
+        &self,
+        count: fn(&Part) -> &Vec<(u64, T)>,
+    ) -> T {
         let (from_ms, until_ms) = self.joins_ms();
         let spent = self.parts.iter().filter_map(|part| {
-            let samples = &part.serving_cpu;
+            let samples = count(part);
             let before = samples.iter().rfind(|(at_ms, _)| *at_ms <= from_ms).or(samples.first())?;
             let after = samples.iter().find(|(at_ms, _)| *at_ms >= until_ms).or(samples.last())?;
             Some(after.1 - before.1)
@@ -390,18 +463,18 @@ impl<'a> Run<'a> {
         seen.map(|(number, at_ms)| lag(self.chain, *number, *at_ms))
     }
 
-    /// For each honest peer and each root that was made during the joins, the seconds until the peer
+    /// For each honest peer and each root that was made during the run, the seconds until the peer
     /// was seen to have it. A peer is watched until a fault touches it.
     fn root_delays(&self) -> Vec<f64> {
-        let (from_ms, until_ms) = self.joins_ms();
         let made = self.chain.iter().skip(1);
-        let made = made.filter(|entry| (from_ms..until_ms).contains(&entry.timestamp_ms));
+        let made = made.filter(|entry| entry.timestamp_ms >= self.clock_ms);
         let (strikes, mut delays) = (self.strikes(), Vec::new());
         for peer in self.topology.iter().filter(|member| member.is_honest_peer()) {
             let Some(record) = self.record(peer) else { continue };
             let part = self.parts.iter().find(|part| part.machine == peer.machine);
             let first_strike = strikes.iter().find(|(_, strike)| strike.node == peer.name);
-            let end_ms = first_strike.map(|(at_ms, _)| *at_ms).or(part.and_then(|it| it.saved_ms));
+            let end_ms =
+                first_strike.map(|(at_ms, _)| *at_ms).or(part.map(|it| it.watched_until_ms));
             for entry in made.clone() {
                 let seconds = |at_ms: u64| at_ms.saturating_sub(entry.timestamp_ms) as f64 / 1e3;
                 let waited = seconds(end_ms.unwrap_or(0));
@@ -455,7 +528,10 @@ impl<'a> Run<'a> {
     }
 
     fn peers(&self) -> Vec<Peer> {
-        let peers = self.topology.iter().filter(|member| matches!(member.role, Role::Peer(_)));
+        let peers = self
+            .topology
+            .iter()
+            .filter(|member| matches!(member.role, Role::Peer(_) | Role::BadJoiner(..)));
         let peers = peers.filter_map(|member| {
             let record = self.record(member)?;
             Some(Peer {

@@ -4,8 +4,10 @@
 //! thousand. A run is `ok` only on evidence: a part that is missing, or a joiner that was not
 //! audited, fails it. `docs/testing/lab.md` describes each field.
 
+mod bound;
 pub(crate) mod following;
 mod html;
+mod load;
 mod merge;
 mod part;
 mod plot;
@@ -38,9 +40,11 @@ pub(crate) struct Report {
     flat_bytes: u64,
     reads_checked: u64,
     join_seconds: Spread,
+    bound_ratio: Spread,
     wire_ratio: Spread,
     plain_copy: Option<CopyFigures>,
     serving_cpu_seconds: f64,
+    serving_bytes_out: u64,
     serving_max_lag_roots: u64,
     serving_timely_share: Option<f64>,
     serving_root_seconds: Spread,
@@ -48,10 +52,12 @@ pub(crate) struct Report {
     serving_peak_rss_bytes: u64,
     honest_peak_rss_bytes: u64,
     peak_disk_ratio: Option<f64>,
+    relay_cpu_seconds: f64,
     roots: u64,
     run_seconds: f64,
     machines: usize,
     missing_machines: Vec<usize>,
+    sites: Vec<Site>,
     joiners: Vec<Joiner>,
     faults: Vec<Fault>,
     peers: Vec<Peer>,
@@ -90,6 +96,14 @@ struct CopyFigures {
     ratio: Option<f64>,
 }
 
+/// What crossed a site's link.
+#[derive(Debug, Serialize)]
+struct Site {
+    name: String,
+    bytes_in: u64,
+    bytes_out: u64,
+}
+
 #[derive(Debug, Serialize)]
 struct Joiner {
     name: String,
@@ -100,6 +114,8 @@ struct Joiner {
     audited: bool,
     started: Option<f64>,
     seconds: Option<f64>,
+    bound_seconds: Option<f64>,
+    bound_ratio: Option<f64>,
     wire_seconds: Option<f64>,
     wire_ratio: Option<f64>,
     max_lag_roots: u64,

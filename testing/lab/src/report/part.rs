@@ -51,6 +51,8 @@ pub(crate) struct Part {
     pub(crate) clock_ms: u64,
     /// How far this account goes.
     pub(crate) saved_ms: Option<u64>,
+    /// When the nodes were last looked at. The audits come after that.
+    pub(crate) watched_until_ms: u64,
     pub(crate) finished: bool,
     pub(crate) first_state: Option<FirstState>,
     pub(crate) plain_copy: Option<PlainCopy>,
@@ -59,6 +61,11 @@ pub(crate) struct Part {
     pub(crate) strikes: Vec<InjectedFault>,
     /// The honest peers' processor seconds so far, over time.
     pub(crate) serving_cpu: Vec<(u64, f64)>,
+    /// The bytes that they have sent so far, over time.
+    pub(crate) serving_bytes_out: Vec<(u64, u64)>,
+    /// The bytes that have entered and left each site, if it is on this machine.
+    pub(crate) site_bytes: Vec<[u64; 2]>,
+    pub(crate) relay_cpu_seconds: f64,
     /// The size of the largest data folder of an honest node, over time.
     pub(crate) largest_folder: Vec<(u64, u64)>,
     /// For each block, the last time that an honest peer which no fault had touched was still
@@ -77,10 +84,12 @@ pub(crate) struct Part {
 impl Part {
     pub(crate) fn new(run: Identity, machine: usize) -> Self {
         Self {
+            site_bytes: vec![[0; 2]; run.scenario.sites.len()],
             run,
             machine,
             clock_ms: 0,
             saved_ms: None,
+            watched_until_ms: 0,
             finished: false,
             first_state: None,
             plain_copy: None,
@@ -88,6 +97,8 @@ impl Part {
             schedule: Schedule::default(),
             strikes: Vec::new(),
             serving_cpu: Vec::new(),
+            serving_bytes_out: Vec::new(),
+            relay_cpu_seconds: 0.0,
             largest_folder: Vec::new(),
             last_seen_at: BTreeMap::new(),
             peer_was_ready: Vec::new(),
@@ -138,6 +149,8 @@ pub(crate) struct Record {
     pub(crate) starts: u32,
     pub(crate) figures: Figures,
     pub(crate) joined: Option<Joined>,
+    /// When a joiner that does not stay was stopped.
+    pub(crate) left_ms: Option<u64>,
     pub(crate) audit: Option<Audit>,
     /// The audits of those of its backups that must verify.
     pub(crate) backups: Vec<Audit>,
@@ -242,6 +255,8 @@ pub(crate) struct InjectedFault {
     pub(crate) fault: Option<usize>,
     pub(crate) node: String,
     pub(crate) action: Action,
+    /// For a partition, the places of the nodes that it still reaches.
+    pub(crate) side: Vec<usize>,
     /// None while it waits its turn.
     pub(crate) struck_ms: Option<u64>,
     pub(crate) lifted_ms: Option<u64>,
@@ -251,7 +266,15 @@ pub(crate) struct InjectedFault {
 
 impl InjectedFault {
     pub(crate) fn new(fault: Option<usize>, node: String, action: Action) -> Self {
-        Self { fault, node, action, struck_ms: None, lifted_ms: None, effect: None }
+        Self {
+            fault,
+            node,
+            action,
+            side: Vec::new(),
+            struck_ms: None,
+            lifted_ms: None,
+            effect: None,
+        }
     }
 
     pub(crate) fn is_in_force(&self) -> bool {

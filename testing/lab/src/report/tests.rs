@@ -23,6 +23,7 @@ fn parts() -> [Part; 2] {
     let mut parts = [0, 1].map(|machine| Part {
         clock_ms: CLOCK_MS,
         saved_ms: Some(CLOCK_MS + 20_000),
+        watched_until_ms: CLOCK_MS + 20_000,
         finished: true,
         ..Part::new(run.clone(), machine)
     });
@@ -36,6 +37,7 @@ fn parts() -> [Part; 2] {
     parts[0].chain = (0..10).map(entry).collect();
     parts[0].first_state = Some(FirstState { root: ROOT, leaves: 10, flat_bytes: 10_000_000 });
     parts[0].serving_cpu = (0..20).map(|n| (CLOCK_MS + n * 1_000, n as f64)).collect();
+    parts[0].serving_bytes_out = (0..20).map(|n| (CLOCK_MS + n * 1_000, 10 * n)).collect();
     parts[0].last_seen_at = [(1, CLOCK_MS + 3_900), (2, CLOCK_MS + 10_100)].into();
     let (read, figures) = ("a read".into(), Figures::default());
     parts[1].nodes = vec![Record {
@@ -69,13 +71,14 @@ fn figures_are_put_together_from_the_machines_that_saw_them() {
     assert!(report.ok, "{report}");
     assert_eq!(report.join_seconds.max, Some(12.0));
     assert_eq!(report.joiners[0].wire_seconds, Some(10.0));
+    assert_eq!((report.joiners[0].bound_seconds, report.serving_bytes_out), (Some(10.0), 120));
     assert_eq!(report.wire_ratio.p99, Some(1.2));
     assert_eq!((report.serving_cpu_seconds, report.serving_max_lag_roots), (12.0, 3));
 }
 
 #[test]
 fn a_root_is_late_until_it_is_seen_and_a_peer_counts_only_until_a_fault() {
-    // Roots 1 to 6 are made during the join, two seconds apart. The peer skips 2, and stays at 4.
+    // Roots 1 to 9 are made during the run, two seconds apart. The peer skips 2, and stays at 4.
     let delays = |struck_ms: Option<u64>| {
         let report = merged(|[serving, _]| {
             let seen = [(1, 2_500), (3, 6_500), (4, 9_000)].map(|(n, ms)| (n, CLOCK_MS + ms));
@@ -88,8 +91,39 @@ fn a_root_is_late_until_it_is_seen_and_a_peer_counts_only_until_a_fault() {
         });
         (report.serving_timely_share, report.serving_root_seconds.max)
     };
-    assert_eq!(delays(None), (Some(0.5), Some(10.0)));
+    assert_eq!(delays(None), (Some(3.0 / 8.0), Some(10.0)));
     assert_eq!(delays(Some(CLOCK_MS + 11_000)), (Some(0.75), Some(2.5)));
+}
+
+#[test]
+fn the_bound_leaves_out_the_time_for_which_a_joiner_was_down() {
+    let ratio = |action| {
+        let report = merged(|[_, joining]| joining.strikes = vec![strike("new-0", action, 3, 5)]);
+        report.bound_ratio.max.unwrap()
+    };
+    assert_eq!([Action::Kill, Action::Cut, Action::DiskFull].map(ratio), [1.0, 1.0, 1.2]);
+}
+
+fn strike(node: &str, action: Action, from: u64, until: u64) -> InjectedFault {
+    let [struck_ms, lifted_ms] = [from, until].map(|second| Some(CLOCK_MS + second * 1_000));
+    InjectedFault { struck_ms, lifted_ms, ..InjectedFault::new(None, node.into(), action) }
+}
+
+#[test]
+fn a_chain_that_made_under_95_percent_of_its_roots_fails_the_run_unless_a_fault_stopped_it() {
+    let is_ok = |made: u64, fault: Option<Action>| {
+        let report = merged(|[serving, _]| {
+            let first = serving.chain[0];
+            let entry = |number| Entry { number, timestamp_ms: CLOCK_MS + number * 2_000, ..first };
+            serving.chain = (0..=made).map(entry).collect();
+            serving.watched_until_ms = CLOCK_MS + 202_000;
+            serving.strikes = Vec::from_iter(fault.map(|action| strike("chain", action, 100, 202)));
+        });
+        report.ok
+    };
+    assert!(is_ok(95, None) && !is_ok(94, None));
+    assert!(is_ok(49, Some(Action::Pause)) && !is_ok(45, Some(Action::Pause)));
+    assert!(!is_ok(49, Some(Action::Cut)));
 }
 
 #[test]
@@ -195,7 +229,8 @@ fn a_joiner_that_is_unready_for_thirty_seconds_beside_a_ready_peer_fails_unless_
 fn an_honest_peer_that_never_comes_back_from_a_fault_fails_the_run_unless_the_chain_stopped() {
     let is_ok = |unsynced_since_ms, last_block_second: u64| {
         let report = merged(|[serving, _]| {
-            serving.chain[9].timestamp_ms = CLOCK_MS + last_block_second * 1_000;
+            let timestamp_ms = CLOCK_MS + last_block_second * 1_000;
+            serving.chain.push(Entry { number: 10, timestamp_ms, ..serving.chain[9] });
             let name = "good-0".into();
             serving.nodes = vec![Record { name, unsynced_since_ms, ..Record::default() }];
         });

@@ -13,11 +13,13 @@ use super::{Fault, Joiner, Report};
 const MAX_LINES: usize = 12;
 
 /// The headings of [`Joiner::cells`].
-pub(super) const HEADINGS: [&str; 12] = [
+pub(super) const HEADINGS: [&str; 14] = [
     "joiner",
     "seconds",
+    "bound",
+    "x bound",
     "wire",
-    "ratio",
+    "x wire",
     "pivots",
     "healing",
     "healed",
@@ -39,7 +41,7 @@ pub(crate) fn count(number: u64, noun: &str) -> String {
 }
 
 impl Joiner {
-    pub(super) fn cells(&self) -> [String; 12] {
+    pub(super) fn cells(&self) -> [String; 14] {
         let audit = if self.audited {
             "whole"
         } else if self.synced {
@@ -50,6 +52,8 @@ impl Joiner {
         [
             self.name.clone(),
             figure(self.seconds, 1),
+            figure(self.bound_seconds, 1),
+            figure(self.bound_ratio, 3),
             figure(self.wire_seconds, 1),
             figure(self.wire_ratio, 3),
             self.figures.pivots.to_string(),
@@ -101,6 +105,11 @@ impl Report {
         misbehaviours.collect()
     }
 
+    /// So many bytes, and how many copies of the state they are.
+    pub(super) fn copies(&self, bytes: u64) -> String {
+        format!("{} ({:.2} copies)", size(bytes), bytes as f64 / self.flat_bytes.max(1) as f64)
+    }
+
     /// The joiners, slowest first.
     pub(super) fn slowest(&self) -> Vec<&Joiner> {
         let mut joiners: Vec<_> = self.joiners.iter().collect();
@@ -121,10 +130,13 @@ impl Report {
         }
         if self.joiners.len() > 1 {
             let [p50, p99] = [self.join_seconds.p50, self.join_seconds.p99].map(|s| figure(s, 1));
-            let ratio = figure(self.wire_ratio.p99, 3);
+            let [median, most, wire] =
+                [self.bound_ratio.p50, self.bound_ratio.max, self.wire_ratio.p99]
+                    .map(|ratio| figure(ratio, 3));
             writeln!(
                 f,
-                "  all {}: p50 {p50} s, p99 {p99} s; wire ratio {ratio} at p99",
+                "  all {}: p50 {p50} s, p99 {p99} s; over the bound {median} at p50 and {most} at most; \
+                 wire ratio {wire} at p99",
                 self.joiners.len()
             )?;
         }
@@ -148,6 +160,9 @@ impl fmt::Display for Report {
             let (mbit, seconds) = (copy.bytes_per_second / 125e3, copy.flat_seconds);
             writeln!(f, "Plain copy: {mbit:.1} Mbit/s, or {seconds:.1} s for the state")?;
         }
+        for site in &self.sites {
+            writeln!(f, "Site {}: {} came in", site.name, self.copies(site.bytes_in))?;
+        }
         for fault in &self.faults {
             writeln!(f, "Fault {} on {}: {}", fault.action, fault.target, fault.outcome())?;
         }
@@ -160,6 +175,9 @@ impl fmt::Display for Report {
             f,
             "Honest peers: {cpu:.1} s of CPU, {memory} at most; their greatest lag in roots was {lag}"
         )?;
+        if self.serving_bytes_out > 0 {
+            writeln!(f, "  they sent {} during the joins", self.copies(self.serving_bytes_out))?;
+        }
         if let Some(timely) = self.serving_timely_share {
             let (timely, p99) = (100.0 * timely, figure(self.serving_root_seconds.p99, 2));
             writeln!(f, "  {timely:.2}% of roots reached them within an interval, 99% in {p99} s")?;

@@ -34,8 +34,8 @@ pub(super) fn audit(local_run: &mut LocalRun) -> Result<()> {
         if let Some(node) = waiting.pop_if(|_| running.len() < at_once) {
             let log = env.launcher.log(&node.member, "audit");
             folder::remove(&log).at("remove", &log)?;
-            let command = env.launcher.verify(&env.launcher.datadir(&node.member));
-            let process = Process::spawn(command, Some(&log), None);
+            let command = env.launcher.verify(&node.member, &env.launcher.datadir(&node.member));
+            let process = Process::spawn(command, Some(&log));
             running.push((node, process.trying("start an audit")?, log));
         }
         running.retain_mut(|(node, process, log)| {

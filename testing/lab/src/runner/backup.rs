@@ -39,7 +39,7 @@ impl Backup {
         let log = launcher.log(member, "backup");
         folder::remove(&dir)?;
         folder::remove(&log)?;
-        let process = Process::spawn(launcher.backup(member, &dir), Some(&log), None)?;
+        let process = Process::spawn(launcher.backup(member, &dir), Some(&log))?;
         Ok(Self { process, dir, log, is_made: false, must_verify })
     }
 
@@ -51,7 +51,11 @@ impl Backup {
     }
 
     /// Takes its next step if the last is done, and says how it ended once it has.
-    pub(super) fn advance(&mut self, launcher: &Launcher) -> io::Result<Option<Outcome>> {
+    pub(super) fn advance(
+        &mut self,
+        launcher: &Launcher,
+        member: &Member,
+    ) -> io::Result<Option<Outcome>> {
         let Some(status) = self.process.ended() else { return Ok(None) };
         if self.is_made {
             return Ok(Some(Outcome::Checked(audit::outcome(status, &self.log))));
@@ -66,7 +70,7 @@ impl Backup {
             return Ok(Some(Outcome::Checked(Audit::Failed(why))));
         }
         folder::remove(&self.log)?;
-        self.process = Process::spawn(launcher.verify(&self.dir), Some(&self.log), None)?;
+        self.process = Process::spawn(launcher.verify(member, &self.dir), Some(&self.log))?;
         Ok(None)
     }
 

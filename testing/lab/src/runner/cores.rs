@@ -52,7 +52,7 @@ fn claim(core: usize) -> Option<UnixDatagram> {
     UnixDatagram::bind_addr(&name).ok()
 }
 
-fn set_of<'a>(cores: impl IntoIterator<Item = &'a usize>) -> CpuSet {
+pub(super) fn set_of<'a>(cores: impl IntoIterator<Item = &'a usize>) -> CpuSet {
     let mut set = CpuSet::new();
     cores.into_iter().for_each(|core| set.set(*core));
     set

@@ -9,6 +9,9 @@ use alloy_primitives::{hex, keccak256};
 use larkspur_state::{self, FirstState};
 
 use super::folder::{self, Cleanup};
+use super::local_run::Interrupt;
+use super::program::Program;
+use super::transfer::transfer;
 use super::view::Generation;
 use super::{Context, Result};
 use crate::scenario::Scenario;
@@ -40,20 +43,52 @@ impl CacheEntry {
         serde_json::from_slice(&fs::read(self.cache.join(&self.name).join("base.json")).ok()?).ok()
     }
 
-    /// Generates the state unless it is there. Of several labs, one does and the others wait.
-    pub(super) fn fill(&self) -> Result<()> {
+    /// Of several labs, one works on the entry and the others wait.
+    fn lock(&self) -> Result<File> {
         fs::create_dir_all(&self.cache).at("make", &self.cache)?;
         let path = self.cache.join(format!("{}.lock", self.name));
         let lock = File::create(&path).at("make", &path)?;
         lock.lock().at("lock", &path)?;
+        Ok(lock)
+    }
+
+    /// An empty folder to work in, which is removed with the cleanup.
+    fn draft(&self, lock: &File) -> Result<(PathBuf, Cleanup)> {
+        let draft = self.cache.join(format!("{}.draft", self.name));
+        folder::remove(&draft).at("remove", &draft)?;
+        let cleanup = Cleanup::hire(std::slice::from_ref(&draft), None, lock)?;
+        fs::create_dir_all(&draft).at("make", &draft)?;
+        Ok((draft, cleanup))
+    }
+
+    /// The folder of the store as the build `other` writes it, which is made if it is not there.
+    /// The state must have been generated.
+    pub(super) fn store_of(
+        &self,
+        other: &Program,
+        own: &Program,
+        signal: &Interrupt,
+    ) -> Result<PathBuf> {
+        let hash = keccak256(fs::read(&other.path).at("read", &other.path)?);
+        let store = self.store().with_file_name(format!("state-{}", hex::encode(&hash[..8])));
+        let lock = self.lock()?;
+        if !store.exists() {
+            eprintln!("{} fetches the first state", other.path.display());
+            let (draft, _cleanup) = self.draft(&lock)?;
+            let network = crate::chain::network(&self.scenario);
+            let made = transfer([&own.path, &other.path], &self.store(), network, &draft, signal)?;
+            fs::rename(made.state(), &store).at("make", &store)?;
+        }
+        Ok(store)
+    }
+
+    /// Generates the state unless it is there.
+    pub(super) fn fill(&self) -> Result<()> {
+        let lock = self.lock()?;
         if self.first_state().is_some() {
             return Ok(());
         }
-        let draft = self.cache.join(format!("{}.draft", self.name));
-        folder::remove(&draft).at("remove", &draft)?;
-        let _janitor = Cleanup::hire(std::slice::from_ref(&draft), None, &lock)?;
-        fs::create_dir_all(&draft).at("make", &draft)?;
-
+        let (draft, _cleanup) = self.draft(&lock)?;
         let progress = Generation::start(self.scenario.state.leaves());
         let first_state = self.scenario.generate(&draft.join("state"), &|done| progress.show(done));
         let first_state = first_state.trying("generate the state")?;

@@ -1,6 +1,7 @@
 //! The command line of each kind of process, and the files that those name.
 
-use std::ffi::OsStr;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -12,6 +13,7 @@ use larkspur_net::Contact;
 
 use super::Result;
 use super::folder::{Folder, publish};
+use super::program::{Program, Programs};
 use super::topology::{Member, Role};
 use crate::link::Addresses;
 use crate::peer::Identity;
@@ -31,18 +33,29 @@ const SPARE_SLOTS: u32 = 80;
 /// Knows how each member of the topology is started.
 pub(super) struct Launcher {
     pub(super) lab: PathBuf,
-    pub(super) larkspur: PathBuf,
+    pub(super) programs: Programs,
     pub(super) addresses: Addresses,
     pub(super) scenario: Scenario,
     pub(super) folder: Folder,
     /// The store that holds the first state.
     pub(super) first_state: PathBuf,
+    /// The same state as each other build wrote it, by what the scenario calls that.
+    pub(super) first_states: BTreeMap<PathBuf, PathBuf>,
     pub(super) log_requests: bool,
 }
 
 impl Launcher {
     pub(super) fn datadir(&self, member: &Member) -> PathBuf {
         self.folder.own("nodes").join(&member.name)
+    }
+
+    /// The store that the member begins with, if it begins with one.
+    pub(super) fn first_state_of(&self, member: &Member) -> &Path {
+        member.program().map_or(&self.first_state, |name| &self.first_states[name])
+    }
+
+    pub(super) fn program(&self, member: &Member) -> &Program {
+        self.programs.get(member.program())
     }
 
     /// One of the member's logs.
@@ -93,8 +106,9 @@ impl Launcher {
 
     /// The network file. Its bootnodes are honest and bad peers by turns.
     pub(super) fn network(&self, topology: &[Member]) -> Network {
-        let mut honest = topology.iter().filter(|member| member.is_honest_peer());
-        let mut bad = topology.iter().filter(|member| member.is_bad_peer());
+        let reachable = topology.iter().filter(|member| member.is_reachable());
+        let mut honest = reachable.clone().filter(|member| member.is_honest_peer());
+        let mut bad = reachable.filter(|member| member.is_bad_peer());
         let usual = BOOTNODES + topology.len() / NODES_PER_BOOTNODE;
         let count = self.scenario.bootnodes.map_or(usual, |count| count as usize);
         let turns = (0..count).flat_map(|_| [honest.next(), bad.next()]).flatten();
@@ -109,9 +123,10 @@ impl Launcher {
             publish(&self.folder.own(name), &lines.collect::<String>())
         };
         write("honest", Member::is_honest_peer, Self::enode)?;
-        write("bad", |member| member.is_bad_peer() && member.has_process(), Self::enode)?;
-        write("joiners", Member::is_joiner, Self::enode)?;
-        write("allies", Member::is_bad_peer, Self::record)?;
+        write("sources", |it| it.is_honest_peer() && it.is_reachable(), Self::enode)?;
+        write("bad", |it| it.is_bad_peer() && it.has_process() && it.is_reachable(), Self::enode)?;
+        write("joiners", |it| it.is_joiner() && it.is_reachable(), Self::enode)?;
+        write("allies", |it| it.is_bad_peer() || it.is_bad_joiner(), Self::record)?;
         write("victims", Member::is_larkspur, Self::record)?;
         for player in topology.iter().filter(|member| member.is_sybil() && member.has_process()) {
             let played = topology.iter().filter(|member| member.played_by == player.place);
@@ -132,46 +147,54 @@ impl Launcher {
         // On a real address a node needs to be told neither that address nor how many slots to have.
         let is_on_its_own = self.addresses.is_direct() && member.is_larkspur();
         let advertise = (!is_on_its_own).then(|| self.addresses.door(member.place).to_string());
-        let mut line = match &member.role {
+        let line = match &member.role {
             Role::Chain => self.chain(),
             Role::Peer(group) if member.is_bad_peer() => self.bad_peer(member, group),
+            Role::BadJoiner(group, _) => self
+                .bad_node(member, group.behaviour)
+                .flag("--max-peers", group.max_peers.to_string())
+                .flag("--retained-roots", self.scenario.chain.retained_roots.to_string()),
             Role::Peer(group) => {
                 let line = self.node(member, self.scenario.node.checkpoint_bytes);
-                let line = if is_on_its_own {
+                if is_on_its_own {
                     line.maybe("--retained-roots", group.retained_roots.map(|n| n.to_string()))
                 } else {
                     self.serving(line, group)
-                };
-                line.words(&group.args)
+                }
             }
             Role::Joiner(group, _) => self
                 .node(member, self.scenario.checkpoint_bytes(group))
-                .flag("--max-peers", group.max_peers.to_string())
-                .words(&group.args),
+                .flag("--max-peers", group.max_peers.to_string()),
         };
-        line = line
+        let line = line
             .flag("--network", self.folder.own("network.toml"))
             .flag("--datadir", self.datadir(member))
             .flag("--listen", self.addresses.listen(member.place).to_string())
             .maybe("--advertise", advertise);
-        line.0
+        match &member.role {
+            Role::Peer(group) if member.is_honest_peer() => {
+                line.run(self.program(member), &group.args)
+            }
+            Role::Joiner(group, _) => line.run(self.program(member), &group.args),
+            _ => line.command(&self.lab),
+        }
     }
 
-    /// The command that audits a data folder.
-    pub(super) fn verify(&self, datadir: &Path) -> Command {
-        Line::new(&self.larkspur, "verify").flag("--datadir", datadir).0
+    /// The command that audits a data folder that `member` wrote.
+    pub(super) fn verify(&self, member: &Member, datadir: &Path) -> Command {
+        Line::new("verify").flag("--datadir", datadir).command(&self.program(member).path)
     }
 
     pub(super) fn backup(&self, member: &Member, to: &Path) -> Command {
-        Line::new(&self.larkspur, "backup")
+        Line::new("backup")
             .flag("--datadir", self.datadir(member))
             .flag("--to", to)
-            .0
+            .command(&self.program(member).path)
     }
 
     fn node(&self, member: &Member, checkpoint_bytes: Option<u64>) -> Line {
         let settings = &self.scenario.node;
-        Line::new(&self.larkspur, "run")
+        Line::new("run")
             .flag("--http", self.addresses.http(member.place).to_string())
             .maybe("--checkpoint-bytes", checkpoint_bytes.map(|bytes| format!("{bytes}B")))
             .maybe("--checkpoint-interval", settings.checkpoint_interval.map(time))
@@ -181,28 +204,33 @@ impl Launcher {
 
     fn bad_peer(&self, member: &Member, group: &Peers) -> Line {
         let of_gang = |it| (group.behaviour == Behaviour::Gang).then(|| self.gang_file(group, it));
-        self.serving(Line::new(&self.lab, "peer"), group)
-            .flag("--scenario", self.folder.scenario())
-            .flag("--behaviour", group.behaviour.to_string())
+        self.serving(self.bad_node(member, group.behaviour), group)
             .flag("--turns-after-ms", group.turns_after.as_millis().to_string())
-            .flag("--first-state", &self.first_state)
-            .flag("--allies", self.folder.own("allies"))
-            .flag("--honest", self.folder.own("honest"))
-            .flag("--victims", self.folder.own("victims"))
             .maybe("--identities", member.is_sybil().then(|| self.identities(member)))
             .maybe("--members", of_gang("members"))
             .maybe("--strategy", of_gang("strategy"))
+    }
+
+    fn bad_node(&self, member: &Member, behaviour: Behaviour) -> Line {
+        Line::new("peer")
+            .flag("--scenario", self.folder.scenario())
+            .flag("--behaviour", behaviour.to_string())
+            .flag("--first-state", &self.first_state)
+            .flag("--allies", self.folder.own("allies"))
+            .flag("--honest", self.folder.own("honest"))
+            .flag("--sources", self.folder.own("sources"))
+            .flag("--victims", self.folder.own("victims"))
             .flag("--tally", self.tally(member))
             .flag("--progress", self.progress())
             .maybe("--request-log", self.request_log(member))
     }
 
     fn chain(&self) -> Line {
-        Line::new(&self.lab, "chain")
+        Line::new("chain")
             .flag("--scenario", self.folder.scenario())
             .flag("--log", self.chain_log())
             .flag("--first-state", &self.first_state)
-            .flag("--honest", self.folder.own("honest"))
+            .flag("--honest", self.folder.own("sources"))
             .flag("--bad", self.folder.own("bad"))
             .flag("--joiners", self.folder.own("joiners"))
     }
@@ -234,23 +262,44 @@ fn time(time: Duration) -> String {
 }
 
 /// A command line in the making.
-struct Line(Command);
+struct Line {
+    subcommand: &'static str,
+    flags: Vec<(&'static str, OsString)>,
+}
 
 impl Line {
-    fn new(program: impl AsRef<OsStr>, subcommand: &str) -> Self {
-        Self(Command::new(program)).words(&[subcommand])
+    fn new(subcommand: &'static str) -> Self {
+        Self { subcommand, flags: Vec::new() }
     }
 
-    fn words(mut self, words: &[impl AsRef<OsStr>]) -> Self {
-        self.0.args(words);
+    fn flag(mut self, flag: &'static str, value: impl AsRef<OsStr>) -> Self {
+        self.flags.push((flag, value.as_ref().into()));
         self
     }
 
-    fn flag(self, flag: &str, value: impl AsRef<OsStr>) -> Self {
-        self.words(&[flag.as_ref(), value.as_ref()])
+    fn maybe(self, flag: &'static str, value: Option<impl AsRef<OsStr>>) -> Self {
+        match value {
+            Some(value) => self.flag(flag, value),
+            None => self,
+        }
     }
 
-    fn maybe(self, flag: &str, value: Option<impl AsRef<OsStr>>) -> Self {
-        value.into_iter().fold(self, |line, value| line.flag(flag, value))
+    fn command(self, program: &Path) -> Command {
+        let mut command = Command::new(program);
+        command.arg(self.subcommand);
+        for (flag, value) in self.flags {
+            command.arg(flag).arg(value);
+        }
+        command
+    }
+
+    /// The command of a real node. It gets the scenario's `args`, and those of the lab's flags that
+    /// it knows and that `args` does not set.
+    fn run(mut self, program: &Program, args: &[String]) -> Command {
+        let is_set = |flag| args.iter().any(|arg| arg.split('=').next() == Some(flag));
+        self.flags.retain(|(flag, _)| program.knows(flag) && !is_set(*flag));
+        let mut command = self.command(&program.path);
+        command.args(args);
+        command
     }
 }

@@ -1,7 +1,7 @@
 //! Sets up this machine's share of a run: its folder, first state, links and nodes. None is started
 //! yet.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -22,14 +22,16 @@ use super::folder::{Folder, publish, publish_durably};
 use super::launch::{self, Launcher};
 use super::node::{Node, NodeEnv};
 use super::process::Process;
+use super::program::Programs;
+use super::relays::Relays;
 use super::topology::{Member, Role, topology};
 use super::view::View;
 use super::{Context, Error, Fleet, Result, Setting, now_ms};
 use crate::chain;
 use crate::checker::{Checker, Target};
-use crate::link::{Addresses, Links, Machines, Shape};
+use crate::link::{Addresses, Layout, Links, Machines, Shape, SiteLink};
 use crate::report::{Identity, Part};
-use crate::scenario::{Addressing, Scenario};
+use crate::scenario::{Addressing, Rate, Scenario, Site};
 
 /// How often the lab looks at its nodes and faults. This is the error of a fault's time.
 const TICK: Duration = Duration::from_millis(10);
@@ -46,6 +48,7 @@ pub(super) enum Joiners {
 /// This machine's share of a run. The fields are dropped in order: processes first, files last.
 pub(super) struct LocalRun {
     pub(super) nodes: Vec<Node>,
+    pub(super) relays: Relays,
     pub(super) topology: Vec<Member>,
     pub(super) part: Part,
     pub(super) view: View,
@@ -93,7 +96,7 @@ impl LocalRun {
         let machines = Machines { tunnels, here: fleet.map_or(0, |fleet| fleet.index) };
         let mut topology = topology(&scenario, run.machines, run.joiner_machines);
         let lab = std::env::current_exe().trying("find the lab's own program")?;
-        let larkspur = setting.larkspur(&lab)?;
+        let programs = Programs::find(setting, &lab, &scenario)?;
         let signal = Interrupt::install()?;
 
         let folder = Folder::take(setting, fleet.is_some())?;
@@ -116,6 +119,12 @@ impl LocalRun {
         if local.iter().any(|member| member.has_first_state()) {
             part.first_state = Some(generate(&cache_entry, &cache, &lab, &folder, &signal)?);
         }
+        let mut first_states = BTreeMap::new();
+        let holders = local.iter().filter(|member| member.has_first_state());
+        for name in holders.filter_map(|member| member.program()).collect::<BTreeSet<_>>() {
+            let store = cache_entry.store_of(programs.get(Some(name)), &programs.own, &signal)?;
+            first_states.insert(name.into(), store);
+        }
         let estimate = || Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
         let flat_bytes =
             part.first_state.as_ref().map_or_else(estimate, |first_state| first_state.flat_bytes);
@@ -127,9 +136,18 @@ impl LocalRun {
             || joiners == Joiners::Started
                 && scenario.faults.iter().any(|f| aimed_at_joiners(&f.target));
         let first_state = cache_entry.store();
-        let launcher =
-            Launcher { lab, larkspur, addresses, scenario, folder, first_state, log_requests };
+        let launcher = Launcher {
+            lab,
+            programs,
+            addresses,
+            scenario,
+            folder,
+            first_state,
+            first_states,
+            log_requests,
+        };
         launcher.write_lists(&topology)?;
+        let relays = Relays::start(&links, &launcher, &signal)?;
         let checker = Arc::new(start_checker(&launcher, &local)?);
         let count = |who: fn(&Member) -> bool| local.iter().filter(|member| who(member)).count();
         let (joiners, honest_peers) = (count(Member::is_joiner), count(Member::is_honest_peer));
@@ -141,7 +159,7 @@ impl LocalRun {
         };
         let nodes = local.iter().map(node).collect::<Result<_>>()?;
         part.findings.push(env.checker.findings());
-        Ok(Self { nodes, topology, part, view: View::new(), flat_bytes, signal, env })
+        Ok(Self { nodes, relays, topology, part, view: View::new(), flat_bytes, signal, env })
     }
 
     pub(super) fn scenario(&self) -> &Scenario {
@@ -227,6 +245,11 @@ fn shapes(topology: &[Member]) -> Vec<Shape> {
     topology.iter().map(Member::shape).chain([Shape::default(), sink.unwrap_or_default()]).collect()
 }
 
+fn site_link(site: &Site) -> SiteLink {
+    let [uplink, downlink] = [site.uplink, site.downlink].map(|it| it.map(Rate::bytes_per_second));
+    SiteLink { uplink, downlink }
+}
+
 fn core_wants(local: &[&Member]) -> Vec<(usize, usize)> {
     let wants = local.iter().filter_map(|member| match &member.role {
         Role::Joiner(group, _) => Some((member.place, group.cores? as usize)),
@@ -246,7 +269,7 @@ fn generate(
     if cache_entry.first_state().is_none() {
         let mut command = Command::new(lab);
         command.arg("prepare").arg(folder.scenario()).arg("--cache").arg(cache);
-        let mut process = Process::spawn(command, None, None).trying("generate the state")?;
+        let mut process = Process::spawn(command, None).trying("generate the state")?;
         while process.ended().is_none() {
             signal.tick()?;
         }
@@ -274,7 +297,13 @@ fn open_links(
         } else {
             Addresses::new(token).with_public(topology.iter().map(|member| member.public))
         };
-        match Links::start(addresses.clone(), &shapes(topology), machines.clone()) {
+        let layout = Layout {
+            addresses: addresses.clone(),
+            shapes: shapes(topology),
+            sites: run.scenario.sites.iter().map(site_link).collect(),
+            machines: machines.clone(),
+        };
+        match Links::open(layout) {
             Err(error) if error.kind() == ErrorKind::AddrInUse && tries < ADDRESS_TRIES => {
                 tries += 1
             }

@@ -9,19 +9,25 @@
 
 mod audit;
 mod backup;
+pub mod child;
 mod copy;
 mod cores;
 mod first_state;
 mod folder;
+mod heads;
 mod launch;
 mod local_run;
 mod node;
 mod options;
 mod play;
 mod process;
+mod program;
+mod relays;
 pub(crate) mod schedule;
+mod startup;
 mod strikes;
 pub(crate) mod topology;
+mod transfer;
 mod view;
 mod watch;
 

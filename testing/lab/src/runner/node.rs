@@ -12,7 +12,9 @@ use larkspur_state::clone_store;
 use rustix::process::Signal;
 
 use super::backup::{Backup, Outcome};
+use super::child::Scheduling;
 use super::cores::Cores;
+use super::heads::Heads;
 use super::launch::Launcher;
 use super::process::Process;
 use super::topology::{Member, Role};
@@ -22,7 +24,7 @@ use crate::checker::{Checker, Client, Note};
 use crate::disk::{self, Disk};
 use crate::link::Links;
 use crate::report::following::{self, Standing};
-use crate::report::{Audit, Figures, Joined, Record, Sample};
+use crate::report::{Audit, Figures, InjectedFault, Joined, Record, Sample};
 use crate::scenario::{Action, Rate};
 
 /// A process that has not answered by now counts as up all the same, for a fault that waits its
@@ -30,6 +32,9 @@ use crate::scenario::{Action, Rate};
 const STARTUP_MS: u64 = 5_000;
 /// A node whose last status is older than this does not answer. It is long enough for a crowded machine.
 const SILENCE_MS: u64 = 15_000;
+/// More nodes than this have thousands of threads, which would starve the few that carry the links
+/// and make the roots. So they run at a lower priority.
+const CROWD_NODES: usize = 64;
 /// Enough of a log to show why its process ended.
 const LAST_LINES: usize = 4;
 
@@ -55,6 +60,8 @@ pub(super) struct Node {
     /// The share of its join that it last said was done.
     pub(super) done: f64,
     pub(super) running: Option<Running>,
+    /// The process of a joiner that does not stay, until that has stopped.
+    leaving: Option<Process>,
     pub(super) backup: Option<Backup>,
     disk: Option<Disk>,
     datadir: DataDir,
@@ -64,6 +71,7 @@ pub(super) struct Node {
 pub(super) struct Running {
     pub(super) process: Process,
     watch: Option<Watch>,
+    heads: Option<Heads>,
     since_ms: u64,
     /// The node's figures, and its link's count, when this life began.
     figures_before: Figures,
@@ -77,7 +85,7 @@ impl Node {
         let datadir = DataDir::from(env.launcher.datadir(member));
         lay_key(member, datadir.path()).at("make", datadir.path())?;
         if member.has_first_state() {
-            clone_store(&env.launcher.first_state, &datadir.state())
+            clone_store(env.launcher.first_state_of(member), &datadir.state())
                 .trying("link to the first state (are --cache and --dir on one file system?)")?;
         }
         let (name, joiner) = (member.name.clone(), member.is_joiner());
@@ -99,6 +107,7 @@ impl Node {
             lifted_ms: None,
             done: 0.0,
             running: None,
+            leaving: None,
             backup: None,
             disk,
             datadir,
@@ -107,7 +116,7 @@ impl Node {
 
     pub(super) fn start(&mut self, env: &NodeEnv) -> Result<()> {
         // A sybil's process is another member's, or its own that no fault has ended.
-        if !self.member.has_process() || self.running.is_some() {
+        if !self.member.has_process() || self.running.is_some() || self.record.left_ms.is_some() {
             return Ok(());
         }
         let Member { place, name, .. } = &self.member;
@@ -119,8 +128,11 @@ impl Node {
         let since_ms = now_ms();
         let link_bytes_before = (env.links.bytes_in(*place), env.links.bytes_out(*place));
         let cores = self.member.is_joiner().then(|| env.cores.of_joiner(*place));
+        let is_crowded = env.joiners + env.honest_peers > CROWD_NODES;
+        let yields = is_crowded && !matches!(self.member.role, Role::Chain);
         let log = env.launcher.log(&self.member, "log");
-        let process = Process::spawn(command, Some(&log), cores).trying(format!("start {name}"))?;
+        let process = Process::spawn_as(command, Some(&log), Scheduling { cores, yields })
+            .trying(format!("start {name}"))?;
 
         let awaited = if !self.member.is_joiner() || self.record.joined.is_some() {
             Awaited::Nothing
@@ -133,9 +145,11 @@ impl Node {
         let http = env.launcher.addresses.http(*place);
         let alike = if self.member.is_joiner() { env.joiners } else { env.honest_peers };
         let watch = self.member.is_larkspur().then(|| Watch::start(http, alike, awaited));
+        let heads =
+            (self.member.is_honest_peer() && env.checker.reads()).then(|| Heads::subscribe(http));
         let figures_before = self.record.figures;
         self.running =
-            Some(Running { process, watch, since_ms, figures_before, link_bytes_before });
+            Some(Running { process, watch, heads, since_ms, figures_before, link_bytes_before });
         self.record.started_ms.get_or_insert(since_ms);
         self.record.starts += 1;
         Ok(())
@@ -161,7 +175,7 @@ impl Node {
 
     /// Notes how a joiner that has arrived stands.
     pub(super) fn note_standing(&mut self, now_ms: u64) {
-        if self.record.joined.is_none() {
+        if self.record.joined.is_none() || self.record.left_ms.is_some() {
             return;
         }
         let (at_ms, standing) = match self
@@ -175,6 +189,20 @@ impl Node {
             None => (now_ms, Standing { is_ready: false, number: None }),
         };
         following::extend(&mut self.record.following, at_ms, standing);
+    }
+
+    /// Notes when an honest peer was first seen at each of its newest blocks.
+    pub(super) fn note_heads(&mut self) {
+        let heads = self.running.as_ref().and_then(|running| running.heads.as_ref());
+        let mut seen = heads.map(Heads::take).unwrap_or_default();
+        if let Some(Observation { number: Some(number), number_since_ms, .. }) = self.observation()
+        {
+            seen.entry(number).or_insert(number_since_ms);
+        }
+        for (number, at_ms) in seen {
+            let first_ms = self.record.first_seen_at.entry(number).or_insert(at_ms);
+            *first_ms = at_ms.min(*first_ms);
+        }
     }
 
     /// Brings its figures up to date.
@@ -236,11 +264,27 @@ impl Node {
             figures: self.record.figures,
             disk_bytes: self.disk_bytes(),
         });
+        if matches!(&self.member.role, Role::Joiner(group, _) if !group.stays) {
+            self.leave(env);
+        }
         true
+    }
+
+    /// Stops it for good, as its operator would. Its disk stays for the audit.
+    fn leave(&mut self, env: &NodeEnv) {
+        self.record.left_ms = Some(now_ms());
+        self.leaving = self.retire(env);
+        if let Some(process) = &mut self.leaving {
+            process.signal(Signal::TERM);
+        }
+        if let Some(backup) = &mut self.backup {
+            backup.interrupt();
+        }
     }
 
     /// What became of its process, if that has ended by itself.
     pub(super) fn crash(&mut self, env: &NodeEnv) -> Option<String> {
+        self.leaving.take_if(|process| process.ended().is_some());
         let status = self.running.as_mut()?.process.ended()?;
         self.running = None;
         self.tell(env, Note::Struck(Action::Kill));
@@ -263,7 +307,15 @@ impl Node {
     }
 
     /// Applies a fault. Returns what it destroyed, if anything.
-    pub(super) fn strike(&mut self, action: Action, env: &NodeEnv) -> io::Result<Option<String>> {
+    pub(super) fn strike(
+        &mut self,
+        fault: &InjectedFault,
+        env: &NodeEnv,
+    ) -> io::Result<Option<String>> {
+        let action = fault.action;
+        if action == Action::Partition {
+            env.links.partition(self.member.place, &fault.side);
+        }
         self.faults.push(action);
         if let Some(backup) = &mut self.backup {
             backup.interrupt();
@@ -292,6 +344,9 @@ impl Node {
         env: &NodeEnv,
     ) -> io::Result<Option<String>> {
         self.faults.retain(|other| *other != action);
+        if action == Action::Partition {
+            env.links.rejoin(self.member.place);
+        }
         if self.member.is_sybil() {
             return Ok(self.cut_sybil(env));
         }
@@ -314,7 +369,7 @@ impl Node {
     /// Goes on with its backup, and says what became of that once it has ended.
     pub(super) fn advance_backup(&mut self, env: &NodeEnv) -> io::Result<Option<&'static str>> {
         let Some(backup) = &mut self.backup else { return Ok(None) };
-        let Some(outcome) = backup.advance(&env.launcher)? else { return Ok(None) };
+        let Some(outcome) = backup.advance(&env.launcher, &self.member)? else { return Ok(None) };
         self.backup = None;
         let Outcome::Checked(audit) = outcome else {
             return Ok(Some("not checked, as the node was syncing or under another fault"));
@@ -337,9 +392,9 @@ impl Node {
         peaks[minute] = peaks[minute].max(running.process.rss_bytes());
     }
 
-    /// A sybil has no process or disk of its own, so any fault cuts its link while it lasts.
+    /// A sybil has no process or disk of its own, so any fault but a partition cuts its link.
     fn cut_sybil(&self, env: &NodeEnv) -> Option<String> {
-        let cut = !self.faults.is_empty();
+        let cut = self.faults.iter().any(|fault| *fault != Action::Partition);
         env.links.cut(self.member.place, cut);
         cut.then(|| "its link was cut".into())
     }
@@ -403,7 +458,7 @@ impl Node {
             self.record.disk_bytes = self.disk_bytes();
         }
         self.tell(env, Note::Struck(Action::Kill));
-        self.running.take().map(|running| running.process)
+        self.running.take().map(|running| running.process).or_else(|| self.leaving.take())
     }
 
     /// Writes down what the node's behaviour and its disk have done so far.

@@ -1,7 +1,7 @@
 //! What the lab's commands take.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::{Args, value_parser};
@@ -31,6 +31,16 @@ impl Source {
     pub(super) fn load(&self) -> Result<Scenario> {
         let scenario = Scenario::load(&self.scenario, self.scale)?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
+    }
+
+    /// A file that the scenario names: from the scenario's folder, or else from the current one.
+    pub(super) fn find(&self, name: &Path) -> Result<PathBuf, String> {
+        let places = [self.scenario.with_file_name("").join(name), name.into()];
+        let found =
+            places.iter().filter(|path| path.is_file()).find_map(|path| path.canonicalize().ok());
+        found.ok_or_else(|| {
+            format!("there is no {} beside the scenario or in the current folder", name.display())
+        })
     }
 
     pub(super) fn title(&self) -> String {
@@ -64,7 +74,7 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub(super) fn larkspur(&self, lab: &std::path::Path) -> Result<PathBuf> {
+    pub(super) fn larkspur(&self, lab: &Path) -> Result<PathBuf> {
         let path = self.larkspur.clone().unwrap_or_else(|| lab.with_file_name("larkspur"));
         path.canonicalize().ok().filter(|path| path.is_file()).ok_or_else(|| {
             let path = path.display();

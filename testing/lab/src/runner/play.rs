@@ -6,14 +6,13 @@ use std::time::Duration;
 use super::folder::publish;
 use super::local_run::LocalRun;
 use super::node::Node;
+use super::startup::await_nodes;
 use super::topology::{Role, wire_rate};
-use super::{Error, Result, audit, copy, now_ms, strikes};
+use super::{Result, audit, copy, now_ms, strikes};
 use crate::report::count;
 use crate::report::following;
 use crate::scenario::Expect;
 
-/// How long the peers get to come up, and again to follow the chain. Hundreds may share two cores.
-const STARTUP_MS: u64 = 180_000;
 /// On many machines, the time from the chain's start to the clock's: the first root crosses the
 /// network.
 const LEAD_MS: u64 = 3_000;
@@ -33,6 +32,10 @@ pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<
     local_run.part.clock_ms = clock_ms;
     local_run.publish()?;
     local_run.view.start_clock(clock_ms);
+    // What crossed a site's link before the clock, the plain copy above all, does not count.
+    for site in 0..local_run.part.site_bytes.len() {
+        local_run.env.links.take_site_bytes(site);
+    }
 
     let deadline_ms = clock_ms + local_run.scenario().timeout.as_millis() as u64;
     let mut rounds = Rounds::default();
@@ -54,6 +57,10 @@ pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<
         node.record.unsynced_since_ms = node.lifted_ms;
     }
     measure_folders(local_run);
+    local_run.part.relay_cpu_seconds = local_run.relays.cpu_seconds();
+    if let Some(complaints) = local_run.relays.complaints() {
+        local_run.part.failures.push(format!("the lab's relay lost connections: {complaints}"));
+    }
     local_run.view.clear();
     audit::audit(local_run)?;
     local_run.part.finished = true;
@@ -79,17 +86,15 @@ fn raise(local_run: &mut LocalRun, plain_copy: Duration) -> Result<u64> {
     copy::offer(local_run, plain_copy)?;
     copy::take(local_run, plain_copy);
     start_where(local_run, |node| matches!(node.member.role, Role::Peer(_)))?;
-    await_peers(local_run, "did not come up", |local_run, node| {
+    await_nodes(local_run, "come up", |local_run, node| {
         node.observation().is_some() || local_run.env.launcher.tally(&node.member).exists()
     })?;
     start_where(local_run, |node| matches!(node.member.role, Role::Chain))?;
-    await_peers(local_run, "does not follow the chain", |local_run, node| {
-        match node.member.role {
-            Role::Chain => local_run.chain().iter().any(|entry| entry.number > 0),
-            _ => {
-                !node.member.is_honest_peer()
-                    || node.observation().is_some_and(|observation| observation.synced())
-            }
+    await_nodes(local_run, "follow the chain", |local_run, node| match node.member.role {
+        Role::Chain => local_run.chain().iter().any(|entry| entry.number > 0),
+        _ => {
+            !node.member.is_honest_peer()
+                || node.observation().is_some_and(|observation| observation.synced())
         }
     })?;
     let peers = local_run.nodes.iter().filter(|node| matches!(node.member.role, Role::Peer(_)));
@@ -140,32 +145,6 @@ fn start_where(local_run: &mut LocalRun, due: impl Fn(&Node) -> bool) -> Result<
     if started && local_run.view.has_clock() { local_run.publish_nodes() } else { Ok(()) }
 }
 
-/// Waits until every running node is `ready`.
-fn await_peers(
-    local_run: &mut LocalRun,
-    or_else: &str,
-    ready: impl Fn(&LocalRun, &Node) -> bool,
-) -> Result<()> {
-    let deadline_ms = now_ms() + STARTUP_MS;
-    loop {
-        local_run.signal.tick()?;
-        if let Some(crash) = local_run.nodes.iter_mut().find_map(|node| node.crash(&local_run.env))
-        {
-            return Err(Error::NotUp(crash));
-        }
-        match local_run.nodes.iter().find(|node| node.running.is_some() && !ready(local_run, node))
-        {
-            None => return Ok(()),
-            Some(node) if now_ms() > deadline_ms => {
-                let reason =
-                    node.observation().map_or("no answer".into(), |observation| observation.reason);
-                return Err(Error::NotUp(format!("{} {or_else}: {reason}", node.member.name)));
-            }
-            Some(_) => {}
-        }
-    }
-}
-
 fn joiners(local_run: &LocalRun) -> impl Iterator<Item = &Node> {
     local_run.nodes.iter().filter(|node| node.member.is_joiner())
 }
@@ -173,8 +152,7 @@ fn joiners(local_run: &LocalRun) -> impl Iterator<Item = &Node> {
 fn start_joiners(local_run: &mut LocalRun) -> Result<()> {
     let elapsed = Duration::from_millis(now_ms().saturating_sub(local_run.part.clock_ms));
     start_where(local_run, |node| {
-        node.record.starts == 0
-            && matches!(node.member.role, Role::Joiner(_, start) if start <= elapsed)
+        node.record.starts == 0 && node.member.start().is_some_and(|start| start <= elapsed)
     })
 }
 
@@ -204,7 +182,10 @@ fn is_over(local_run: &LocalRun, deadline_ms: u64) -> bool {
 }
 
 fn has_crashed(node: &Node) -> bool {
-    node.record.starts > 0 && node.running.is_none() && !node.faults.iter().any(|f| f.kills())
+    node.record.starts > 0
+        && node.record.left_ms.is_none()
+        && node.running.is_none()
+        && !node.faults.iter().any(|f| f.kills())
 }
 
 /// Whether it should be synced, and has not been since its last fault.
@@ -229,11 +210,16 @@ impl Rounds {
         local_run.signal.tick()?;
         notice_crashes(local_run)?;
         strikes::advance_backups(local_run)?;
+        let mut has_one_left = false;
         for node in &mut local_run.nodes {
             if node.take_arrival(&local_run.env) {
                 local_run.view.arrived(&node.record);
+                has_one_left |= node.record.left_ms.is_some();
                 self.measure_ms = 0;
             }
+        }
+        if has_one_left {
+            local_run.publish_nodes()?;
         }
         let now_ms = now_ms();
         if now_ms >= self.measure_ms {
@@ -250,6 +236,7 @@ impl Rounds {
 }
 
 fn notice_crashes(local_run: &mut LocalRun) -> Result<()> {
+    local_run.relays.check()?;
     while let Some(crash) = local_run.nodes.iter_mut().find_map(|node| node.crash(&local_run.env)) {
         local_run.view.say(&crash);
         local_run.part.failures.push(crash);
@@ -271,7 +258,7 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
     let LocalRun { nodes, part, env, flat_bytes, .. } = local_run;
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
     let minute = now_ms.saturating_sub(part.clock_ms) / 60_000;
-    let mut peer_is_ready = false;
+    let (mut peer_is_ready, mut bytes_out) = (false, 0);
     for node in nodes.iter_mut().filter(|node| node.member.is_larkspur()) {
         node.measure(env);
         node.sample_memory(minute as usize);
@@ -283,19 +270,25 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
             continue;
         }
         cpu_seconds += node.record.figures.cpu_seconds;
+        bytes_out += node.record.figures.bytes_out;
         let untouched = !part.strikes.iter().any(|strike| strike.node == node.member.name);
         peer_is_ready |= untouched && node.is_ready(now_ms);
         if let Some(observation) = node.observation().filter(|_| untouched) {
             let last_ms =
                 part.last_seen_at.entry(observation.number.unwrap_or_default()).or_default();
             *last_ms = observation.at_ms.max(*last_ms);
-            if let Some(number) = observation.number {
-                node.record.first_seen_at.entry(number).or_insert(observation.number_since_ms);
-            }
+            node.note_heads();
         }
     }
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
     part.serving_cpu.push((now_ms, cpu_seconds));
+    part.serving_bytes_out.push((now_ms, bytes_out));
+    part.watched_until_ms = now_ms;
+    for (site, [bytes_in, bytes_out]) in part.site_bytes.iter_mut().enumerate() {
+        let [entered, left] = env.links.take_site_bytes(site);
+        *bytes_in += entered;
+        *bytes_out += left;
+    }
     if !progress.is_empty() {
         publish(&env.launcher.progress(), &serde_json::Value::Object(progress).to_string())?;
     }

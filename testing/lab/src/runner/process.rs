@@ -8,9 +8,9 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, getpid, getppid, kill_process};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::process::{Pid, Signal, kill_process};
 
+use super::child::{self, Scheduling};
 use crate::report::Figures;
 
 /// A thread stops when its system call returns, and the longest of those is a sync.
@@ -23,28 +23,22 @@ impl Process {
     /// Starts `command` with its output appended to `log`, or else on the lab's own.
     ///
     /// The kernel ties the child to the calling *thread*, so only the main thread may call this.
-    #[allow(unsafe_code)]
-    pub(super) fn spawn(
-        mut command: Command,
+    pub(super) fn spawn(command: Command, log: Option<&Path>) -> io::Result<Self> {
+        Self::spawn_as(command, log, Scheduling::default())
+    }
+
+    /// As [`Self::spawn`], on other cores or at another priority than the lab's.
+    pub(super) fn spawn_as(
+        command: Command,
         log: Option<&Path>,
-        cores: Option<CpuSet>,
+        scheduling: Scheduling,
     ) -> io::Result<Self> {
+        let mut command = child::wrap(&command, scheduling);
         if let Some(log) = log {
             let log = File::options().create(true).append(true).open(log)?;
             // In a group of its own, it does not get the terminal's Ctrl-C and die unexpectedly.
             command.stdout(log.try_clone()?).stderr(log).process_group(0);
         }
-        let lab = getpid();
-        let tie = move || {
-            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-            if getppid() != Some(lab) {
-                return Err(io::ErrorKind::NotFound.into());
-            }
-            Ok(cores.map_or(Ok(()), |cores| sched_setaffinity(None, &cores))?)
-        };
-        // SAFETY: between fork and exec, `tie` makes three system calls and neither allocates nor
-        // locks.
-        unsafe { command.pre_exec(tie) };
         command.stdin(Stdio::null()).spawn().map(Self)
     }
 

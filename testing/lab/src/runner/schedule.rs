@@ -37,6 +37,16 @@ pub(super) enum Due {
     },
 }
 
+impl Due {
+    /// The node that it strikes, if it is a strike of the fault with this `number`.
+    pub(super) fn victim_of(&self, number: usize) -> Option<usize> {
+        match *self {
+            Self::InjectedFault { fault, node } if fault == number => Some(node),
+            _ => None,
+        }
+    }
+}
+
 impl Schedule {
     /// What has become due by `now`. `progress` gives the share of the state that the furthest
     /// joiner among some nodes has received, or the furthest of all if there is none among them.

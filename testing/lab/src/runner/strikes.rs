@@ -11,8 +11,9 @@ use crate::scenario::Action;
 
 /// Strikes and lifts what is due. `estimate` is the joiners' progress, for a machine that has none.
 pub(super) fn advance(local_run: &mut LocalRun, estimate: f64) -> Result<()> {
-    for due in due(local_run, estimate) {
-        let (Due::Copy { fault, node } | Due::InjectedFault { fault, node }) = due;
+    let all = due(local_run, estimate);
+    for due in &all {
+        let (Due::Copy { fault, node } | Due::InjectedFault { fault, node }) = *due;
         let Some(node) = local_run.nodes.iter_mut().find(|here| here.member.place == node) else {
             continue;
         };
@@ -21,7 +22,11 @@ pub(super) fn advance(local_run: &mut LocalRun, estimate: f64) -> Result<()> {
             node.take_copy(fault, &local_run.env).trying(format!("copy the disk of {name}"))?;
         } else {
             let action = local_run.part.run.scenario.faults[fault].action;
-            local_run.part.strikes.push(InjectedFault::new(Some(fault), name, action));
+            let mut strike = InjectedFault::new(Some(fault), name, action);
+            if action == Action::Partition {
+                strike.side = all.iter().filter_map(|due| due.victim_of(fault)).collect();
+            }
+            local_run.part.strikes.push(strike);
         }
     }
     for number in 0..local_run.part.strikes.len() {
@@ -129,7 +134,7 @@ fn apply(local_run: &mut LocalRun, number: usize) -> Result<()> {
     if strike.action == Action::Backup {
         return node.begin_backup(number, &local_run.env).trying(&what);
     }
-    let effect = node.strike(strike.action, &local_run.env);
+    let effect = node.strike(strike, &local_run.env);
     strike.effect = effect.trying(&what)?;
     local_run.view.fault(&what, strike.effect.as_deref());
     if strike.action.kills() { local_run.publish_nodes() } else { Ok(()) }

@@ -1,6 +1,7 @@
 //! Who the nodes of a run are. Every machine works out the same list from the scenario.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::time::Duration;
 
 use alloy_primitives::keccak256;
@@ -17,8 +18,10 @@ const CHAIN_ALONE_FROM: usize = 10;
 #[derive(Clone, Debug)]
 pub(crate) enum Role {
     Peer(Peers),
-    /// With the time at which it starts.
+    /// An honest one, with the time at which it starts.
     Joiner(Joiners, Duration),
+    /// One that the lab plays, as it does a bad peer.
+    BadJoiner(Joiners, Duration),
     Chain,
 }
 
@@ -31,6 +34,8 @@ pub(crate) struct Member {
     pub(crate) role: Role,
     pub(crate) key: SecretKey,
     pub(crate) machine: usize,
+    /// Its site's place in the scenario.
+    pub(crate) site: Option<usize>,
     pub(crate) public: Public,
     /// The place of the member whose process plays it, which is its own unless it is a sybil.
     pub(crate) played_by: usize,
@@ -41,22 +46,49 @@ impl Member {
     pub(crate) fn group(&self) -> &str {
         match &self.role {
             Role::Peer(group) => &group.name,
-            Role::Joiner(group, _) => &group.name,
+            Role::Joiner(group, _) | Role::BadJoiner(group, _) => &group.name,
             Role::Chain => CHAIN,
         }
     }
 
-    /// A peer's behaviour, or else its role.
+    /// A peer's or a bad joiner's behaviour, or else its role.
     pub(crate) fn behaviour(&self) -> String {
         match &self.role {
             Role::Peer(group) => group.behaviour.to_string(),
+            Role::BadJoiner(group, _) => group.behaviour.to_string(),
             Role::Joiner(..) => "joiner".into(),
             Role::Chain => CHAIN.into(),
         }
     }
 
+    /// Whether it is an honest joiner.
     pub(crate) fn is_joiner(&self) -> bool {
         matches!(self.role, Role::Joiner(..))
+    }
+
+    pub(crate) fn is_bad_joiner(&self) -> bool {
+        matches!(self.role, Role::BadJoiner(..))
+    }
+
+    /// When it starts by the scenario's clock, unless it is up before that.
+    pub(crate) fn start(&self) -> Option<Duration> {
+        match self.role {
+            Role::Joiner(_, start) | Role::BadJoiner(_, start) => Some(start),
+            Role::Peer(_) | Role::Chain => None,
+        }
+    }
+
+    pub(crate) fn is_reachable(&self) -> bool {
+        !self.shape().is_behind_nat
+    }
+
+    /// Its `program`, as the scenario writes it.
+    pub(crate) fn program(&self) -> Option<&Path> {
+        match &self.role {
+            Role::Peer(group) => group.program.as_deref(),
+            Role::Joiner(group, _) => group.program.as_deref(),
+            Role::BadJoiner(..) | Role::Chain => None,
+        }
     }
 
     pub(crate) fn is_honest_peer(&self) -> bool {
@@ -89,13 +121,20 @@ impl Member {
 
     pub(crate) fn shape(&self) -> Shape {
         let rate = |rate: Option<Rate>| rate.map(Rate::bytes_per_second);
-        let open = Shape { machine: self.machine, ..Shape::default() };
-        match &self.role {
-            Role::Peer(group) => Shape { uplink: rate(group.uplink), rtt: group.rtt, ..open },
-            Role::Joiner(group, _) => {
-                Shape { uplink: rate(group.uplink), downlink: rate(group.downlink), ..open }
+        let (uplink, downlink, rtt, reachable) = match &self.role {
+            Role::Peer(group) => (group.uplink, group.downlink, group.rtt, group.reachable),
+            Role::Joiner(group, _) | Role::BadJoiner(group, _) => {
+                (group.uplink, group.downlink, Duration::ZERO, group.reachable)
             }
-            Role::Chain => open,
+            Role::Chain => (None, None, Duration::ZERO, true),
+        };
+        Shape {
+            uplink: rate(uplink),
+            downlink: rate(downlink),
+            rtt,
+            machine: self.machine,
+            site: self.site,
+            is_behind_nat: !reachable,
         }
     }
 }
@@ -113,7 +152,10 @@ pub(crate) fn topology(
         (0..group.count).map(move |n| (format!("{}-{n}", group.name), Role::Peer(group.clone())))
     });
     let joiners = scenario.joiners.iter().flat_map(|group| {
-        let role = |n| Role::Joiner(group.clone(), group.start_of(n));
+        let role = |n| match group.behaviour {
+            Behaviour::Honest => Role::Joiner(group.clone(), group.start_of(n)),
+            _ => Role::BadJoiner(group.clone(), group.start_of(n)),
+        };
         (0..group.count).map(move |n| (format!("{}-{n}", group.name), role(n)))
     });
     let joining = joiner_machines.unwrap_or(joiners.clone().count().min(machines / 2));
@@ -129,6 +171,7 @@ pub(crate) fn topology(
     let all = all.map(|(place, ((name, role), machine))| Member {
         place,
         key: key(scenario.seed, &name),
+        site: site_of(scenario, &role),
         name,
         role,
         machine,
@@ -136,12 +179,41 @@ pub(crate) fn topology(
         played_by: place,
     });
     let mut topology: Vec<_> = all.collect();
+    for site in 0..scenario.sites.len() {
+        gather(topology.iter_mut().filter(|member| member.site == Some(site)), scenario.addressing);
+    }
     let mut players = HashMap::new();
     for sybil in topology.iter_mut().filter(|member| member.is_sybil()) {
         let group_here = (sybil.group().to_owned(), sybil.machine);
         sybil.played_by = *players.entry(group_here).or_insert(sybil.place);
     }
     topology
+}
+
+fn site_of(scenario: &Scenario, role: &Role) -> Option<usize> {
+    let name = match role {
+        Role::Peer(group) => group.site.as_ref()?,
+        Role::Joiner(group, _) | Role::BadJoiner(group, _) => group.site.as_ref()?,
+        Role::Chain => return None,
+    };
+    scenario.sites.iter().position(|site| site.name == *name)
+}
+
+/// Moves the members of a site to the machine and the subnet of the first. Those that shared an
+/// address still do.
+fn gather<'a>(members: impl Iterator<Item = &'a mut Member>, addressing: Addressing) {
+    let (mut home, mut addresses) = (None, Vec::new());
+    for member in members {
+        let (first, machine) = *home.get_or_insert((member.place, member.machine));
+        member.machine = machine;
+        let nth = addresses.iter().position(|known| *known == member.public).unwrap_or_else(|| {
+            addresses.push(member.public);
+            addresses.len() - 1
+        });
+        if addressing == Addressing::Subnets {
+            member.public = Public::InSite { first, nth };
+        }
+    }
 }
 
 /// The public address of the node at `place`. A group's addresses are dealt to its nodes in turn.
@@ -184,7 +256,12 @@ pub(crate) fn wire_rate(scenario: &Scenario, group: &Joiners) -> Option<f64> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+
+    use larkspur_wire::Subnet;
+
     use super::*;
+    use crate::link::Addresses;
 
     fn scenario(nodes: &str) -> Scenario {
         Scenario::parse(&format!("state = {{ accounts = 10 }}\n{nodes}"), 1.0).unwrap()
@@ -215,6 +292,20 @@ mod tests {
                      joiners = [{ count = 1 }]";
         let public: Vec<_> = topology(&scenario(nodes), 1, None).iter().map(|m| m.public).collect();
         assert_eq!(public, [0, 1, 2, 3, 2, 3, 2, 7, 8].map(Public::Of));
+    }
+
+    #[test]
+    fn a_site_has_one_machine_and_a_subnet_that_nobody_else_is_in() {
+        let nodes = "sites = [{ name = 'dc' }]\njoiners = [{ count = 2, site = 'dc' }]\n\
+                     peers = [{}, { name = 'few', count = 2, addresses = 1, site = 'dc' }]";
+        let all = topology(&scenario(nodes), 4, None);
+        assert!(all[1..5].iter().all(|member| member.machine == all[1].machine));
+        let addresses = Addresses::new(rand::random()).with_public(all.iter().map(|m| m.public));
+        let ips = [0, 1, 2, 3, 4, 5].map(|place| addresses.public_ip(place));
+        let is_inside = ips.map(|ip| Subnet::of(ip) == Subnet::of(ips[1]));
+        assert_eq!(is_inside, [false, true, true, true, true, false]);
+        assert_eq!(ips[1], ips[2]);
+        assert_eq!(HashSet::from(ips).len(), 5);
     }
 
     #[test]

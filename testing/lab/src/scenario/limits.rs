@@ -9,12 +9,15 @@ use std::time::Duration;
 use larkspur_chain::MAX_VALIDATORS;
 
 use super::{
-    Action, Addressing, Behaviour, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State,
+    Action, Addressing, Behaviour, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, Site,
+    State,
 };
 use crate::link::Addresses;
 
 /// Leaves are numbered in 32 bits, and a quarter of the numbers is left for those that blocks add.
 const MAX_LEAVES: u32 = 3_000_000_000;
+
+const PLAYED_BY_THE_LAB: &str = "only an honest node has one: the lab itself plays the bad ones";
 
 fn require(holds: bool, key: &str, why: impl Into<String>) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::Key { key: key.into(), why: why.into() }) }
@@ -45,6 +48,15 @@ impl Scenario {
             not_zero(group.retained_roots, &format!("peers[{index}].retained_roots"))?;
             let fits = group.strategy.is_none() || group.behaviour == Behaviour::Gang;
             require(fits, &format!("peers[{index}].strategy"), "only a gang has a strategy")?;
+            let why = format!("only a joiner can be a {}", group.behaviour);
+            require(
+                !group.behaviour.is_of_bad_joiner(),
+                &format!("peers[{index}].behaviour"),
+                why,
+            )?;
+            let fits = group.program.is_none() || group.behaviour == Behaviour::Honest;
+            require(fits, &format!("peers[{index}].program"), PLAYED_BY_THE_LAB)?;
+            self.check_site_exists(group.site.as_deref(), &format!("peers[{index}].site"))?;
             let key = format!("peers[{index}].addresses");
             not_zero(group.addresses, &key)?;
             let sharers = group.addresses.map_or(1, |addresses| group.count.div_ceil(addresses));
@@ -55,13 +67,50 @@ impl Scenario {
             claim(&mut names, &group.name, &format!("joiners[{index}].name"))?;
             not_zero(Some(group.max_peers), &format!("joiners[{index}].max_peers"))?;
             not_zero(group.cores, &format!("joiners[{index}].cores"))?;
+            let is_honest = group.behaviour == Behaviour::Honest;
+            let why = "a joiner is honest, or a freeloader, boaster or poisoner";
+            let fits = is_honest || group.behaviour.is_of_bad_joiner();
+            require(fits, &format!("joiners[{index}].behaviour"), why)?;
+            let fits = group.program.is_none() || is_honest;
+            require(fits, &format!("joiners[{index}].program"), PLAYED_BY_THE_LAB)?;
+            self.check_site_exists(group.site.as_deref(), &format!("joiners[{index}].site"))?;
         }
+        let mut peers = self.peers.iter().filter(|group| group.count > 0).peekable();
+        let has_bootnode = peers.peek().is_none() || peers.any(|group| group.reachable);
+        require(
+            has_bootnode,
+            "peers[0].reachable",
+            "no peer can be dialled, so none is a bootnode",
+        )?;
+        self.check_sites()?;
         not_zero(self.bootnodes, "bootnodes")?;
         self.check_room()?;
         if self.addressing == Addressing::Direct {
             self.check_needs_no_relay()?;
         }
         self.faults.iter().enumerate().try_for_each(|(index, fault)| fault.check(index, &names))
+    }
+
+    fn check_site_exists(&self, name: Option<&str>, key: &str) -> Result<(), Error> {
+        let Some(name) = name else { return Ok(()) };
+        let exists = self.sites.iter().any(|site| site.name == name);
+        require(exists, key, format!("none of [[sites]] has the name {name:?}"))
+    }
+
+    fn check_sites(&self) -> Result<(), Error> {
+        let mut names = HashSet::new();
+        for (index, Site { name, .. }) in self.sites.iter().enumerate() {
+            let why = format!("{name:?} is taken");
+            require(names.insert(name), &format!("sites[{index}].name"), why)?;
+            let peers = self.peers.iter().filter(|group| group.site.as_ref() == Some(name));
+            let peers = peers.map(|group| group.addresses.unwrap_or(u32::MAX).min(group.count));
+            let joiners = self.joiners.iter().filter(|group| group.site.as_ref() == Some(name));
+            let addresses: u64 = peers.chain(joiners.map(|group| group.count)).map(u64::from).sum();
+            let room = Addresses::PER_SUBNET as u64;
+            let why = format!("its nodes have {addresses} addresses, and a subnet has {room}");
+            require(addresses <= room, &format!("sites[{index}]"), why)?;
+        }
+        Ok(())
     }
 
     /// Refuses what only the lab's links can do, which a direct run does not have.
@@ -74,15 +123,20 @@ impl Scenario {
             let is_sybil = matches!(group.behaviour, Behaviour::Sybil | Behaviour::Noisy);
             refuse(is_sybil, "peers", index, "behaviour")?;
             refuse(group.uplink.is_some(), "peers", index, "uplink")?;
+            refuse(group.downlink.is_some(), "peers", index, "downlink")?;
+            refuse(group.site.is_some(), "peers", index, "site")?;
+            refuse(!group.reachable, "peers", index, "reachable")?;
             refuse(!group.rtt.is_zero(), "peers", index, "rtt")?;
             refuse(group.addresses.is_some(), "peers", index, "addresses")?;
         }
         for (index, group) in self.joiners.iter().enumerate() {
             refuse(group.uplink.is_some(), "joiners", index, "uplink")?;
             refuse(group.downlink.is_some(), "joiners", index, "downlink")?;
+            refuse(group.site.is_some(), "joiners", index, "site")?;
+            refuse(!group.reachable, "joiners", index, "reachable")?;
         }
         for (index, fault) in self.faults.iter().enumerate() {
-            refuse(fault.action == Action::Cut, "faults", index, "do")?;
+            refuse(matches!(fault.action, Action::Cut | Action::Partition), "faults", index, "do")?;
         }
         Ok(())
     }
@@ -128,6 +182,14 @@ fn check_chain(chain: &Chain) -> Result<(), Error> {
     require(signers, "chain.validators", format!("must be from 1 to {MAX_VALIDATORS}"))?;
     not_zero(chain.handover_every, "chain.handover_every")?;
     not_zero(chain.reverse_every, "chain.reverse_every")?;
+    if let Some(burst) = chain.burst {
+        let ticks = burst.every >= Duration::from_millis(1);
+        require(ticks, "chain.burst.every", "must be at least 1ms")?;
+        require(burst.lasts <= burst.every, "chain.burst.for", "is longer than `every`")?;
+        not_negative(burst.factor, "chain.burst.factor")?;
+        let fits = burst.factor * f64::from(chain.changes_per_root) <= f64::from(MAX_LEAVES);
+        require(fits, "chain.burst.factor", "gives a block more changes than there can be leaves")?;
+    }
     not_negative(chain.hot_skew, "chain.hot_skew")?;
     not_negative(chain.wipes_per_root, "chain.wipes_per_root")?;
     share(chain.inserts, "chain.inserts")?;

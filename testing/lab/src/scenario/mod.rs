@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use larkspur_adversary::Behaviour;
 pub use larkspur_state::spec::{Chain, MAX_CODE_BYTES, State, Values};
 pub use moment::Moment;
-pub use nodes::{Action, CHAIN, Fault, Joiners, Node, Peers};
+pub use nodes::{Action, CHAIN, Fault, Joiners, Node, Peers, Site};
 pub use units::Rate;
 
 /// Why a scenario was refused.
@@ -68,6 +68,8 @@ pub struct Scenario {
     pub chain: Chain,
     /// Settings for every node.
     pub node: Node,
+    /// The places whose nodes share a link.
+    pub sites: Vec<Site>,
     /// The nodes that hold the state at the start.
     pub peers: Vec<Peers>,
     /// The nodes that join while the network runs.
@@ -89,6 +91,7 @@ impl Default for Scenario {
             state: State::default(),
             chain: Chain::default(),
             node: Node::default(),
+            sites: Vec::new(),
             peers: Vec::new(),
             joiners: Vec::new(),
             faults: Vec::new(),

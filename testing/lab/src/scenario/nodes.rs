@@ -1,6 +1,7 @@
 //! The nodes of a scenario, and what goes wrong with them.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use larkspur_adversary::gang::Strategy;
@@ -26,6 +27,18 @@ pub struct Node {
     pub fresh_intervals: Option<u32>,
 }
 
+/// Nodes that share one link to all others. Among themselves they have no limit and no delay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    /// What groups call it.
+    pub name: String,
+    /// How fast all its nodes together can receive from outside.
+    pub downlink: Option<Rate>,
+    /// How fast they can send there.
+    pub uplink: Option<Rate>,
+}
+
 /// A group of nodes that hold the state at the start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -41,6 +54,8 @@ pub struct Peers {
     pub turns_after: Duration,
     /// How fast each can send.
     pub uplink: Option<Rate>,
+    /// How fast each can receive.
+    pub downlink: Option<Rate>,
     /// The round trip to each.
     #[serde(with = "humantime_serde")]
     pub rtt: Duration,
@@ -48,6 +63,12 @@ pub struct Peers {
     pub retained_roots: Option<u32>,
     /// How many IP addresses the group shares, if fewer than one each.
     pub addresses: Option<u32>,
+    /// The name of the site that they are in, if any.
+    pub site: Option<String>,
+    /// Whether they can be dialled. Otherwise they are behind NAT.
+    pub reachable: bool,
+    /// The node's program, if not the lab's own build.
+    pub program: Option<PathBuf>,
     /// What a `gang` does, if not what the lab's gangs usually do.
     pub strategy: Option<Strategy>,
     /// More flags for `larkspur run`.
@@ -62,9 +83,13 @@ impl Default for Peers {
             behaviour: Behaviour::Honest,
             turns_after: Duration::ZERO,
             uplink: None,
+            downlink: None,
             rtt: Duration::ZERO,
             retained_roots: None,
             addresses: None,
+            site: None,
+            reachable: true,
+            program: None,
             strategy: None,
             args: Vec::new(),
         }
@@ -79,6 +104,8 @@ pub struct Joiners {
     pub name: String,
     /// How many nodes it has.
     pub count: u32,
+    /// What they do. Only honest ones are timed and audited.
+    pub behaviour: Behaviour,
     /// When the first starts.
     #[serde(with = "humantime_serde")]
     pub start: Duration,
@@ -97,6 +124,14 @@ pub struct Joiners {
     pub disk_rate: Option<Rate>,
     /// Whether each starts with the first state on its disk, and not with an empty one.
     pub from_backup: bool,
+    /// Whether each stays in the network once it is synced.
+    pub stays: bool,
+    /// The name of the site that they are in, if any.
+    pub site: Option<String>,
+    /// Whether they can be dialled. Otherwise they are behind NAT.
+    pub reachable: bool,
+    /// The node's program, if not the lab's own build.
+    pub program: Option<PathBuf>,
     /// How much verified data may wait to become durable, if not as `[node]` says.
     #[serde(deserialize_with = "units::some_size")]
     pub checkpoint_bytes: Option<u64>,
@@ -109,6 +144,7 @@ impl Default for Joiners {
         Self {
             name: "joiner".into(),
             count: 1,
+            behaviour: Behaviour::Honest,
             start: Duration::ZERO,
             spread: Duration::ZERO,
             downlink: None,
@@ -117,6 +153,11 @@ impl Default for Joiners {
             cores: None,
             disk_rate: None,
             from_backup: false,
+            stays: true,
+            site: None,
+            reachable: true,
+            program: None,
+
             checkpoint_bytes: None,
             args: Vec::new(),
         }
@@ -178,6 +219,8 @@ pub enum Action {
     Pause,
     /// All its traffic is dropped silently; restored.
     Cut,
+    /// Its targets reach only each other; restored.
+    Partition,
     /// Killed; restarted on an empty disk.
     Wipe,
     /// Killed; restarted on a copy of its disk taken at half of `at`.

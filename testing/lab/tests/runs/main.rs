@@ -4,5 +4,6 @@ mod by_hand;
 mod input;
 mod lab;
 mod machines;
+mod programs;
 mod scenarios;
 mod traces;

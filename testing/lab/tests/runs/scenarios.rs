@@ -207,3 +207,21 @@ fn followers_keep_up_when_blocks_need_a_third_of_their_uplinks() {
     let report = pass("thin-uplinks");
     assert!(number(&report["serving_max_lag_roots"]) <= 8.0, "{report}");
 }
+
+#[test]
+fn joiners_behind_a_sites_link_or_behind_nat_come_through_a_partition() {
+    let report = pass("site");
+    let (flat, entered) = (number(&report["flat_bytes"]), number(&report["sites"][0]["bytes_in"]));
+    assert!((flat / 2.0..=250e3 * number(&report["run_seconds"])).contains(&entered), "{entered}");
+    for (joiner, rate) in [(&report["joiners"][0], 250e3), (&report["joiners"][3], 500e3)] {
+        assert!((number(&joiner["bound_seconds"]) - flat / rate).abs() < 1e-6, "{joiner}");
+    }
+}
+
+#[test]
+fn bad_joiners_are_not_timed_and_stop_no_honest_one() {
+    let deeds = ["replies taken", "claims to have everything"];
+    let report = withstand("bad-joiners", &deeds);
+    let audited = report["joiners"].as_array().unwrap().iter().map(|joiner| &joiner["audited"]);
+    assert_eq!(audited.collect::<Vec<_>>(), [true, true]);
+}

@@ -151,7 +151,7 @@ impl Peer {
         if let Request::GetByteCodes { hashes, .. } = &mut asked.request {
             hashes.retain(|code| !chain.is_forgotten(code, *self.window().start()));
         }
-        let victim = Victim { nearly_done, patience: REPLY_TIMEOUT };
+        let victim = Victim { nearly_done, answered: 0, patience: REPLY_TIMEOUT };
         self.liar.answer(&asked, victim, chain.replica(self.liar.behaviour()))
     }
 }

@@ -176,7 +176,7 @@ impl SybilShared {
         connection: &Connection,
         mut waiting: mpsc::Receiver<Asked>,
     ) -> io::Result<Infallible> {
-        let victim = Victim { nearly_done: false, patience: REPLY_TIMEOUT };
+        let victim = Victim { nearly_done: false, answered: 0, patience: REPLY_TIMEOUT };
         let mut paid_until = Instant::now() - SYBIL_BURST;
         loop {
             let asked = waiting.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
