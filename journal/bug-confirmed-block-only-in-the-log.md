@@ -1,6 +1,6 @@
 # The loss of the mark and of the last files could take a node back behind a confirmed block
 
-Fixed.
+Overturned in part by [the block log](block-log.md), which also records what a node has only followed. Fixed.
 
 ## How it showed
 

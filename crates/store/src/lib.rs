@@ -21,6 +21,7 @@
 //! | reading every file, to find damage early | `scrub` |
 //! | opening after a crash, auditing and repairing | `recovery` |
 
+mod block_log;
 mod code;
 mod codec;
 mod debts;
@@ -40,11 +41,10 @@ mod shared;
 mod store;
 mod write;
 
+pub use block_log::SavedBlock;
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result, RoomNeeded};
-pub use files::{
-    APPLIED_BLOCKS, FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder,
-};
+pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder};
 pub use gaps::Gaps;
 pub use import::Import;
 pub use maintenance::DiskUse;
@@ -53,4 +53,4 @@ pub use options::Options;
 pub use pages::InlineSlots;
 pub use read::{Cursor, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};
-pub use store::{Prepared, SavedBlock, Store, Submitted, Written};
+pub use store::{Prepared, Store, Submitted, Written};

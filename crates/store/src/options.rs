@@ -63,10 +63,14 @@ impl Options {
         self.page_bytes * if depth < 5 { 1 } else { 4 }
     }
 
-    /// The part of the slack that is for blocks which wait for an earlier one: 8 MiB. They take twice
-    /// that while their file is replaced. The last blocks that were applied may take as much again.
+    /// The part of the slack that the block log may take: 16 MiB, and one append more for a moment.
+    pub fn block_log_bytes(&self) -> u64 {
+        self.slack_bytes / 8
+    }
+
+    /// The most blocks that may wait for an earlier one, or be saved together: half of the block log.
     pub fn saved_blocks_bytes(&self) -> usize {
-        (self.slack_bytes / 16) as usize
+        (self.block_log_bytes() / 2) as usize
     }
 
     /// The size of the largest block, which is about the most that a heal writes for one: 8 MiB.

@@ -4,6 +4,7 @@ use alloy_primitives::{B256, Bytes};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
+use crate::block_log::BlockLog;
 use crate::code::take_code;
 use crate::files::{Location, Log, RecordKind};
 use crate::index::{Index, IndexedPage, Walk};
@@ -19,6 +20,7 @@ const ROUND_PAGES: usize = 64 * READ_TOGETHER;
 /// The open files and their index.
 pub(crate) struct Shared {
     pub log: Log,
+    pub blocks: BlockLog,
     /// Only the writer changes it, for microseconds at a time and never across a call to the disk.
     pub index: RwLock<Index>,
 }

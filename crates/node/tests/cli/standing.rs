@@ -77,6 +77,24 @@ fn no_command_goes_by_an_earlier_block_when_damage_has_cost_a_confirmed_one() {
 }
 
 #[test]
+fn block_signs_no_number_again_on_a_follower_that_damage_has_taken_back() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    place.output("backup --datadir data --to other");
+    let other = place.start(&format!("{RUN} --datadir other"));
+    set_balance(&place, "other", KEPT, 20);
+    let node = place.start(&format!("{RUN} --peer {}", other.enode()));
+    node.wait_for_block(2);
+    drop(node);
+    lose_the_last_run(&place);
+
+    place.refuses("block changes.json --datadir data --key a.key", 1, &["back from block 2"]);
+    place.output("network restart --network network.toml --datadir data --to network.toml");
+    make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
+}
+
+#[test]
 fn export_gives_no_earlier_state_when_damage_has_cost_a_confirmed_block() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
@@ -109,7 +127,11 @@ fn block_takes_no_handover_for_a_restart_and_signs_no_number_again_after_it() {
     // A node's settings give the command its network file.
     let line = "LARKSPUR_NETWORK=current.toml block changes.json --datadir data --key c.key";
     place.refuses(line, 1, &["block 2", "confirmed"]);
-    std::fs::remove_file(place.path("data/state/submitted")).unwrap();
+    for path in files(&place.path("data/state")).into_keys() {
+        if path.file_stem() == Some("blocks".as_ref()) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
     begin_a_heal(&place);
     place.refuses(line, 1, &["was healing", "after 1"]);
 }

@@ -28,15 +28,15 @@ pub(crate) enum Name {
     MarkDraft,
     /// Room that is kept for cleaning a full disk.
     Reserve,
-    /// Blocks that wait to be applied.
+    /// A part of the block log. Numbers start at one.
+    BlockLog(u32),
+    /// In format 10, blocks that waited to be applied.
     Blocks,
-    /// The next of those, until they are durable.
     BlocksDraft,
-    /// The newest block that a validator handed in.
+    /// In format 10, the newest block that a validator had handed in.
     Submitted,
-    /// The next of those, until it is durable.
     SubmittedDraft,
-    /// One of the last blocks that were applied, by its place among them.
+    /// In format 10, one of the last blocks that were applied.
     Applied(u8),
     /// What is to be left of a file of the log whose last writes are taken back.
     LogDraft,
@@ -59,9 +59,10 @@ impl Name {
             "submitted.draft" => Self::SubmittedDraft,
             "log.draft" => Self::LogDraft,
             "probe" => Self::Probe,
-            _ => match name.strip_prefix("applied.") {
-                Some(place) => Self::Applied(place.parse().ok()?),
-                None => Self::Log(log_number(name)?),
+            _ => match name.split_once('.')? {
+                ("applied", place) => Self::Applied(place.parse().ok()?),
+                ("blocks", number) if number.len() >= 8 => Self::BlockLog(number.parse().ok()?),
+                _ => Self::Log(log_number(name)?),
             },
         })
     }
@@ -90,6 +91,10 @@ impl Folder {
         Self { is_read_only, ..self }
     }
 
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
     /// Another folder on the same file system.
     pub(crate) fn beside(&self, dir: &Path) -> Self {
         Self::new(self.fs.clone(), dir)
@@ -103,6 +108,7 @@ impl Folder {
             Name::Mark => self.dir.join("mark"),
             Name::MarkDraft => self.dir.join("mark.draft"),
             Name::Reserve => self.dir.join("reserve"),
+            Name::BlockLog(number) => self.dir.join(format!("blocks.{number:08}")),
             Name::Blocks => self.dir.join("blocks"),
             Name::BlocksDraft => self.dir.join("blocks.draft"),
             Name::Submitted => self.dir.join("submitted"),
@@ -135,6 +141,19 @@ impl Folder {
         Ok(numbers)
     }
 
+    /// The store's files that are there, in any order.
+    pub(crate) fn names(&self) -> Result<Vec<Name>> {
+        Ok(self.fs.list(&self.dir)?.iter().filter_map(|name| Name::parse(name)).collect())
+    }
+
+    /// The numbers of the block log's files, ascending.
+    pub(crate) fn block_log_numbers(&self) -> Result<Vec<u32>> {
+        let number = |name| if let Name::BlockLog(number) = name { Some(number) } else { None };
+        let mut numbers = Vec::from_iter(self.names()?.into_iter().filter_map(number));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
     /// Opens a file for reading, if it exists.
     pub(crate) fn open(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
         match self.fs.open(&self.path(name)) {
@@ -144,7 +163,7 @@ impl Folder {
     }
 
     /// The same, for writing over its bytes. No clone may share the file.
-    pub(super) fn open_to_overwrite(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
+    pub(crate) fn open_to_overwrite(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
         match self.fs.open_to_overwrite(&self.path(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             opened => Ok(Some(opened?)),

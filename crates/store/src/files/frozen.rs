@@ -21,7 +21,6 @@ use super::header::HEADER_BYTES;
 use super::mark::MarkCopies;
 use super::record::Position;
 use super::retry::read_either_way;
-use super::saved_blocks::applied_names;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
 
@@ -44,10 +43,8 @@ impl Frozen {
         let folder = Folder::new(fs.clone(), dir);
         let _lock = folder.lock(true)?;
         let logs = folder.log_numbers()?.into_iter().map(Name::Log);
-        let mut files = BTreeMap::new();
-        for name in
-            logs.chain([Name::Mark, Name::Snapshot, Name::Submitted]).chain(applied_names(0))
-        {
+        let mut files = capture_blocks(&folder)?;
+        for name in logs.chain([Name::Mark, Name::Snapshot]) {
             if let Some(file) = folder.open(name)? {
                 files.insert(folder.path(name), file);
             }
@@ -58,8 +55,8 @@ impl Frozen {
     pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
         let folder = Folder::new(fs.clone(), dir);
         let mut logs: BTreeMap<u32, Arc<dyn File>> = BTreeMap::new();
-        // It comes first, so that it is never of a later block than the log has.
-        let submitted = folder.open(Name::Submitted)?;
+        // They come first, so that their floor is never a later block than the log has.
+        let blocks = capture_blocks(&folder)?;
         for _ in 0..TRIES {
             let Some((end, mark)) = find_end(&folder)? else { continue };
             let mut present = BTreeMap::new();
@@ -80,7 +77,7 @@ impl Frozen {
                 continue;
             }
 
-            let mark: Arc<dyn File> = Arc::new(MarkCopy(mark.encode()));
+            let mark: Arc<dyn File> = Arc::new(FileCopy(mark.encode()));
             let mut files = BTreeMap::from([(folder.path(Name::Mark), mark)]);
             for (number, mut file) in logs {
                 if number == end.file {
@@ -91,18 +88,33 @@ impl Frozen {
             if let Some(snapshot) = snapshot {
                 files.insert(folder.path(Name::Snapshot), snapshot);
             }
-            if let Some(submitted) = submitted {
-                files.insert(folder.path(Name::Submitted), submitted);
-            }
-            for name in applied_names(0) {
-                if let Some(file) = folder.open(name)? {
-                    files.insert(folder.path(name), file);
-                }
-            }
+            files.extend(blocks);
             return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
         }
         Err(Error::Io("the store is in use, and its files do not stand still; try again".into()))
     }
+}
+
+/// The files that have blocks. The last of the block log is copied, since any writer goes on in it.
+fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
+    let folder = &folder.clone().read_only(true);
+    let mut files = BTreeMap::new();
+    let mut last = None;
+    for name in folder.names()? {
+        let is_wanted = matches!(name, Name::BlockLog(_) | Name::Submitted | Name::Applied(_));
+        if is_wanted && let Some(file) = folder.open(name)? {
+            files.insert(folder.path(name), file);
+            if let Name::BlockLog(number) = name {
+                last = last.max(Some(number));
+            }
+        }
+    }
+    if let Some(file) = last.and_then(|last| files.get_mut(&folder.path(Name::BlockLog(last)))) {
+        let mut bytes = vec![0; file.size()? as usize];
+        folder.read_until_sure(|| folder.read_or_zeros(file, &mut bytes, 0))?;
+        *file = Arc::new(FileCopy(bytes));
+    }
+    Ok(files)
 }
 
 /// Where the log ends now, and what can be read of the mark. Nothing, if there is no log.
@@ -248,10 +260,10 @@ impl File for Prefix {
     }
 }
 
-/// The mark as it was read. It is the one file that is written over.
-struct MarkCopy(Vec<u8>);
+/// A file that is written over, as it was read.
+struct FileCopy(Vec<u8>);
 
-impl File for MarkCopy {
+impl File for FileCopy {
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.len() as u64)
     }

@@ -15,7 +15,6 @@ mod os;
 mod ownership;
 mod record;
 mod retry;
-mod saved_blocks;
 mod scan;
 mod system;
 
@@ -28,7 +27,7 @@ pub(crate) use self::mark::MarkCopies;
 pub(crate) use self::note::Note;
 pub use self::os::OsFileSystem;
 pub use self::ownership::{is_store_file, is_store_folder};
-pub(crate) use self::record::{Location, Position, RecordKind, Records};
-pub use self::saved_blocks::APPLIED_BLOCKS;
+pub(crate) use self::record::{Location, Position, RecordKind, Records, record_bytes};
 pub(crate) use self::scan::{Found, Scanner, read_scattered};
+pub(crate) use self::system::SECTOR_BYTES;
 pub use self::system::{File, FileSystem, Lock};

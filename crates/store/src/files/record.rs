@@ -98,6 +98,12 @@ pub(crate) enum RecordKind {
     Note,
     /// Nothing. It keeps two things that stand in for each other out of one sector.
     Padding,
+    /// In the block log, a signed header and its block.
+    Block,
+    /// The same, for a validator's block whose root has not been compared.
+    UncheckedBlock,
+    /// The end of an append to the block log, with the headers that were declared and confirmed.
+    Floor,
 }
 
 impl RecordKind {
@@ -117,6 +123,9 @@ impl RecordKind {
             SmallCodeLocations,
             Note,
             Padding,
+            Block,
+            UncheckedBlock,
+            Floor,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }
@@ -212,6 +221,11 @@ impl Records {
         }
         parts
     }
+}
+
+/// The size of a record whose body has `body_bytes`.
+pub(crate) fn record_bytes(body_bytes: usize) -> u64 {
+    (FRAME_BYTES + 1 + body_bytes) as u64
 }
 
 /// What ties a record to its store and its place there.

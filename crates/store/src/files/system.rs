@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A device fails to read whole sectors, which are at most this large.
-pub(super) const SECTOR_BYTES: usize = 4 << 10;
+pub(crate) const SECTOR_BYTES: usize = 4 << 10;
 
 /// A lock on a folder, which lasts until it is dropped.
 pub type Lock = Box<dyn Any + Send + Sync>;
@@ -38,7 +38,7 @@ pub trait FileSystem: Send + Sync {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
 
     /// Opens a file for writing over its bytes, which takes no more room on most file systems. The
-    /// store does that only to its mark, and to the blocks that it has applied.
+    /// store does that only to its mark, and to the room at the end of its block log.
     fn open_to_overwrite(&self, _path: &Path) -> io::Result<Arc<dyn File>> {
         Err(io::ErrorKind::Unsupported.into())
     }

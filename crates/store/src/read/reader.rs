@@ -15,7 +15,7 @@ use crate::files::{Name, Position};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
-use crate::{DiskUse, Result};
+use crate::{DiskUse, Result, SavedBlock};
 
 /// Pages that are measured under one lock of the index.
 const MEASURED_TOGETHER: usize = 192;
@@ -163,14 +163,14 @@ impl Reader {
         self.shared.log.sync()
     }
 
-    /// Durably keeps the encoded blocks that wait to be applied, in place of those saved before.
-    pub fn save_blocks(&self, bytes: &[u8]) -> Result<()> {
-        self.shared.log.folder().save_blocks(Name::Blocks, Name::BlocksDraft, bytes)
+    /// Durably keeps `blocks`, which are all that wait to be applied. Only new ones are written.
+    pub fn save_blocks(&self, blocks: &[SavedBlock]) -> Result<()> {
+        self.shared.blocks.save_waiting(blocks)
     }
 
-    /// What [`Self::save_blocks`] was last given. It may have rotted, so check it.
-    pub fn saved_blocks(&self) -> Result<Vec<u8>> {
-        self.shared.log.folder().saved_blocks(Name::Blocks)
+    /// What [`Self::save_blocks`] was last given, or until then all saved blocks after the base.
+    pub fn waiting_blocks(&self) -> Result<Vec<SavedBlock>> {
+        self.shared.blocks.waiting()
     }
 
     /// Reads every page and code of every root, so that damage is found before they are needed.
@@ -223,7 +223,7 @@ impl Reader {
 
     /// The room that it takes on disk. This goes through the whole index.
     pub fn sizes(&self) -> Result<Sizes> {
-        let Shared { log, index } = &*self.shared;
+        let Shared { log, index, .. } = &*self.shared;
         let mut walk = Walk::all();
         let size =
             |name| -> Result<u64> { Ok(log.folder().open(name)?.map_or(Ok(0), |it| it.size())?) };

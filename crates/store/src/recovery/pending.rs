@@ -65,6 +65,9 @@ impl Logged {
             RecordKind::PageLocations
             | RecordKind::CodeLocations
             | RecordKind::SmallCodeLocations
+            | RecordKind::Block
+            | RecordKind::UncheckedBlock
+            | RecordKind::Floor
             | RecordKind::Note => return Err(Malformed),
         }))
     }

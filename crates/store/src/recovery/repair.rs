@@ -93,6 +93,11 @@ pub(crate) fn repair(
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
     maintenance.release_reserve(&writer)?;
+    // The note is about to be written over, and may be all that knows of the last header.
+    let declared = noted_base.as_ref().or(writer.meta().base.as_ref());
+    if !writer.shared().blocks.load(&writer.shared().log, declared)? && noted_base.is_some() {
+        return Err(Error::Full);
+    }
     let changes = move_up(&writer, &lone)?;
     writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
     let shared = writer.shared().clone();

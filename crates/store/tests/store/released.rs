@@ -3,7 +3,7 @@
 
 use std::fmt::Write;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use alloy_primitives::Bytes;
@@ -75,6 +75,21 @@ impl Released {
         }
     }
 
+    /// Asserts that `store` has the blocks that the release had saved in the folder `name`.
+    fn assert_has_blocks(&self, name: &str, store: &Store) {
+        let links = match name {
+            "complete" => &self.chain[..4],
+            "follower" => &self.chain[1..4],
+            "joining" => &self.chain[5..],
+            _ => &[],
+        };
+        let saved = store.saved_blocks(..).unwrap();
+        let expected = links.iter().map(|link| (link.header.signed(), &link.block));
+        assert!(saved.iter().map(|it| (&it.signed, &it.block)).eq(expected));
+        let confirmed = store.submitted().unwrap().map(|submitted| submitted.header);
+        assert_eq!(confirmed, (name == "complete").then(|| self.header(4)));
+    }
+
     /// A store at the last block.
     fn peer(&self) -> Store {
         let mut store = self.disk("complete").open_store(options()).unwrap();
@@ -88,11 +103,19 @@ impl Released {
         if WITH_ROOT.contains(&name) {
             let read = disk.open_store(Options { read_only: true, ..options() }).unwrap();
             assert_eq!(read.audit(|_| {}).unwrap().header, self.header(4));
+            self.assert_has_blocks(name, &read);
         }
         let mut store = open(name, disk);
         let expected = fs::read_to_string(self.dir.path().join(format!("{name}.txt"))).unwrap();
         assert_eq!(describe(&store), expected);
         world::assert_consistent(&store);
+        self.assert_has_blocks(name, &store);
+        self.assert_has_blocks(name, &without_unsynced(disk).open_store(options()).unwrap());
+        let is_of_format_10 = |path: &PathBuf| {
+            let stem = path.file_stem().unwrap().to_str().unwrap();
+            ["applied", "blocks", "submitted"].contains(&stem) && !SimFs::is_block_log(path)
+        };
+        assert!(!disk.files().iter().any(is_of_format_10));
         if store.head().is_some() {
             self.follow(&mut store);
         } else {

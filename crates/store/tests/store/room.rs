@@ -418,35 +418,6 @@ fn a_store_cleans_before_a_block_that_would_take_it_past_its_size_limit() {
 }
 
 #[test]
-fn saved_blocks_count_toward_the_size_limit() {
-    let (disk, mut store) = before();
-    store.reader().save_blocks(&[1; 100_000]).unwrap();
-    while store.maintain().unwrap() {}
-    let all_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
-    assert_eq!(store.reader().disk_use().unwrap().bytes, all_bytes as u64);
-}
-
-#[test]
-fn applied_blocks_keep_within_their_room_and_count_toward_the_size_limit() {
-    let (disk, mut store) = before();
-    let room = options().saved_blocks_bytes();
-    let kept = |store: &Store, newest| {
-        Vec::from_iter(store.applied(newest).unwrap().iter().filter_map(|it| it.first().copied()))
-    };
-    (0..10).for_each(|number| store.save_applied(number, &vec![number as u8; room / 8]).unwrap());
-    assert_eq!(kept(&store, 9), [9, 8, 7, 6, 5, 4, 3, 2]);
-    store.save_applied(10, &vec![10; room / 8 * 6]).unwrap();
-    assert_eq!(kept(&store, 10), [10, 9, 8]);
-    while store.maintain().unwrap() {}
-    let all_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
-    assert_eq!(store.reader().disk_use().unwrap().bytes, all_bytes as u64);
-
-    disk.set_capacity(Some(disk.used_bytes()));
-    store.save_applied(11, &vec![11; room]).unwrap();
-    assert_eq!(kept(&store, 11), [], "a full disk keeps none, and does not fail");
-}
-
-#[test]
 fn trees_that_have_lost_nearly_all_their_slots_fit_the_size_limit() {
     let disk = SimFs::default();
     let mut store = disk.open_store(options()).unwrap();

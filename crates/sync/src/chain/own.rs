@@ -1,12 +1,11 @@
-//! The headers that come from the node's own disk: its base, the block that it last confirmed, the
-//! last that it applied, and the blocks that waited for an earlier one.
+//! The headers that come from the node's own disk: its base, its floor, and the blocks in its block log.
 //!
 //! They are headers like any other. If the network file vouches for them they are taken in and
 //! announced, since no peer may have them. But they say nothing of where the network is, so they are
 //! not the *heard* head until somebody else has shown them too.
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{Header, TrustedHeader, Verdict};
+use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, Submitted};
 
 use super::{Chain, Standing};
@@ -16,7 +15,8 @@ use crate::phase::Resume;
 impl Chain {
     /// Notes where a store stands that has just been opened.
     pub(crate) fn on_opened(&mut self, resume: &Resume) {
-        self.saved_blocks = resume.saved_blocks.clone();
+        let (next_blocks, later_blocks) = resume.saved_blocks.split_at(count_next_blocks(resume));
+        self.saved_blocks = later_blocks.to_vec();
         self.resumed_blocks = Vec::from_iter(resume.held.next_block);
         if let Some(tip) = resume.tip.as_ref().filter(|tip| tip.is_signed()) {
             self.resumed_blocks.push(NextBlock::after(tip));
@@ -26,7 +26,9 @@ impl Chain {
         if let Some(base) = &resume.held.base {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
         }
-        self.recover_handovers(&resume.applied_blocks);
+        let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
+        self.known.standing.lost = resume.lost_base.as_ref().map(judged);
+        self.recover_handovers(&resume.handovers);
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
@@ -34,11 +36,8 @@ impl Chain {
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
         self.restore_own_headers();
-        self.known.standing.lost = None;
-        for saved in &resume.lost_blocks {
-            if let Some(header) = self.restore_block(saved.clone()) {
-                self.known.standing.lost = Some((header, Verdict::Vouched));
-            }
+        for saved in next_blocks {
+            self.restore_block(saved.clone());
         }
         if let Some(Submitted { header, block }) = resume.submitted.clone()
             && let Ok(header) =
@@ -50,13 +49,16 @@ impl Chain {
         self.reader.publish(self.known.clone());
     }
 
-    /// Takes in the handovers among `blocks` that a crash has kept out of the saved history of validators.
-    fn recover_handovers(&mut self, blocks: &[SavedBlock]) {
-        for SavedBlock { signed, .. } in blocks {
-            if signed.header.is_handover()
-                && signed.header.epoch == self.known.validators.newest_epoch()
-                && let Ok(header) = self.known.validators.verify(signed.clone(), self.known.unix_ms)
+    /// Takes in those of `handovers` that a crash has kept out of the saved history of validators.
+    fn recover_handovers(&mut self, handovers: &[SignedHeader]) {
+        let unix_ms = self.known.unix_ms;
+        for signed in handovers {
+            // It may be all that shows for how long its signers were in office.
+            let signed_ms = signed.header.timestamp_ms.min(unix_ms);
+            if signed.header.epoch == self.known.validators.newest_epoch()
+                && let Ok(header) = self.known.validators.verify(signed.clone(), signed_ms)
             {
+                self.known.validators.recall(&header, unix_ms);
                 self.admit(&header);
             }
         }
@@ -126,15 +128,15 @@ impl Chain {
     }
 
     pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {
-        let (base, verdict) = self.known.standing.base.as_ref()?;
-        (*verdict == Verdict::Vouched && base.is_signed()).then(|| base.clone())
+        vouched(&self.known.standing.base)
     }
 
     /// Takes in those of them that are missing. One that was stale beside a fresh head comes back
     /// when that head is stale too.
     pub(crate) fn restore_own_headers(&mut self) {
-        let base = self.vouched_base().map(|base| (base, Bytes::new()));
-        for (header, block) in self.confirmed.clone().into_iter().chain(base) {
+        let declared = [self.vouched_base(), vouched(&self.known.standing.lost)];
+        let declared = declared.into_iter().flatten().map(|header| (header, Bytes::new()));
+        for (header, block) in self.confirmed.clone().into_iter().chain(declared) {
             let is_missing = self.headers().get(header.number).is_none()
                 && header.number >= self.headers().oldest_number();
             if is_missing
@@ -157,13 +159,13 @@ impl Chain {
         }
     }
 
-    /// Checks and takes in one of them. Returns its header, if that is trusted.
-    fn restore_block(&mut self, SavedBlock { signed, block }: SavedBlock) -> Option<TrustedHeader> {
-        let header = self.known.validators.verify(signed, self.known.unix_ms).ok()?;
-        if header.names_block(&block) && !self.is_applied_loser(&header) {
-            self.insert_own(header.clone(), block);
+    fn restore_block(&mut self, SavedBlock { signed, block }: SavedBlock) {
+        if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
+            && header.names_block(&block)
+            && !self.is_applied_loser(&header)
+        {
+            self.insert_own(header, block);
         }
-        Some(header)
     }
 
     /// Whether the store has applied the block of `header`, and the next header names another parent.
@@ -178,6 +180,8 @@ impl Chain {
         let is_heard = known == Some(header.hash()) && !self.known.is_unheard(&header);
         self.insert_block(header.clone(), block);
         if !is_heard {
+            let oldest = self.headers().oldest_number();
+            self.known.standing.unheard.retain(|own| own.number >= oldest);
             self.known.standing.unheard.push(header);
             self.reader.publish(self.known.clone());
         }
@@ -196,4 +200,25 @@ impl Chain {
             self.reader.publish(self.known.clone());
         }
     }
+}
+
+/// A declared header, if validators whom the network file vouches for have signed it.
+fn vouched(declared: &Option<(TrustedHeader, Verdict)>) -> Option<TrustedHeader> {
+    let (header, verdict) = declared.as_ref()?;
+    (*verdict == Verdict::Vouched && header.is_signed()).then(|| header.clone())
+}
+
+/// How many of the saved blocks need not wait for any peer: those that the store had applied
+/// before it was damaged, and those that go on from there, or from its base.
+fn count_next_blocks(resume: &Resume) -> usize {
+    let Some(last) = resume.lost_base.as_ref().or(resume.held.base.as_ref()) else { return 0 };
+    let mut count = resume.saved_blocks.partition_point(|saved| saved.number() <= last.number);
+    let mut hash = last.hash();
+    while let Some(next) = resume.saved_blocks.get(count)
+        && next.signed.header.parent == hash
+    {
+        hash = next.signed.header.hash();
+        count += 1;
+    }
+    count
 }

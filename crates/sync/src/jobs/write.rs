@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, Header, TrustedHeader};
 use larkspur_store::{
-    APPLIED_BLOCKS, Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
+    Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -157,6 +157,7 @@ impl Write {
             }
             Change::Declare(header) => {
                 store.declare(header.clone())?;
+                store.save_applied(&[])?;
                 Outcome::Complete(header)
             }
             Change::RollForward(blocks, next_block) => {
@@ -238,19 +239,13 @@ fn follow(
     let bodies = Vec::from_iter(blocks.iter().map(|it| it.block.clone()));
     let outcome = apply(&decode(&bodies), header.clone(), store)?;
     if is_base(&header, store) {
-        for saved in &blocks[blocks.len().saturating_sub(APPLIED_BLOCKS.into())..] {
-            save_applied(saved, store)?;
-        }
+        store.save_applied(blocks)?;
     }
     Ok(outcome)
 }
 
 fn is_base(header: &TrustedHeader, store: &Store) -> bool {
     store.base().is_some_and(|base| base.hash() == header.hash())
-}
-
-fn save_applied(saved: &SavedBlock, store: &Store) -> Result<()> {
-    store.save_applied(saved.signed.header.number, &alloy_rlp::encode(saved))
 }
 
 /// Applies peers' blocks to a complete store. The network has gone on with them, so pieces that fill
@@ -332,11 +327,11 @@ fn submit(
     let outcome = try_block(&blocks, &header, store)?;
     drop(blocks);
     if is_base(&header, store) {
-        let saved = SavedBlock { signed: header.signed().clone(), block: block.clone() };
         if is_newest {
             store.save_submitted(&Submitted { header, block })?;
+        } else {
+            store.save_applied(&[SavedBlock { signed: header.signed().clone(), block }])?;
         }
-        save_applied(&saved, store)?;
     }
     Ok(outcome)
 }
@@ -397,8 +392,7 @@ impl Checkpoint {
         reader.checkpoint()?;
         match self.blocks {
             None => Ok(()),
-            Some(blocks) if blocks.is_empty() => reader.save_blocks(&[]),
-            Some(blocks) => reader.save_blocks(&alloy_rlp::encode(blocks)),
+            Some(blocks) => reader.save_blocks(&blocks),
         }
     }
 }

@@ -1,10 +1,14 @@
 //! What the engine is told of a store that has just been opened.
 
 use alloy_primitives::B256;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_store::{Debt, Gaps, Result, Store, Submitted};
 
 use crate::jobs::{Held, SavedBlock};
+
+/// How many of the blocks that it has applied a restarted node offers. By default a peer that is further
+/// behind is not synced.
+const OFFERED_BLOCKS: u64 = 8;
 
 /// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
 #[derive(Debug)]
@@ -16,17 +20,20 @@ pub struct Resume {
     pub(super) gaps: Gaps,
     pub(super) debts: Vec<(B256, Debt)>,
     pub(super) stored_bytes: u64,
+    /// The saved blocks after the base, and the last few that lead to it. Both ascend.
     pub(crate) saved_blocks: Vec<SavedBlock>,
     pub(crate) applied_blocks: Vec<SavedBlock>,
-    /// The blocks after the base that damage has taken the store back behind.
-    pub(crate) lost_blocks: Vec<SavedBlock>,
+    /// The headers of all saved blocks that are handovers.
+    pub(crate) handovers: Vec<SignedHeader>,
+    /// See [`Store::lost_base`].
+    pub(crate) lost_base: Option<TrustedHeader>,
     pub(crate) submitted: Option<Submitted>,
 }
 
 impl Resume {
     /// Where `store` stands. After an error it must be opened again.
     pub fn of(store: &Store) -> Result<Self> {
-        let saved_blocks = store.reader().saved_blocks()?;
+        let applied = |base| store.blocks_up_to(&base, OFFERED_BLOCKS);
         Ok(Self {
             root: store.root(),
             head: store.head(),
@@ -35,24 +42,11 @@ impl Resume {
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
-            saved_blocks: alloy_rlp::decode_exact(saved_blocks).unwrap_or_default(),
-            applied_blocks: store
-                .base()
-                .map_or(Ok(Vec::new()), |base| store.blocks_up_to(&base))?,
-            lost_blocks: lost_blocks(store)?,
+            saved_blocks: store.reader().waiting_blocks()?,
+            applied_blocks: store.base().map_or(Ok(Vec::new()), applied)?,
+            handovers: store.saved_handovers()?.into_iter().map(|saved| saved.signed).collect(),
+            lost_base: store.lost_base(),
             submitted: store.submitted()?,
         })
     }
-}
-
-/// The applied blocks after the store's base, unless the first shows that they are of another chain.
-fn lost_blocks(store: &Store) -> Result<Vec<SavedBlock>> {
-    let Some(base) = store.base() else { return Ok(Vec::new()) };
-    let mut blocks = store.saved_blocks()?;
-    blocks.retain(|saved| saved.signed.header.number > base.number);
-    let first = blocks.first().map(|saved| saved.signed.header);
-    if first.is_some_and(|first| first.number - 1 == base.number && first.parent != base.hash()) {
-        blocks.clear();
-    }
-    Ok(blocks)
 }

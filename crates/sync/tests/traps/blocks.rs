@@ -495,7 +495,7 @@ fn a_node_that_returns_fetches_the_blocks_after_its_pivot_while_it_heals_and_sav
     assert!(joiner.store().head().is_none_or(|head| head.number == 0), "the heal has ended");
 
     joiner.crash();
-    assert!(joiner.store().reader().saved_blocks().unwrap().ends_with(&chain.blocks[131]));
+    assert!(joiner.last_waiting_block().as_ref() == Some(&chain.blocks[131]));
     joiner.finish(&chain);
 }
 

@@ -214,7 +214,7 @@ fn a_crash_loses_no_block_that_waits_for_an_earlier_one_which_peers_withhold() {
         joiner.run_for(&chain, Duration::from_secs(1), |_| true);
         chain.change_every(3);
         joiner.finish(&chain);
-        assert!(joiner.store().reader().saved_blocks().unwrap().is_empty());
+        assert!(joiner.store().reader().waiting_blocks().unwrap().is_empty());
     }
 }
 
@@ -232,7 +232,7 @@ fn a_block_stays_saved_when_the_one_that_it_waits_for_leaves_the_window() {
         joiner.run(&chain, |exchange| !asks_for(exchange, 1), has_last);
         joiner.run_for(&chain, saving_time, |_| false);
         let is_saved = |joiner: &Joiner, chain: &Chain| {
-            joiner.store().reader().saved_blocks().unwrap().ends_with(&chain.blocks[4])
+            joiner.last_waiting_block().as_ref() == Some(&chain.blocks[4])
         };
 
         (5..=130).for_each(|_| chain.change_every(500));

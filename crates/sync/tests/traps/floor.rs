@@ -1,13 +1,11 @@
 //! A node never goes back behind a block that it has confirmed, beside peers that have only older ones.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use alloy_rlp::Encodable;
 use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
-use larkspur_store::Options;
+use larkspur_store::{Options, SavedBlock};
 use larkspur_sync::{Rejection, RollForward};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
@@ -15,7 +13,7 @@ use crate::blocks::{left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
-use crate::losses::lose_saved_block;
+use crate::losses::{lose_saved_block, lose_the_block_log};
 
 /// Long enough for any heal here.
 const A_WHILE: Duration = Duration::from_secs(10);
@@ -157,7 +155,7 @@ fn a_block_that_is_confirmed_only_when_it_is_submitted_again_is_passed_on_after_
     submit_real(&mut joiner, &chain, 1).unwrap();
     // It is as if it had been killed between applying the block and saving it, before any answer.
     joiner.restart(|disk| {
-        disk.replace(Path::new("/state/submitted"), None);
+        lose_the_block_log(disk);
         disk.open_store(options()).unwrap()
     });
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
@@ -386,12 +384,11 @@ fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
     joiner.unix_ms = 100_000;
     joiner.restart(|disk| {
         let store = disk.open_store(options()).unwrap();
-        let saved: [&dyn Encodable; 2] = [chain.headers[1].signed(), &chain.blocks[1]];
-        let mut list = Vec::new();
-        alloy_rlp::encode_list::<_, dyn Encodable>(&saved, &mut list);
-        let mut bytes = Vec::new();
-        alloy_rlp::Header { list: true, payload_length: list.len() }.encode(&mut bytes);
-        store.reader().save_blocks(&[bytes, list].concat()).unwrap();
+        let signed = chain.headers[1].signed().clone();
+        store
+            .reader()
+            .save_blocks(&[SavedBlock { signed, block: chain.blocks[1].clone() }])
+            .unwrap();
         store
     });
     meet_peer_at(&mut joiner, &mut chain, 0);

@@ -169,6 +169,11 @@ impl Joiner {
         self.store.as_ref().unwrap()
     }
 
+    /// The last of the blocks that are saved because they wait to be applied.
+    pub(crate) fn last_waiting_block(&self) -> Option<alloy_primitives::Bytes> {
+        self.store().reader().waiting_blocks().unwrap().pop().map(|saved| saved.block)
+    }
+
     /// Starts again from the disk, which has lost all that came after the last checkpoint.
     pub(crate) fn crash(&mut self) {
         let options = self.options.clone();

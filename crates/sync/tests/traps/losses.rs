@@ -20,6 +20,10 @@ pub(crate) fn log_files(disk: &SimFs) -> Vec<PathBuf> {
     disk.files().into_iter().filter(is_log).collect()
 }
 
+pub(crate) fn lose_the_block_log(disk: &SimFs) {
+    disk.block_log_files().iter().for_each(|path| disk.replace(path, None));
+}
+
 pub(crate) fn repair_after(joiner: &mut Joiner, harm: impl FnOnce(&SimFs)) {
     joiner.restart(|disk| {
         harm(disk);
@@ -30,7 +34,7 @@ pub(crate) fn repair_after(joiner: &mut Joiner, harm: impl FnOnce(&SimFs)) {
 
 /// Rots the saved block of `header`, and no other record of that header.
 pub(crate) fn lose_saved_block(joiner: &Joiner, header: &Header) {
-    let mut blocks = joiner.store().saved_blocks().unwrap().into_iter();
+    let mut blocks = joiner.store().saved_blocks(..).unwrap().into_iter();
     let saved = alloy_rlp::encode(blocks.find(|it| it.signed.header == *header).unwrap());
     for path in joiner.disk.files() {
         if let Some(at) = joiner.disk.read(&path).windows(saved.len()).position(|it| it == saved) {
@@ -126,7 +130,7 @@ fn a_block_that_was_confirmed_on_a_disk_with_no_room_for_it_is_not_forgotten_wit
     let kept = log_files(&joiner.disk);
     submit_real(&mut joiner, &chain, 1).unwrap();
     joiner.restart(|disk| {
-        disk.replace(Path::new("/state/submitted"), None);
+        lose_the_block_log(disk);
         disk.open_store(options()).unwrap()
     });
     let room = chain.blocks[1].len() as u64;

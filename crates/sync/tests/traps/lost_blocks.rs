@@ -11,13 +11,14 @@ use crate::blocks::submit_real;
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::Joiner;
-use crate::losses::{log_files, repair_after};
+use crate::losses::{log_files, lose_the_block_log, repair_after};
 
 /// How a node gets to each root.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum By {
     Submission,
     Block,
+    Heal,
 }
 
 /// A node at block `last` that has no peers, and the size of its log's last file at each block.
@@ -60,6 +61,39 @@ fn a_follower_whose_log_has_lost_its_end_is_not_synced_at_an_earlier_block() {
         meet_peer_at(&mut joiner, &mut chain, left as u64);
         assert_eq!(joiner.synced_at(), None);
     }
+}
+
+#[test]
+fn either_the_mark_or_the_block_log_keeps_a_node_from_going_back_however_it_got_to_its_root() {
+    let lose_the_mark = |disk: &SimFs| disk.replace("/state/mark".as_ref(), None);
+    for by in [By::Submission, By::Block, By::Heal] {
+        for lose_a_witness in [lose_the_mark, lose_the_block_log] {
+            let (mut joiner, mut chain, ends) = alone_at(3, by);
+            joiner.disk_stalled = by != By::Heal;
+            repair_after(&mut joiner, |disk| {
+                zero_the_log_from(disk, ends[1]);
+                lose_a_witness(disk);
+            });
+            for lagging in [1, 2] {
+                meet_peer_at(&mut joiner, &mut chain, lagging);
+                assert_eq!(joiner.store().base().as_ref(), Some(&chain.headers[1]), "{by:?}");
+                assert_eq!(joiner.synced_at(), None, "{by:?}");
+                joiner.disconnect(5);
+                joiner.crash();
+            }
+            joiner.disk_stalled = false;
+            meet_peer_at(&mut joiner, &mut chain, 3);
+            assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()), "{by:?}");
+        }
+    }
+}
+
+#[test]
+fn more_lost_blocks_than_the_window_has_are_applied_again() {
+    let (mut joiner, chain, ends) = alone_at(20, By::Submission);
+    Arc::make_mut(&mut joiner.config.network).retained_roots = 8;
+    repair_after(&mut joiner, |disk| zero_the_log_from(disk, ends[1]));
+    joiner.finish(&chain);
 }
 
 #[test]

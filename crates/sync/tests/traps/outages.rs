@@ -1,11 +1,11 @@
 //! What a node does for itself and for its peers after an outage.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::time::Duration;
 
 use larkspur_chain::Header;
-use larkspur_simfs::Survives;
+use larkspur_simfs::{StoreFile, Survives};
+use larkspur_store::SavedBlock;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -76,8 +76,8 @@ fn after_a_power_cut_a_node_still_has_the_blocks_that_it_replayed_over_a_heal() 
 #[test]
 fn a_kept_block_that_does_not_lead_to_the_nodes_root_is_not_passed_on() {
     let (chain, mut joiner) = follower(5);
-    let second = joiner.store().applied(2).unwrap().remove(0);
-    joiner.store().save_applied(3, &second).unwrap();
+    let signed = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[3] }).signed().clone();
+    joiner.store().save_applied(&[SavedBlock { signed, block: chain.blocks[3].clone() }]).unwrap();
     assert_keeps(&mut joiner, &chain, 4..=5);
 }
 
@@ -155,16 +155,21 @@ fn no_power_cut_while_a_block_is_kept_has_a_wrong_one_sent() {
 #[test]
 fn no_damage_to_a_kept_block_has_a_wrong_one_sent_or_costs_the_later_ones() {
     let (chain, mut joiner) = follower(5);
-    let (sound, path) = (joiner.disk.copy(), Path::new("/state/applied.3"));
-    let size = sound.size(path);
+    let (sound, path) = (joiner.disk.copy(), &joiner.disk.block_log_files()[0]);
+    let saved = alloy_rlp::encode(&joiner.store().saved_blocks(3..=3).unwrap()[0]);
+    let mut records = StoreFile::sound_records(&sound, path).into_iter();
+    let record = records.find(|it| it.payload.ends_with(&saved)).unwrap().at;
+    let size = record.len();
+    let mut torn = sound.read(path);
+    torn[record.start + size / 2..record.end].fill(0);
     for at in (0..size).step_by(13).chain([size, size + 1]) {
         let options = joiner.options.clone();
         joiner.restart(|disk| {
             disk.restore(&sound);
             match at.checked_sub(size) {
-                None => disk.flip_bit(path, at),
-                Some(0) => disk.replace(path, Some(sound.read(path)[..size / 2].into())),
-                Some(_) => disk.make_unreadable(path, 0..size),
+                None => disk.flip_bit(path, record.start + at),
+                Some(0) => disk.replace(path, Some(torn.clone())),
+                Some(_) => disk.make_unreadable(path, record.clone()),
             }
             disk.open_store(options).unwrap()
         });

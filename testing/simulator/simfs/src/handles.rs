@@ -65,6 +65,16 @@ impl SimFs {
         Store::open_on(Arc::new(self.clone()), Self::STORE, options)
     }
 
+    /// Whether `path` is a file of a store's block log.
+    pub fn is_block_log(path: &Path) -> bool {
+        path.file_stem() == Some("blocks".as_ref()) && path.extension().is_some()
+    }
+
+    /// Those files, oldest first.
+    pub fn block_log_files(&self) -> Vec<PathBuf> {
+        self.files().into_iter().filter(|path| Self::is_block_log(path)).collect()
+    }
+
     /// Repairs the store in [`Self::STORE`].
     pub fn repair_store(&self, options: Options) -> Result<Repair> {
         Store::repair_on(Arc::new(self.clone()), Self::STORE, options, || true)

@@ -18,7 +18,7 @@ const FRAME_BYTES: usize = 16;
 /// The mark has no records, and its header so many times.
 const MARK_COPIES: usize = 4;
 
-/// A file of the log, the snapshot or the mark.
+/// A file of either log, the snapshot or the mark.
 #[derive(Clone, Debug)]
 pub struct StoreFile {
     /// The magic, the format, the salt, the network and the position.
@@ -53,7 +53,10 @@ impl StoreFile {
     /// Reads a file that is intact.
     pub fn read(disk: &SimFs, path: &Path) -> Self {
         let (bytes, mut records, mut start) = (disk.read(path), Vec::new(), HEADER_BYTES);
-        while let Some(len) = bytes[start..].first_chunk().filter(|_| !is_mark(path)) {
+        // The block log ends in zeros.
+        while let Some(len) = bytes[start..].first_chunk().filter(|_| !is_mark(path))
+            && !(SimFs::is_block_log(path) && *len == [0; 4])
+        {
             let at = start..start + u32::from_le_bytes(*len) as usize;
             start = at.end;
             records.push(Record { payload: bytes[at.start + FRAME_BYTES..at.end].to_vec(), at });
@@ -100,7 +103,8 @@ fn is_mark(path: &Path) -> bool {
 
 /// What comes before `payload` in a record at `offset` of the file at `path`.
 fn frame(salt: u64, path: &Path, offset: usize, payload: &[u8]) -> Vec<u8> {
-    let number: u64 = path.file_stem().and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0);
+    let name = if SimFs::is_block_log(path) { path.extension() } else { path.file_stem() };
+    let number: u64 = name.and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0);
     let len = ((FRAME_BYTES + payload.len()) as u32).to_le_bytes();
     let check = XxHash3_64::oneshot_with_seed(salt ^ (number << 32 | offset as u64), &len);
     let checksum = XxHash3_64::oneshot(payload) ^ check;

@@ -465,7 +465,7 @@ impl Joiner {
                     self.active_faults.on_harmed(file);
                 }
                 // The loss of any other file shows in a repair.
-                if file.is_some_and(|it| it.ends_with("blocks")) {
+                if file.is_some_and(|it| SimFs::is_block_log(&it)) {
                     self.refetch.on_data_destroyed();
                 }
             }
@@ -552,7 +552,7 @@ impl Joiner {
         // Any other loss shows in a repair. Without its mark a store cannot know what files it had.
         let has = |name| files.iter().any(|file| file.ends_with(name));
         let has_log = files.iter().any(|file| file.extension().is_some_and(|it| it == "log"));
-        if has("blocks") || (has("mark") && has_log) {
+        if files.iter().any(|file| SimFs::is_block_log(file)) || (has("mark") && has_log) {
             self.refetch.on_data_destroyed();
         }
     }

@@ -12,7 +12,10 @@ use alloy_primitives::{Address, Bytes};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
 use larkspur::units;
-use larkspur_chain::{Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, address_of};
+use larkspur_chain::{
+    Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, TrustedHeader, address_of,
+};
+use larkspur_store::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -72,11 +75,19 @@ pub(crate) fn main(args: Args) -> Result<()> {
         if epoch.restarted_from == Some(parent.hash()) {
             // A restart gives up the blocks that were signed before it, and none of its own.
             let is_since = |it: &Header| it.handover == epoch.handover || it.epoch > epoch.number;
-            if store.lost_headers()?.iter().all(is_since) {
+            let is_kept = |lost: Option<TrustedHeader>| -> Result<bool> {
+                let Some(lost) = lost else { return Ok(false) };
+                Ok(store.headers_up_to(&lost)?.iter().all(is_since))
+            };
+            if is_kept(store.submitted()?.map(|submitted| submitted.header))? {
                 ensure_has_confirmed(store)?;
+            }
+            if is_kept(store.lost_base())? {
+                ensure_has_not_gone_back(store)?;
             }
         } else {
             ensure_has_confirmed(store)?;
+            ensure_has_not_gone_back(store)?;
             ensure!(
                 !store.is_healing_over_base(),
                 "this node was healing toward a block after {}, so the validators have signed the \
@@ -100,6 +111,15 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::print(&signed, block)
+}
+
+fn ensure_has_not_gone_back(store: &Store) -> Result<()> {
+    let Some(lost) = store.lost_base() else { return Ok(()) };
+    anyhow::bail!(
+        "damage has taken this node back from block {}, so the validators have signed the next \
+         number already. Start it and let it catch up, or restart the network",
+        lost.number
+    )
 }
 
 fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {

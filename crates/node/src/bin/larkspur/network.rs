@@ -161,8 +161,9 @@ fn current(Current { node, output }: &Current) -> Result<()> {
 
 fn restart(Restart { network, source, mut validators, output }: Restart) -> Result<()> {
     let network = read(&network)?;
-    let (last, submitted) = source.with(|store| {
-        Ok((store.head().context("the node holds no complete root")?, store.submitted()?))
+    let (last, lost) = source.with(|store| {
+        let lost = [store.submitted()?.map(|submitted| submitted.header), store.lost_base()];
+        Ok((store.head().context("the node holds no complete root")?, lost))
     })?;
     network.check_chain(&last).context("the node's newest block is not this network's")?;
     if validators.is_empty() {
@@ -172,10 +173,11 @@ fn restart(Restart { network, source, mut validators, output }: Restart) -> Resu
     let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let mut network = network.restarted(&last, validators, now_ms);
     // `block` takes a lost block of a later epoch for one that was signed since the restart.
-    if let Some(lost) = submitted.filter(|it| it.header.number > last.number)
+    let lost = lost.iter().flatten().filter(|it| it.number > last.number);
+    if let Some(lost_epoch) = lost.map(|it| it.epoch).max()
         && let Some(epoch) = &mut network.epoch
     {
-        epoch.number = epoch.number.max(lost.header.epoch.saturating_add(1));
+        epoch.number = epoch.number.max(lost_epoch.saturating_add(1));
     }
     let text = network.to_toml();
     parse(&text)?;

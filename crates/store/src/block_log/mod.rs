@@ -1,0 +1,263 @@
+//! The block log: recent blocks, and the [`Floor`], in append-only files beside the log of pages.
+//!
+//! It is the second witness of where the store has been. If the end of the other log is lost, this one says
+//! how far the node had got, and has the blocks that lead there. It also has blocks for peers that were behind
+//! when all nodes stopped, and those that wait for an earlier one. Whether a block waits or has been applied
+//! is not recorded: that is where it stands to the base.
+//!
+//! Each append is one write and one sync, and ends with the floor, so the last sound record of that is all
+//! that an opening needs. A block is written once, and goes when its file makes way for a newer one.
+//! Damage costs only the records that it touches, and is no error: the state depends on none of them.
+
+mod contents;
+mod files;
+mod format_10;
+
+use std::collections::BTreeSet;
+use std::ops::RangeBounds;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use alloy_rlp::Encodable;
+use larkspur_chain::TrustedHeader;
+use parking_lot::Mutex;
+
+pub(crate) use self::contents::Floor;
+pub use self::contents::SavedBlock;
+use self::contents::{Contents, Ending, Entry, Kind, Place};
+use self::files::Files;
+use crate::files::{Folder, Header, Log, Records, record_bytes};
+use crate::{Error, Options, Result};
+
+/// A store's block log. Any thread may use it.
+pub(crate) struct BlockLog {
+    /// Held across calls to the disk.
+    state: Mutex<State>,
+    /// The size of its files, which maintenance reads without waiting for a checkpoint.
+    bytes: AtomicU64,
+}
+
+struct State {
+    files: Files,
+    contents: Contents,
+    budget_bytes: u64,
+}
+
+impl BlockLog {
+    /// That of the store whose files begin with `identity`. It is empty until it is [loaded](Self::load).
+    pub(crate) fn new(folder: &Folder, identity: Header, options: &Options) -> Self {
+        let budget_bytes = options.block_log_bytes();
+        let files = Files::new(folder, identity, budget_bytes);
+        let state = State { files, contents: Contents::default(), budget_bytes };
+        Self { state: Mutex::new(state), bytes: AtomicU64::new(0) }
+    }
+
+    /// Reads its files, for the store of `log`, which is known to have `declared` this header. Unless the
+    /// folder is read-only it raises the floor that far, and returns false if the disk is too full for that.
+    pub(crate) fn load(&self, log: &Log, declared: Option<&TrustedHeader>) -> Result<bool> {
+        self.change(|state| {
+            state.contents = state.files.load()?;
+            let imported = format_10::read_into(log.folder(), &mut state.contents)?;
+            state.contents.wait_after(declared.map(|header| header.number));
+            if log.folder().is_read_only() {
+                return Ok(true);
+            }
+
+            let mut floor = state.contents.ending.floor.clone();
+            if declared.map(|it| it.number) > floor.declared.as_ref().map(|it| it.number) {
+                floor.declared = declared.cloned();
+            }
+            // A new mark keeps out the version that would miss its files.
+            if let Some(blocks) = imported
+                && unless_full(log.make_mark())?
+                && unless_full(state.append(Kind::Checked, &blocks, &floor))?
+            {
+                format_10::remove(log.folder())?;
+            }
+            unless_full(state.save(Kind::Checked, &[], &floor))
+        })
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn floor(&self) -> Floor {
+        self.state.lock().contents.ending.floor.clone()
+    }
+
+    /// Durably records `floor`, with the `blocks` that have led to it if the disk has room for those.
+    pub(crate) fn save_floor(&self, blocks: &[SavedBlock], floor: &Floor) -> Result<()> {
+        self.change(|state| match state.save(Kind::Checked, blocks, floor) {
+            Err(Error::Full) if !blocks.is_empty() => state.save(Kind::Checked, &[], floor),
+            saved => saved,
+        })
+    }
+
+    /// Durably keeps `blocks`, which are all that wait to be applied. They are the last to make way for others.
+    pub(crate) fn save_waiting(&self, blocks: &[SavedBlock]) -> Result<()> {
+        self.change(|state| {
+            state.contents.waiting = blocks.iter().map(SavedBlock::number).collect();
+            state.save(Kind::Checked, blocks, &state.contents.ending.floor.clone())
+        })
+    }
+
+    /// Durably makes `blocks` the [unchecked](Kind::Unchecked) ones.
+    pub(crate) fn save_unchecked(&self, blocks: &[SavedBlock]) -> Result<()> {
+        self.change(|state| {
+            state.save(Kind::Unchecked, blocks, &state.contents.ending.floor.clone())
+        })
+    }
+
+    /// Those blocks, up to the first that cannot be read.
+    pub(crate) fn unchecked(&self) -> Result<Vec<SavedBlock>> {
+        let state = self.state.lock();
+        let numbers = &state.contents.ending.unchecked;
+        let entries = state.contents.of(Kind::Unchecked);
+        let blocks = state.read(numbers.iter().filter_map(|number| entries.get(number)))?;
+        let unbroken = blocks.into_iter().zip(numbers).take_while(|(it, at)| it.number() == **at);
+        Ok(unbroken.map(|(saved, _)| saved).collect())
+    }
+
+    /// The checked blocks with these `numbers` that can be read, ascending.
+    pub(crate) fn blocks(&self, numbers: impl RangeBounds<u64>) -> Result<Vec<SavedBlock>> {
+        let state = self.state.lock();
+        state.read(state.contents.of(Kind::Checked).range(numbers).map(|(_, entry)| entry))
+    }
+
+    /// The same of those that wait. After an opening, that is all which are past the base.
+    pub(crate) fn waiting(&self) -> Result<Vec<SavedBlock>> {
+        let state = self.state.lock();
+        let blocks = state.contents.of(Kind::Checked);
+        state.read(state.contents.waiting.iter().filter_map(|number| blocks.get(number)))
+    }
+
+    /// The same of those that hand over to other validators.
+    pub(crate) fn handovers(&self) -> Result<Vec<SavedBlock>> {
+        let state = self.state.lock();
+        state.read(state.contents.of(Kind::Checked).values().filter(|entry| entry.is_handover))
+    }
+
+    /// Frees the room of the files that have only blocks for peers.
+    pub(crate) fn drop_history(&self) -> Result<()> {
+        self.change(State::drop_history)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let mut state = self.state.lock();
+        let changed = change(&mut state);
+        self.bytes.store(state.files.bytes(), Ordering::Relaxed);
+        changed
+    }
+}
+
+/// Whether something was `done`, which a full disk may refuse.
+fn unless_full(done: Result<()>) -> Result<bool> {
+    match done {
+        Err(Error::Full) => Ok(false),
+        done => done.map(|()| true),
+    }
+}
+
+impl State {
+    fn read<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Result<Vec<SavedBlock>> {
+        let read = |entry: &Entry| match &entry.place {
+            Place::Logged(location) => self.files.read(*location).transpose(),
+            Place::Imported(saved) => Some(Ok((**saved).clone())),
+        };
+        entries.filter_map(read).collect()
+    }
+
+    /// Makes it have `blocks` and `floor`, unless it has.
+    fn save(&mut self, kind: Kind, blocks: &[SavedBlock], floor: &Floor) -> Result<()> {
+        let has_blocks = blocks.iter().all(|saved| self.contents.file_of(kind, saved).is_some());
+        if has_blocks && self.ending(kind, blocks, floor) == self.contents.ending {
+            return Ok(());
+        }
+        match self.append(kind, blocks, floor) {
+            Err(Error::Full) => {
+                self.drop_history()?;
+                self.append(kind, blocks, floor)
+            }
+            appended => appended,
+        }
+    }
+
+    fn ending(&self, kind: Kind, blocks: &[SavedBlock], floor: &Floor) -> Ending {
+        let unchecked = match kind {
+            Kind::Checked => self.contents.ending.unchecked.clone(),
+            Kind::Unchecked => blocks.iter().map(SavedBlock::number).collect(),
+        };
+        Ending { unchecked, floor: floor.clone() }
+    }
+
+    /// Appends `floor`, after those of `blocks` that are in none of the files that stay.
+    fn append(&mut self, kind: Kind, blocks: &[SavedBlock], floor: &Floor) -> Result<()> {
+        let file_of = |saved: &SavedBlock| self.contents.file_of(kind, saved);
+        let new = blocks.iter().filter(|it| file_of(it).is_none());
+        let new_bytes: u64 = new.map(|saved| record_bytes(saved.length())).sum();
+        let ending = self.ending(kind, blocks, floor);
+        let encoded = alloy_rlp::encode(&ending);
+        let mut leaving = self.files_to_drop(new_bytes + self.files.most_growth_bytes(&encoded));
+        let is_missing =
+            |saved: &&SavedBlock| file_of(saved).is_none_or(|it| leaving.contains(&it));
+        let missing = match kind {
+            Kind::Checked => Vec::from_iter(blocks.iter().filter(is_missing)),
+            // Each voids those after it.
+            Kind::Unchecked => Vec::from_iter(blocks.iter().skip_while(|it| !is_missing(it))),
+        };
+
+        let mut records = Records::default();
+        let mut ranges = Vec::new();
+        for saved in &missing {
+            ranges.push(records.push(kind.record_kind(), |out| saved.encode(out)));
+        }
+        let last_file = self.files.with_floor();
+        let start = self.files.append(records, &encoded)?;
+
+        for (saved, range) in missing.into_iter().zip(ranges) {
+            self.contents.add(kind, saved, Place::Logged(start.locate(range)));
+        }
+        self.contents.end_with(ending);
+        if start.file != last_file {
+            let with_blocks = self.contents.files();
+            let files = self.files.sizes().map(|(number, _)| number);
+            leaving.extend(files.filter(|number| !with_blocks.contains(number)));
+        }
+        self.remove(leaving)
+    }
+
+    /// The files that make way for `new_bytes`: the oldest, and one with a needed block only if all others go.
+    fn files_to_drop(&self, new_bytes: u64) -> BTreeSet<u32> {
+        let mut bytes = self.files.bytes() + new_bytes;
+        let mut leaving = BTreeSet::new();
+        if bytes <= self.budget_bytes {
+            return leaving;
+        }
+        let needed = self.contents.needed_files();
+        let mut files = Vec::from_iter(self.files.sizes());
+        files.sort_by_key(|(number, _)| needed.contains(number));
+        for (number, file_bytes) in files {
+            if bytes > self.budget_bytes {
+                bytes -= file_bytes;
+                leaving.insert(number);
+            }
+        }
+        leaving
+    }
+
+    fn drop_history(&mut self) -> Result<()> {
+        let needed = self.contents.needed_files();
+        let files = self.files.sizes().map(|(number, _)| number);
+        self.remove(files.filter(|number| !needed.contains(number)).collect())
+    }
+
+    /// Removes these files, but for the one that has the floor.
+    fn remove(&mut self, mut files: BTreeSet<u32>) -> Result<()> {
+        files.retain(|number| *number < self.files.with_floor());
+        for number in files {
+            self.contents.forget_file(number);
+            self.files.remove(number)?;
+        }
+        Ok(())
+    }
+}

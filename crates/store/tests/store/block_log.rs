@@ -1,0 +1,298 @@
+//! The block log: what it keeps, what that costs, and what crashes, damage and a full disk do to it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_simfs::{Errno, SimFs, StoreFile};
+use larkspur_store::{Error, Options, Result, SavedBlock, Store, Submitted};
+use larkspur_trie::EMPTY_ROOT;
+
+use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
+use crate::world::{self, in_case};
+
+/// With these options about eight such blocks are kept, in four files.
+const BLOCK_BYTES: usize = 10_000;
+
+fn options() -> Options {
+    Options { slack_bytes: 800_000, ..world::options() }
+}
+
+/// Headers of an empty state, from number 0, with their blocks.
+struct Chain(Vec<(TrustedHeader, SavedBlock)>);
+
+impl Chain {
+    fn new(last: u64) -> Self {
+        Self(Vec::new()).fork(0, last, 0)
+    }
+
+    /// Has other blocks from `first` to `last`, which are dated `timestamp_ms`.
+    fn fork(&self, first: u64, last: u64, timestamp_ms: u64) -> Self {
+        let mut links = self.0[..first as usize].to_vec();
+        for number in first..=last {
+            let block = vec![number as u8 + 1; BLOCK_BYTES];
+            let parent = links.last().map(|(parent, _)| parent.hash()).unwrap_or_default();
+            let header =
+                Header { number, parent, timestamp_ms, root: EMPTY_ROOT, ..Header::default() };
+            let header = header.with_block(&block);
+            let header = TrustedHeader::vouched(header, header.hash());
+            let saved = SavedBlock { signed: header.signed().clone(), block: block.into() };
+            links.push((header, saved));
+        }
+        Self(links)
+    }
+
+    fn header(&self, number: u64) -> TrustedHeader {
+        self.0[number as usize].0.clone()
+    }
+
+    fn blocks(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<SavedBlock> {
+        numbers.into_iter().map(|number| self.0[number as usize].1.clone()).collect()
+    }
+
+    fn follow(&self, store: &mut Store, number: u64) -> Result<()> {
+        store.declare(self.header(number))?;
+        store.save_applied(&self.blocks([number]))
+    }
+
+    fn submitted(&self, number: u64) -> Submitted {
+        Submitted { header: self.header(number), block: self.0[number as usize].1.block.clone() }
+    }
+
+    fn unchecked(&self, numbers: impl Iterator<Item = u64>) -> Vec<(TrustedHeader, Bytes)> {
+        numbers.map(|number| (self.header(number), self.submitted(number).block)).collect()
+    }
+
+    fn confirm(&self, store: &mut Store, number: u64) -> Result<()> {
+        store.declare(self.header(number))?;
+        store.save_submitted(&self.submitted(number))
+    }
+
+    /// A store that has confirmed the blocks up to `last`.
+    fn store_at(&self, last: u64) -> (SimFs, Store) {
+        let disk = SimFs::default();
+        let mut store = disk.open_store(options()).unwrap();
+        (0..=last).for_each(|number| self.confirm(&mut store, number).unwrap());
+        (disk, store)
+    }
+}
+
+fn size(disk: &SimFs) -> u64 {
+    disk.block_log_files().iter().map(|path| disk.size(path) as u64).sum()
+}
+
+fn confirmed(store: &Store) -> Option<u64> {
+    store.submitted().unwrap().map(|submitted| submitted.header.number)
+}
+
+/// How many records on the disk have `saved`.
+fn copies(disk: &SimFs, saved: &SavedBlock) -> usize {
+    let files = disk.block_log_files();
+    let records = files.iter().flat_map(|path| StoreFile::sound_records(disk, path));
+    records.filter(|record| record.payload.ends_with(&saved.block)).count()
+}
+
+#[test]
+fn the_newest_blocks_are_kept_within_the_budget_which_counts_toward_the_size_limit() {
+    let chain = Chain::new(40);
+    let (disk, mut store) = chain.store_at(5);
+    for number in 6..=40 {
+        chain.follow(&mut store, number).unwrap();
+        assert!(size(&disk) <= options().block_log_bytes(), "at block {number}");
+        let newest = store.blocks_up_to(&chain.header(number), 5).unwrap();
+        assert!(newest == chain.blocks(number - 4..=number));
+    }
+    assert_eq!(confirmed(&without_unsynced(&disk).open_store(options()).unwrap()), Some(5));
+    while store.maintain().unwrap() {}
+    let all_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
+    assert_eq!(store.reader().disk_use().unwrap().bytes, all_bytes as u64);
+}
+
+#[test]
+fn a_block_that_waits_outlasts_later_ones_and_is_not_written_again_when_it_is_applied() {
+    let chain = Chain::new(30);
+    let (disk, mut store) = chain.store_at(0);
+    let waiting = chain.blocks([30]);
+    store.reader().save_blocks(&waiting).unwrap();
+    let first_file = disk.block_log_files().pop().unwrap();
+    drop(store);
+    store = disk.open_store(options()).unwrap();
+    (1..30).for_each(|number| chain.follow(&mut store, number).unwrap());
+    assert!(store.reader().waiting_blocks().unwrap() == waiting);
+    let changes = disk.changes();
+    store.reader().save_blocks(&waiting).unwrap();
+    assert_eq!(disk.changes(), changes);
+
+    chain.confirm(&mut store, 30).unwrap();
+    assert!(disk.block_log_files().contains(&first_file));
+    assert_eq!(copies(&disk, &waiting[0]), 1);
+}
+
+/// Asserts that the store on `disk` has confirmed block `told` or a later one, has the blocks from `first`
+/// up to that, and can go on.
+fn assert_has_confirmed(chain: &Chain, disk: &SimFs, first: u64, told: u64) {
+    let mut store = disk.open_store(options()).unwrap();
+    let found = confirmed(&store).unwrap();
+    assert!(found >= told);
+    assert!(store.saved_blocks(first..=told).unwrap() == chain.blocks(first..=told));
+    assert_eq!((store.lost_base(), store.lost_block()), (None, Ok(None)));
+    assert_eq!(confirmed(&without_unsynced(disk).open_store(options()).unwrap()), Some(found));
+
+    let next = store.base().unwrap().number + 1;
+    chain.confirm(&mut store, next).unwrap();
+    let store = without_unsynced(disk).open_store(options()).unwrap();
+    assert_eq!(store.submitted().unwrap().unwrap().block, chain.submitted(next).block);
+}
+
+#[test]
+fn a_crash_at_any_call_loses_no_block_that_was_confirmed() {
+    let chain = Chain::new(12);
+    let (disk, mut store) = chain.store_at(7);
+    for number in 8..=11 {
+        let (done, moments) = disk.record(|| chain.confirm(&mut store, number));
+        done.unwrap();
+        for (at, moment) in moments.iter().enumerate() {
+            for way in 0..CRASHES.len() {
+                in_case(format_args!("block {number}, change {at}, crash {way}"), || {
+                    assert_has_confirmed(&chain, &crashed(moment, way, at), number - 3, number - 1);
+                });
+            }
+        }
+        assert_has_confirmed(&chain, &without_unsynced(&disk), number - 2, number);
+    }
+}
+
+#[test]
+fn the_failure_of_any_call_loses_no_block_that_was_confirmed() {
+    let chain = Chain::new(12);
+    let sound = chain.store_at(7).0;
+    let run = |disk: &SimFs| {
+        let Ok(mut store) = disk.open_store(options()) else { return 7 };
+        (8..=10).take_while(|number| chain.confirm(&mut store, *number).is_ok()).last().unwrap_or(7)
+    };
+    let counted = sound.copy();
+    run(&counted);
+    for call in 0..counted.calls() {
+        for errno in ERRORS {
+            let disk = sound.copy();
+            disk.fail_after(call, errno);
+            let told = run(&disk);
+            // A full disk costs the blocks that are kept only for peers.
+            let first = if [Errno::NOSPC, Errno::DQUOT].contains(&errno) { told } else { told - 2 };
+            in_case(format_args!("call {call}, {errno}"), || {
+                assert_has_confirmed(&chain, &disk.copy(), first, told);
+                assert_has_confirmed(&chain, &without_unsynced(&disk), first, told);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_bad_sector_costs_only_the_blocks_in_it_and_the_log_goes_on() {
+    let chain = Chain::new(7);
+    let sound = chain.store_at(5).0;
+    for path in sound.block_log_files() {
+        for start in (0..sound.size(&path)).step_by(4096) {
+            let disk = sound.copy();
+            disk.make_unreadable(&path, start..sound.size(&path).min(start + 4096));
+            let mut store = disk.open_store(options()).unwrap();
+            let left = store.saved_blocks(..).unwrap();
+            assert!(left.len() >= 4 && left == chain.blocks(left.iter().map(SavedBlock::number)));
+            chain.confirm(&mut store, 6).unwrap();
+            let store = without_unsynced(&disk).open_store(options()).unwrap();
+            assert_eq!(store.submitted().unwrap().unwrap().block, chain.submitted(6).block);
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_any_two_files_leaves_the_floor_where_it_was() {
+    let chain = Chain::new(5);
+    let sound = chain.store_at(2).0;
+    let mut store = sound.open_store(options()).unwrap();
+    for number in 3..=5 {
+        store.declare(chain.header(number)).unwrap();
+        store.save_applied(&[]).unwrap();
+    }
+    drop(store);
+    for first in sound.files() {
+        for second in sound.files() {
+            let disk = sound.copy();
+            disk.replace(&first, None);
+            disk.replace(&second, None);
+            disk.repair_store(options()).unwrap();
+            for _ in 0..2 {
+                let store = disk.open_store(options()).unwrap();
+                let floor = store.lost_base().or(store.base());
+                assert_eq!(floor.map(|it| it.number), Some(5), "without {first:?} and {second:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_takes_the_floor_without_its_block() {
+    let chain = Chain::new(3);
+    for reopens in [false, true] {
+        let (disk, mut store) = chain.store_at(0);
+        store.declare(chain.header(1)).unwrap();
+        if reopens {
+            drop(store);
+            store = disk.open_store(options()).unwrap();
+        }
+        disk.set_capacity(Some(disk.used_bytes()));
+        assert_eq!(store.reader().save_blocks(&chain.blocks([3])), Err(Error::Full));
+        store.save_submitted(&chain.submitted(1)).unwrap();
+        disk.set_capacity(None);
+        let store = without_unsynced(&disk).open_store(options()).unwrap();
+        let Submitted { header, block } = store.submitted().unwrap().unwrap();
+        assert_eq!((header, block.len()), (chain.header(1), 0));
+    }
+}
+
+#[test]
+fn the_floor_and_the_blocks_of_a_chain_that_was_left_do_not_come_back() {
+    let chain = Chain::new(5);
+    let (disk, mut store) = chain.store_at(5);
+    let other = chain.fork(3, 3, 1);
+    other.follow(&mut store, 3).unwrap();
+    let store = without_unsynced(&disk).open_store(options()).unwrap();
+    assert_eq!((store.lost_base(), confirmed(&store)), (None, None));
+    assert!(store.saved_blocks(2..).unwrap() == other.blocks(2..=3));
+}
+
+#[test]
+fn unchecked_blocks_replace_those_before_and_are_not_among_those_for_peers() {
+    let chain = Chain::new(4);
+    let (disk, store) = chain.store_at(0);
+    let other = chain.fork(2, 2, 1);
+    store.save_unchecked(&chain.unchecked(1..=3)).unwrap();
+    store.save_unchecked(&other.unchecked(1..=2)).unwrap();
+    assert_eq!(copies(&disk, &chain.blocks([1])[0]), 1);
+    let store = without_unsynced(&disk).open_store(options()).unwrap();
+    assert!(store.unchecked_blocks().unwrap() == other.unchecked(1..=2));
+    assert!(store.saved_blocks(1..).unwrap().is_empty());
+    assert!(store.reader().waiting_blocks().unwrap().is_empty());
+    store.save_unchecked(&[]).unwrap();
+    assert!(store.unchecked_blocks().unwrap().is_empty());
+}
+
+#[test]
+fn a_reader_of_a_store_in_use_misses_no_block_and_its_backup_starts_with_its_base_as_the_floor() {
+    let chain = Chain::new(3);
+    let (disk, mut store) = chain.store_at(2);
+    let frozen = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap();
+    chain.confirm(&mut store, 3).unwrap();
+    assert_eq!((confirmed(&frozen), frozen.lost_block()), (Some(2), Ok(None)));
+
+    frozen.reader().clone_to(Path::new("/backup")).unwrap();
+    let open = || Store::open_on(Arc::new(disk.clone()), "/backup", options()).unwrap();
+    assert_eq!(open().lost_base(), None);
+    for path in disk.files() {
+        if path.starts_with("/backup") && !SimFs::is_block_log(&path) {
+            disk.replace(&path, None);
+        }
+    }
+    assert_eq!(open().lost_base(), Some(chain.header(2)));
+}

@@ -1,0 +1,38 @@
+# One block log
+
+## The problem
+
+Blocks lay in three kinds of file: `blocks` for those that waited, `submitted` for the newest that was confirmed, and `applied.0` to `applied.7` for peers. Each had its own rules for durability and for a full disk,
+and was read back for one purpose only. Real processes with no current peer showed three bugs:
+
+1. A follower had answered at `finalized` = 4. The last 1.8 kB of its log were zeroed. Beside a peer at block 2 it said `synced`, and gave the balance of block 2. Only a *confirmed* block raised the floor, and a repair threw away the header in the mark's note.
+2. The same damage left a validator's node at block 2 for good, with its confirmed blocks 3 and 4 whole on its disk. `applied.N` was read only backward from the base.
+3. A follower that was killed within 200 ms of a handover refused every block. The handover was in `applied.2`, which was read only if the base was vouched for, which needed the handover.
+
+No test had seen them, since a current peer was always near and healed the node first.
+
+## Options
+
+| | |
+|---|---|
+| Keep the files, and read them forward too | Built: the commit "Apply lost blocks again, and keep a follower's floor and handovers". It cures the three reproducers. But it covers at most eight blocks, a root that was reached by healing has no floor, and neither has a follower whose disk was full. |
+| Keep the note's number in the commits | Not built. The floor would lie in the same log whose end is lost, and it brings back no block. |
+| Put blocks in the log of pages | Not built, for the same reason. It would save one sync. |
+| **A second log** | Chosen. One append rule, one budget and one reader. [The store](../docs/design/store.md#the-block-log) describes it. |
+
+## What was wrong at first
+
+- **Records packed end to end.** Three small blocks shared a sector, so one bad sector cost all three, where separate files had lost one. The existing test of damage to a kept block failed. Each append now fills its last sector.
+- **Only the last file was synced at an opening.** A failed sync makes the log begin another file. The next opening then read a floor from the cache of the file before, which a power cut took back. The sweep that fails every call found it.
+- **An opening took any "disk full" for a refused write.** If a read failed with that error, the store opened with an empty block log, and wrote a floor without the confirmed block. The same sweep found it.
+- **Recovering handovers from blocks is not enough.** A node that heals past a handover has no block of it. So `validators.rlp` is also saved before the next write to the store.
+
+## Small decisions
+
+- The floor is one record with both headers, at the end of every append, and not one record for each event. Then any file but the last can be removed without copying anything, and a damaged floor costs one step.
+- The floor rises after the write that moves the base, so that a block and its floor take one sync, and a wrong block is never in the log. Reads can be answered in between. The log and the mark's note cover that moment, unless both are lost.
+- `backup` and `export` still refuse only a node that lacks a *confirmed* block. An earlier complete root of a follower is a sound backup. `block` refuses both, since it would sign a number twice.
+
+## Tests
+
+`crates/store/tests/store/block_log.rs` and `crates/sync/tests/traps/lost_blocks.rs`. `crates/store/tests/store/released.rs` cuts the power at every step of the import.
