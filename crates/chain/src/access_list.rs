@@ -24,29 +24,29 @@ pub struct AccessList {
     codes: Vec<Bytes>,
 }
 
-/// Why an access list cannot be applied.
+/// Why an access list, or a block of our own chain, cannot be applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadAccessList {
+pub enum BadBlock {
     /// It is larger than a block may be.
     #[error("it has {0} bytes, and the limit is {MAX_BLOCK_BYTES}")]
     TooLarge(usize),
     /// See [`MAX_LIST_CHANGES`].
     #[error("it changes more than {MAX_LIST_CHANGES} accounts and slots")]
     TooManyChanges,
-    /// Its encoding or its order is not that of EIP-7928.
+    /// Its encoding or its order is wrong.
     #[error("it is malformed: {0}")]
     Malformed(String),
 }
 
-fn malformed(reason: impl ToString) -> BadAccessList {
-    BadAccessList::Malformed(reason.to_string())
+pub(crate) fn malformed(reason: impl ToString) -> BadBlock {
+    BadBlock::Malformed(reason.to_string())
 }
 
 impl AccessList {
     /// Decodes a list, one account at a time, and checks its size, order and form.
-    pub fn decode(mut input: &[u8]) -> Result<Self, BadAccessList> {
+    pub fn decode(mut input: &[u8]) -> Result<Self, BadBlock> {
         if input.len() > MAX_BLOCK_BYTES {
-            return Err(BadAccessList::TooLarge(input.len()));
+            return Err(BadBlock::TooLarge(input.len()));
         }
         let mut entries = Header::decode_bytes(&mut input, true).map_err(malformed)?;
         if !input.is_empty() {
@@ -67,7 +67,7 @@ impl AccessList {
             if entry.has_changes() {
                 changes += 1 + entry.storage_changes.len();
                 if changes > MAX_LIST_CHANGES {
-                    return Err(BadAccessList::TooManyChanges);
+                    return Err(BadBlock::TooManyChanges);
                 }
                 list.push(&entry);
             }

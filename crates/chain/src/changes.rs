@@ -5,9 +5,10 @@
 use std::borrow::Cow;
 
 use alloy_primitives::{B256, Bytes, U256};
-use larkspur_trie::{EMPTY_CODE, Leaves, Malformed};
+use larkspur_trie::{EMPTY_CODE, Leaves};
 
-use crate::{AccessList, AccountState, EncodedBlock, SignedHeader};
+use crate::access_list::malformed;
+use crate::{AccessList, AccountState, BadBlock, EncodedBlock, SignedHeader};
 
 /// A block in any form, for whoever applies it.
 pub trait BlockChanges {
@@ -107,11 +108,11 @@ pub enum BlockBody {
 
 impl BlockBody {
     /// Reads `bytes` in the form that `header` names.
-    pub fn new(header: &SignedHeader, bytes: Bytes) -> Result<Self, Malformed> {
+    pub fn new(header: &SignedHeader, bytes: Bytes) -> Result<Self, BadBlock> {
         if header.names_access_list() {
-            AccessList::decode(&bytes).map(Self::AccessList).map_err(|_| Malformed)
+            AccessList::decode(&bytes).map(Self::AccessList)
         } else {
-            EncodedBlock::new(bytes).map(Self::Own)
+            EncodedBlock::new(bytes).map(Self::Own).map_err(malformed)
         }
     }
 

@@ -13,7 +13,7 @@ pub mod rlp;
 mod trust;
 mod validators;
 
-pub use access_list::{AccessList, BadAccessList, MAX_LIST_CHANGES};
+pub use access_list::{AccessList, BadBlock, MAX_LIST_CHANGES};
 pub use block::{AccountChange, AccountState, Block, EncodedBlock, MAX_BLOCK_BYTES};
 pub use changes::{AccountEdit, AccountPatch, AccountUpdate, BlockBody, BlockChanges};
 pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};

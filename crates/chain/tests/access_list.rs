@@ -3,7 +3,7 @@
 use alloy_eip7928::{AccountChanges, BalanceChange, BlockAccessIndex, SlotChanges, StorageChange};
 use alloy_primitives::{Address, B256, U256, address, b256, hex, keccak256};
 use larkspur_chain::{
-    AccessList, AccountEdit, AccountPatch, AccountUpdate, BadAccessList, BlockBody, BlockChanges,
+    AccessList, AccountEdit, AccountPatch, AccountUpdate, BadBlock, BlockBody, BlockChanges,
     Header, MAX_BLOCK_BYTES, MAX_LIST_CHANGES, SecretKey, SignedHeader,
 };
 use larkspur_trie::EMPTY_CODE;
@@ -28,7 +28,7 @@ fn entry(address: u8, storage_changes: Vec<SlotChanges>) -> AccountChanges {
     AccountChanges { storage_changes, ..AccountChanges::new(Address::repeat_byte(address)) }
 }
 
-fn decode(entries: Vec<AccountChanges>) -> Result<AccessList, BadAccessList> {
+fn decode(entries: Vec<AccountChanges>) -> Result<AccessList, BadBlock> {
     AccessList::decode(&alloy_rlp::encode(entries))
 }
 
@@ -76,7 +76,7 @@ fn a_list_that_is_cut_short_padded_or_out_of_order_is_malformed() {
         decode(vec![entry(1, vec![write(1, &[])])]),
     ]);
     for refusal in refusals {
-        assert!(matches!(refusal, Err(BadAccessList::Malformed(_))), "{refusal:?}");
+        assert!(matches!(refusal, Err(BadBlock::Malformed(_))), "{refusal:?}");
     }
 }
 
@@ -84,9 +84,9 @@ fn a_list_that_is_cut_short_padded_or_out_of_order_is_malformed() {
 fn a_list_is_refused_just_past_either_limit() {
     let with_slots = |count| vec![entry(1, (0..count).map(|at| write(at, &[(1, 1)])).collect())];
     assert!(decode(with_slots(MAX_LIST_CHANGES - 1)).is_ok());
-    assert_eq!(decode(with_slots(MAX_LIST_CHANGES)).unwrap_err(), BadAccessList::TooManyChanges);
+    assert_eq!(decode(with_slots(MAX_LIST_CHANGES)).unwrap_err(), BadBlock::TooManyChanges);
     let refusal = AccessList::decode(&vec![0; MAX_BLOCK_BYTES + 1]).unwrap_err();
-    assert_eq!(refusal, BadAccessList::TooLarge(MAX_BLOCK_BYTES + 1));
+    assert_eq!(refusal, BadBlock::TooLarge(MAX_BLOCK_BYTES + 1));
 }
 
 #[test]

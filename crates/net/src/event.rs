@@ -51,6 +51,8 @@ pub struct PeerInfo {
     pub protocols: Vec<String>,
     /// Whether it speaks lark/1.
     pub lark: bool,
+    /// Whether it speaks a version of eth that carries access lists.
+    pub access_lists: bool,
     /// Whether it dialled us.
     pub inbound: bool,
 }

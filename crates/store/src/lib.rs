@@ -22,6 +22,7 @@
 //! | opening after a crash, auditing and repairing | `recovery` |
 
 mod block_log;
+mod bodies;
 mod code;
 mod codec;
 mod debts;
@@ -42,6 +43,7 @@ mod store;
 mod write;
 
 pub use block_log::SavedBlock;
+pub use bodies::decode_block;
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder};

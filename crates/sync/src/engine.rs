@@ -179,10 +179,17 @@ impl Engine {
             }
             (Event::Closed, _) => self.on_closed(),
             (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
+            (Event::ServesAccessLists(peer), _) => {
+                if let Some(peer) = self.peers.get_mut(peer) {
+                    peer.set_serves_lists();
+                }
+                self.on_offers_changed();
+            }
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
-            (Event::Header(header), _) => {
-                self.chain.insert(header);
+            (Event::Header(header), _) => self.handle(Event::Branch(vec![header])),
+            (Event::Branch(headers), _) => {
+                headers.into_iter().for_each(|header| self.chain.insert(header));
                 self.on_offers_changed();
             }
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),
@@ -321,6 +328,9 @@ impl Engine {
         if let Some(window) = self.chain.headers().numbers() {
             self.peers.assume_window(&window);
         }
+        if let Some(lists) = self.chain.headers().numbers_with_lists() {
+            self.peers.assume_lists(&lists);
+        }
         if let Some(syncer) = &mut self.syncer {
             syncer.reconsider_pivot();
         }
@@ -345,9 +355,20 @@ impl Engine {
 
     /// Notes what a reply shows of the roots that its peer holds. Code is asked for without a root.
     fn learn_holdings(&mut self, reply: &Reply, verdict: &Verdict) {
-        let Assignment { task, pivot, .. } = reply.assignment();
+        let Assignment { task, pivot, lists, .. } = reply.assignment();
         let Some(peer) = self.peers.get_mut(reply.peer()) else { return };
         match (verdict, task) {
+            // It need not have the lists of an abandoned branch.
+            (Verdict::Refusal, Task::Blocks(numbers))
+                if lists.last().is_some_and(|last| self.chain.headers().contains(last)) =>
+            {
+                peer.on_lists_refused(numbers.clone());
+            }
+            (Verdict::AccessLists(lists), _) => {
+                if let Some((newest, _)) = lists.last() {
+                    peer.on_list_served(newest.number);
+                }
+            }
             (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
             // An answer is empty also if the first guess was of an account that has gone.
             (_, Task::Guesses { .. }) => {}
@@ -430,6 +451,13 @@ impl Engine {
                 for (header, block) in blocks {
                     syncer.on_block(&header, self.clock.now());
                     self.chain.insert_block(header, block);
+                }
+                self.on_offers_changed();
+            }
+            (Verdict::AccessLists(lists), _) => {
+                for (header, list) in lists {
+                    syncer.on_list(list.len());
+                    self.chain.insert_list(header, list);
                 }
                 self.on_offers_changed();
             }

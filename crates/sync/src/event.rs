@@ -23,6 +23,8 @@ pub enum Event {
     FilesChecked,
     /// A peer has connected.
     Connected(PeerId, Connection),
+    /// A peer that has connected speaks eth/71 or later, and so can be asked for access lists.
+    ServesAccessLists(PeerId),
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer sent anything but a request.
@@ -30,6 +32,8 @@ pub enum Event {
     /// The operator's root source has a new head. Its ancestors are kept only if it links to them, so
     /// any that were skipped should come first. One below an earlier head must be of another branch.
     Header(TrustedHeader),
+    /// The same for a head and the ancestors that were skipped, oldest first. None of those passes for the head.
+    Branch(Vec<TrustedHeader>),
     /// A validator has handed in a block.
     Submitted(Submission),
     /// A [`Job::Verify`] is done.

@@ -186,6 +186,8 @@ pub(crate) struct Assignment {
     /// A pivot belongs to a request: its reply counts however far the sync has moved on.
     /// Blocks and handovers have no use for one.
     pub pivot: Pivot,
+    /// If the task is for a root source's blocks, their headers. Their access lists are asked for by hash.
+    pub lists: Vec<TrustedHeader>,
     /// About how large the whole answer is.
     pub expected_bytes: usize,
     /// Where the peer is told to stop.
@@ -205,6 +207,7 @@ impl Assignment {
         Self {
             task,
             pivot,
+            lists: Vec::new(),
             expected_bytes: expected_bytes.min(budget_bytes),
             budget_bytes,
             patience: Duration::ZERO,
@@ -270,6 +273,9 @@ impl Assignment {
                 bytes,
             },
             Task::Handovers(first) => Request::GetHandovers { first: *first, bytes },
+            Task::Blocks(_) if !self.lists.is_empty() => {
+                Request::access_lists(self.lists.iter().map(TrustedHeader::hash).collect())
+            }
             Task::Blocks(numbers) => {
                 let count = (numbers.end - numbers.start) as u32;
                 Request::GetBlocks { first: numbers.start, count, bytes }

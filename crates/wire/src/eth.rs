@@ -1,5 +1,6 @@
 //! As much of the eth protocol as makes an Ethereum client keep us as a snap/1 peer: a [`Status`],
-//! and an empty answer to every request.
+//! and an empty answer to every request for what we never hold. Access lists are asked for and sent as any
+//! other [`Request`](crate::Request) and [`Response`](crate::Response).
 
 use alloy_primitives::{B128, B256};
 use alloy_rlp::{EMPTY_LIST_CODE, Encodable};
@@ -11,12 +12,16 @@ use crate::{Malformed, Protocol, Raw};
 /// The versions that we speak. They share one Status.
 pub const VERSIONS: [u64; 4] = [69, 70, 71, 72];
 
+/// The first version that carries access lists (EIP-8159).
+pub const ACCESS_LISTS_VERSION: u64 = 71;
+
 const STATUS: u8 = 0x00;
 const GET_HEADERS: u8 = 0x03;
 const GET_BODIES: u8 = 0x05;
 const GET_TRANSACTIONS: u8 = 0x09;
 const GET_RECEIPTS: u8 = 0x0f;
-const GET_ACCESS_LISTS: u8 = 0x12;
+pub(crate) const GET_ACCESS_LISTS: u8 = 0x12;
+pub(crate) const ACCESS_LISTS: u8 = 0x13;
 const GET_CELLS: u8 = 0x14;
 
 /// How many message codes `version` has.
@@ -89,9 +94,7 @@ pub fn empty_answer(raw: &Raw, version: u64) -> Result<Option<Raw>, Malformed> {
     let fields: &[u8] = match raw.code {
         // Since version 70 a flag comes first: is the last block incomplete?
         GET_RECEIPTS if version >= 70 => &[alloy_rlp::EMPTY_STRING_CODE, EMPTY_LIST_CODE],
-        GET_HEADERS | GET_BODIES | GET_TRANSACTIONS | GET_RECEIPTS | GET_ACCESS_LISTS => {
-            &[EMPTY_LIST_CODE]
-        }
+        GET_HEADERS | GET_BODIES | GET_TRANSACTIONS | GET_RECEIPTS => &[EMPTY_LIST_CODE],
         GET_CELLS => &[EMPTY_LIST_CODE; 2],
         _ => return Ok(None),
     };

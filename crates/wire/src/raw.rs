@@ -94,7 +94,7 @@ pub enum Class {
     },
     /// [`Gossip`](crate::Gossip).
     Gossip,
-    /// A message of the eth protocol.
+    /// Any other message of the eth protocol.
     Eth,
 }
 
@@ -108,6 +108,7 @@ pub(crate) enum Subject {
     Diffs,
     Blocks,
     Handovers,
+    AccessLists,
 }
 
 impl Subject {
@@ -117,7 +118,7 @@ impl Subject {
             Self::Accounts(encoding) | Self::Storage(encoding) | Self::Codes(encoding) => {
                 Some(encoding)
             }
-            Self::Nodes | Self::Diffs | Self::Blocks | Self::Handovers => None,
+            Self::Nodes | Self::Diffs | Self::Blocks | Self::Handovers | Self::AccessLists => None,
         }
     }
 }
@@ -163,10 +164,16 @@ const LARK: [Code; Protocol::LARK_MESSAGES as usize] = [
     Code::Response(Subject::Codes(Encoding::Packed)),
 ];
 
+/// The messages of eth that are ours to ask and answer, each with its code.
+const ETH: [(u8, Code); 2] = [
+    (eth::GET_ACCESS_LISTS, Code::Request(Subject::AccessLists)),
+    (eth::ACCESS_LISTS, Code::Response(Subject::AccessLists)),
+];
+
 impl Raw {
     /// Sorts the message by its code and, for a reply, its id. The rest is not looked at.
     pub fn class(&self) -> Result<Class, Malformed> {
-        if self.protocol == Protocol::Eth {
+        if self.protocol == Protocol::Eth && self.meaning().is_none() {
             return Ok(Class::Eth);
         }
         Ok(match self.open()? {
@@ -191,9 +198,12 @@ impl Raw {
         self.payload.len().max(stated().unwrap_or(0))
     }
 
-    /// Whether it is a request for blocks or handovers, which are not read from the store.
+    /// Whether it is a request for blocks, access lists or handovers, which are not read from the store.
     pub fn asks_for_blocks(&self) -> bool {
-        matches!(self.open(), Ok((Code::Request(Subject::Blocks | Subject::Handovers), _)))
+        matches!(
+            self.open(),
+            Ok((Code::Request(Subject::Blocks | Subject::AccessLists | Subject::Handovers), _))
+        )
     }
 
     /// A message that is the list of what `fields` appends, in about `bytes`.
@@ -203,20 +213,24 @@ impl Raw {
         };
         let (protocol, code) = find(Protocol::Snap, &SNAP)
             .or_else(|| find(Protocol::Lark, &LARK))
+            .or_else(|| ETH.iter().find(|it| it.1 == code).map(|it| (Protocol::Eth, it.0)))
             .expect("every code is in one of the tables");
         let mut payload = Vec::with_capacity(bytes);
         put_list(&mut payload, fields);
         Self { protocol, code, payload: payload.into() }
     }
 
+    fn meaning(&self) -> Option<Code> {
+        match self.protocol {
+            Protocol::Snap => SNAP.get(usize::from(self.code)).copied(),
+            Protocol::Lark => LARK.get(usize::from(self.code)).copied(),
+            Protocol::Eth => ETH.iter().find(|it| it.0 == self.code).map(|it| it.1),
+        }
+    }
+
     /// What its code means, and its fields.
     pub(crate) fn open(&self) -> Result<(Code, Reader<'_>), Malformed> {
-        let table: &[Code] = match self.protocol {
-            Protocol::Snap => &SNAP,
-            Protocol::Lark => &LARK,
-            Protocol::Eth => &[],
-        };
-        let code = *table.get(usize::from(self.code)).ok_or(Malformed)?;
+        let code = self.meaning().ok_or(Malformed)?;
         if self.payload.len() > MAX_MESSAGE_BYTES {
             return Err(Malformed);
         }

@@ -1,6 +1,6 @@
 //! Reading the items of an RLP list one by one, without copying and without recursion.
 
-use alloy_rlp::{Decodable, Header};
+use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Header};
 
 use crate::{MAX_MESSAGE_BYTES, Malformed};
 
@@ -41,6 +41,17 @@ impl<'a> Reader<'a> {
     #[inline]
     pub(crate) fn list(&mut self) -> Result<Self, Malformed> {
         Ok(Self(Header::decode_bytes(&mut self.0, true)?))
+    }
+
+    /// The next list, still encoded and with its header, or nothing in place of an empty string.
+    pub(crate) fn encoded_list(&mut self) -> Result<&'a [u8], Malformed> {
+        let start = self.0;
+        if let [EMPTY_STRING_CODE, rest @ ..] = start {
+            self.0 = rest;
+            return Ok(&[]);
+        }
+        self.list()?;
+        Ok(&start[..start.len() - self.0.len()])
     }
 
     /// Reads each item that is left with `read`, and refuses more than `most` of them.

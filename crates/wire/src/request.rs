@@ -30,6 +30,13 @@ pub const DIFF_OVERSHOOT_BYTES: usize = 12 << 10;
 /// More than a handover between two of the largest sets of validators (23 kB).
 const MAX_HANDOVER_BYTES: usize = 24 << 10;
 
+/// The most access lists that are read from a request, as in go-ethereum.
+pub(crate) const MAX_ACCESS_LISTS: usize = 1024;
+
+/// The most that the soft limit of a request for blocks counts for, as for the requests of snap/1. It is the
+/// limit of every request for access lists.
+pub(crate) const MAX_SOFT_BYTES: u64 = 2 << 20;
+
 /// A question. In each, `bytes` is a soft limit on the answer, which ends soon after passing it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -102,11 +109,23 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// The access lists of Ethereum blocks, by eth/71. See [`Request::access_lists`].
+    GetAccessLists {
+        /// The hash of each block.
+        hashes: Vec<B256>,
+        /// The soft limit. It does not travel, so only the server can lower it.
+        bytes: u64,
+    },
 }
 
 impl Request {
     /// A request for nothing. Its answer shows that all that was sent before it has arrived.
     pub const PROBE: Self = Self::GetBlocks { first: 0, count: 0, bytes: 0 };
+
+    /// A request for the access lists of the blocks with these `hashes`.
+    pub fn access_lists(hashes: Vec<B256>) -> Self {
+        Self::GetAccessLists { hashes, bytes: MAX_SOFT_BYTES }
+    }
 
     /// The state that it reads, if it names one.
     pub fn root(&self) -> Option<B256> {
@@ -115,7 +134,10 @@ impl Request {
             | Self::GetStorageRanges { root, .. }
             | Self::GetTrieNodes { root, .. }
             | Self::GetTrieDiffs { root, .. } => Some(*root),
-            Self::GetByteCodes { .. } | Self::GetBlocks { .. } | Self::GetHandovers { .. } => None,
+            Self::GetByteCodes { .. }
+            | Self::GetBlocks { .. }
+            | Self::GetHandovers { .. }
+            | Self::GetAccessLists { .. } => None,
         }
     }
 
@@ -127,7 +149,8 @@ impl Request {
         | Self::GetTrieNodes { bytes, .. }
         | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }
-        | Self::GetHandovers { bytes, .. }) = self;
+        | Self::GetHandovers { bytes, .. }
+        | Self::GetAccessLists { bytes, .. }) = self;
         *bytes
     }
 
@@ -141,6 +164,8 @@ impl Request {
                 limit + DIFF_OVERSHOOT_BYTES + 4 * (sketches.len() + 8)
             }
             Self::GetHandovers { .. } => 2 * limit + MAX_HANDOVER_BYTES,
+            // A list cannot be cut, and no header says how large it is.
+            Self::GetAccessLists { .. } => MAX_MESSAGE_BYTES,
             _ => 2 * limit + OVERSHOOT_BYTES,
         };
         most.min(MAX_MESSAGE_BYTES)
@@ -174,7 +199,8 @@ impl Request {
         | Self::GetTrieNodes { bytes, .. }
         | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }
-        | Self::GetHandovers { bytes, .. }) = self;
+        | Self::GetHandovers { bytes, .. }
+        | Self::GetAccessLists { bytes, .. }) = self;
         *bytes = limit;
     }
 
@@ -188,6 +214,7 @@ impl Request {
             Self::GetTrieDiffs { .. } => Subject::Diffs,
             Self::GetBlocks { .. } => Subject::Blocks,
             Self::GetHandovers { .. } => Subject::Handovers,
+            Self::GetAccessLists { .. } => Subject::AccessLists,
         };
         Raw::build(Code::Request(subject), 0, |out| {
             id.encode(out);
@@ -211,6 +238,7 @@ impl Request {
                     put_list(out, |out| put_sketch_sets(sketches, out));
                 }
                 Self::GetHandovers { first, .. } => first.encode(out),
+                Self::GetAccessLists { hashes, .. } => return hashes.encode(out),
                 Self::GetBlocks { first, count, .. } => {
                     first.encode(out);
                     count.encode(out);
@@ -265,6 +293,9 @@ impl Request {
             },
             Subject::Handovers => {
                 Self::GetHandovers { first: fields.item()?, bytes: fields.item()? }
+            }
+            Subject::AccessLists => {
+                Self::access_lists(fields.list()?.take(MAX_ACCESS_LISTS, Reader::item)?)
             }
             Subject::Blocks => Self::GetBlocks {
                 first: fields.item()?,

@@ -4,7 +4,7 @@
 //! not the order of its keys, the form of its values, or that it fits its request.
 
 use alloy_primitives::Bytes;
-use alloy_rlp::Encodable;
+use alloy_rlp::{EMPTY_STRING_CODE, Encodable};
 use larkspur_chain::rlp::put_list;
 use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader, TrustedHeader};
 use larkspur_trie::{Kind, Leaves};
@@ -12,6 +12,7 @@ use larkspur_trie::{Kind, Leaves};
 use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
+use crate::request::{MAX_ACCESS_LISTS, MAX_SOFT_BYTES};
 use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, codes, packed};
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
@@ -25,9 +26,6 @@ const STORAGE_ROOT_BYTES: usize = 33;
 
 /// Room for a message's id and outer headers, and for those of one item in a list.
 const HEADER_ROOM: usize = 32;
-
-/// The most that the soft limit of a request for blocks counts for, as for the requests of snap/1.
-const MAX_SOFT_BYTES: u64 = 2 << 20;
 
 /// The most handovers in one answer. It bounds the signature checks that one answer can cause.
 const MAX_HANDOVERS: usize = 64;
@@ -67,6 +65,8 @@ pub enum Response {
     Blocks(Vec<(SignedHeader, Bytes)>),
     /// The handovers of consecutive epochs.
     Handovers(Vec<SignedHeader>),
+    /// Encoded access lists in the order asked for. No bytes say that the sender lacks that one.
+    AccessLists(Vec<Bytes>),
 }
 
 /// A storage tree that travels with its account. That account is sent with an empty storage root,
@@ -95,6 +95,7 @@ impl Response {
             Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
             Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
+            Request::GetAccessLists { .. } => Self::AccessLists(Vec::new()),
         }
     }
 
@@ -120,6 +121,18 @@ impl Response {
         Self::Blocks(blocks)
     }
 
+    /// The answer to a request for access lists in about `bytes`, given what the server has for each
+    /// hash. It always fits one message.
+    pub fn access_lists(available: impl Iterator<Item = Bytes>, bytes: u64) -> Self {
+        let mut taken = 0;
+        let fitting = available.take_while(|list| {
+            let has_room = taken as u64 <= bytes;
+            taken += list.len();
+            has_room && taken <= MAX_BLOCK_BYTES
+        });
+        Self::AccessLists(fitting.collect())
+    }
+
     /// The answer to a request for handovers in about `bytes`, given those that the server has from
     /// the first one wanted.
     pub fn handovers<'a>(available: impl Iterator<Item = &'a TrustedHeader>, bytes: u64) -> Self {
@@ -141,6 +154,7 @@ impl Response {
             }
             Self::Blocks(blocks) => blocks.is_empty(),
             Self::Handovers(handovers) => handovers.is_empty(),
+            Self::AccessLists(lists) => lists.iter().all(|list| list.is_empty()),
         }
     }
 
@@ -152,7 +166,10 @@ impl Response {
                 accounts.bytes() + slots.bytes() + sum(proof)
             }
             Self::StorageRanges { slots, proof, .. } => slots.bytes() + sum(proof),
-            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) | Self::TrieDiffs(blobs) => sum(blobs),
+            Self::ByteCodes(blobs)
+            | Self::TrieNodes(blobs)
+            | Self::TrieDiffs(blobs)
+            | Self::AccessLists(blobs) => sum(blobs),
             Self::Handovers(handovers) => handovers.iter().map(Encodable::length).sum(),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
@@ -174,6 +191,7 @@ impl Response {
             Self::TrieDiffs(diffs) => (Subject::Diffs, 0, diffs.len()),
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
             Self::Handovers(_) => (Subject::Handovers, 0, 0),
+            Self::AccessLists(lists) => (Subject::AccessLists, 0, lists.len()),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
         Raw::build(Code::Response(subject), room, |out| {
@@ -193,6 +211,7 @@ impl Response {
                 }
                 Self::Blocks(blocks) => put_blocks(blocks, out),
                 Self::Handovers(handovers) => handovers.encode(out),
+                Self::AccessLists(lists) => put_access_lists(lists, out),
             }
         })
     }
@@ -222,6 +241,11 @@ impl Response {
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),
+            Subject::AccessLists => {
+                Self::AccessLists(fields.list()?.all(MAX_ACCESS_LISTS, |lists| {
+                    Ok(raw.payload.slice_ref(lists.encoded_list()?))
+                })?)
+            }
             Subject::Blocks => Self::Blocks(fields.list()?.all(MAX_ITEMS, |blocks| {
                 let mut pair = blocks.list()?;
                 let block = (pair.item()?, blob(&mut pair)?);
@@ -314,6 +338,14 @@ fn put_blocks(blocks: &[(SignedHeader, Bytes)], out: &mut Vec<u8>) {
     put_list(out, |out| {
         for (header, block) in blocks {
             alloy_rlp::encode_list::<_, dyn Encodable>(&[header as &dyn Encodable, block], out);
+        }
+    });
+}
+
+fn put_access_lists(lists: &[Bytes], out: &mut Vec<u8>) {
+    put_list(out, |out| {
+        for list in lists {
+            out.extend_from_slice(if list.is_empty() { &[EMPTY_STRING_CODE] } else { list });
         }
     });
 }

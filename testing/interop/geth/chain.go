@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -119,6 +120,22 @@ func (c *Chain) Nonce() uint64 { return c.Eth.TxPool().Nonce(c.Sender()) }
 func (c *Chain) Mine() (*types.Header, error) {
 	return c.mine(c.traffic.block(c.Genesis.Config, c.Nonce()))
 }
+
+// MineVaried is Mine, with the rarer things that can happen to an account, and with withdrawals.
+func (c *Chain) MineVaried() (*types.Header, error) {
+	client := c.stack.Attach()
+	defer client.Close()
+	for _, withdrawal := range c.traffic.withdrawals() {
+		if err := client.Call(nil, "dev_addWithdrawal", withdrawal); err != nil {
+			return nil, err
+		}
+	}
+	authorityNonce := c.Eth.TxPool().Nonce(Authority)
+	return c.mine(c.traffic.variedBlock(c.Genesis.Config, c.Nonce(), authorityNonce))
+}
+
+// Skip makes an empty block that is dated so much later than the head.
+func (c *Chain) Skip(by time.Duration) error { return c.beacon.AdjustTime(by) }
 
 // Deploy makes a block that creates a contract, and returns the contract's address.
 func (c *Chain) Deploy(initCode []byte) (common.Address, error) {

@@ -152,6 +152,12 @@ func (n *Node) Stop() {
 	<-n.exited
 }
 
+// Kill ends the node as a crash would.
+func (n *Node) Kill() {
+	n.Process.Kill()
+	<-n.exited
+}
+
 // Status asks the node for /status.
 func (n *Node) Status() (status Status, err error) {
 	response, err := http.Get(n.URL + "/status")

@@ -124,6 +124,7 @@ impl<'a> Handshake<'a> {
             client,
             protocols: layout.protocols(),
             lark,
+            access_lists: layout.version(Protocol::Eth) >= Some(eth::ACCESS_LISTS_VERSION),
             inbound: self.inbound,
         };
         let handle = Arc::new(ConnectionHandle::new(

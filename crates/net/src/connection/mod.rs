@@ -169,7 +169,7 @@ async fn read(
         })
         .map_err(|_| ConnectionError::Overdrawn)?;
         match (raw, records) {
-            (Some(raw), _) if raw.protocol == Protocol::Eth => answer_eth(&raw, handle)?,
+            (Some(raw), _) if raw.class() == Ok(Class::Eth) => answer_eth(&raw, handle)?,
             (Some(raw), _) => {
                 let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
                 hub.emit(Event::Message { peer, raw, permit });
@@ -202,7 +202,7 @@ fn classify(raw: Option<&Raw>, handle: &ConnectionHandle) -> MessageKind {
     }
 }
 
-/// We hold no Ethereum blocks or transactions, so every eth request gets an empty answer.
+/// We hold no Ethereum blocks or transactions, so every request for those gets an empty answer.
 fn answer_eth(raw: &Raw, handle: &ConnectionHandle) -> Result<(), Breach> {
     if let Some(version) = handle.layout.version(Protocol::Eth)
         && let Some(answer) = eth::empty_answer(raw, version)?

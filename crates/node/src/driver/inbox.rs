@@ -98,6 +98,9 @@ impl Inbox {
         let connection =
             Connection { lark: info.lark, subnet: host.subnet(), dialled: !info.inbound };
         self.send(Input::Event(Event::Connected(peer, connection)));
+        if info.access_lists {
+            self.send(Input::Event(Event::ServesAccessLists(peer)));
+        }
     }
 
     pub(super) fn on_disconnected(&self, peer: PeerId) {

@@ -2,7 +2,8 @@
 //!
 //! The operator names the endpoint and so trusts it, for roots only: all state still comes from
 //! peers and is verified. Each head is passed on as it is found, so a reorganisation is just another
-//! root to heal to. Nothing is taken from another chain, nor from a source that has only fallen behind
+//! root to heal to. Its header also has the hash of its access list.
+//! Nothing is taken from another chain, nor from a source that has only fallen behind
 //! what it said before, as one backend of a load balancer does.
 //!
 //! The engine treats every header that it cannot link to the head as abandoned. So when the head has
@@ -11,6 +12,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -141,10 +143,13 @@ impl Watcher {
     /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
     /// at the edge of the window, and at a block that the source keeps failing to give.
     fn branch(&self, head: TrustedHeader) -> Vec<TrustedHeader> {
-        let (Some(oldest), Some(newest)) = (self.told.front(), self.told.back()) else {
-            return vec![head];
+        let edge = head.number.saturating_sub(self.window as u64 - 1);
+        let lowest = match self.told.front() {
+            Some(oldest) => oldest.number.max(edge),
+            None if head.has_access_list() => self.store_resumes_from(edge).unwrap_or(head.number),
+            None => head.number,
         };
-        let lowest = oldest.number.max(head.number.saturating_sub(self.window as u64 - 1));
+        let first_new = self.told.back().map_or(0, |newest| newest.number.saturating_add(1));
         let is_told = |hash| self.told.iter().any(|header| header.hash() == hash);
         let (mut branch, mut fetched) = (vec![head], Vec::<TrustedHeader>::new());
         while let Some(child) = branch.last()
@@ -152,7 +157,7 @@ impl Watcher {
             && !is_told(child.parent)
         {
             if parent_among(&fetched, child).is_none() {
-                fetched = self.fetch_before(child, lowest.max(newest.number.saturating_add(1)));
+                fetched = self.fetch_before(child, lowest.max(first_new));
             }
             let parent = parent_among(&fetched, child).cloned();
             let Some(parent) = parent.or_else(|| self.retry_parent(child)) else { break };
@@ -160,6 +165,16 @@ impl Watcher {
         }
         branch.reverse();
         branch
+    }
+
+    /// Where the store can go on by access lists after a restart, if that is from number `least` on. It gets a
+    /// root interval to open, and otherwise heals.
+    fn store_resumes_from(&self, least: u64) -> Option<u64> {
+        let deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
+        while !self.shared.has_reported_store.load(SeqCst) && Instant::now() < deadline {
+            thread::sleep(MIN_POLL_INTERVAL);
+        }
+        self.shared.chain.resumes_from(least)
     }
 
     /// The parent of `child`, and some blocks before it from number `first` on, as far as the source
@@ -190,14 +205,14 @@ impl Watcher {
     }
 
     fn tell(&mut self, branch: Vec<TrustedHeader>) {
-        for header in branch {
+        for header in &branch {
             self.told.retain(|earlier| earlier.number < header.number);
             if self.told.back().is_some_and(|last| last.hash() != header.parent) {
                 self.told.clear();
             }
             self.told.push_back(header.clone());
-            self.shared.tell(Event::Header(header));
         }
+        self.shared.tell(Event::Branch(branch));
         self.told.drain(..self.told.len().saturating_sub(self.window));
     }
 }
@@ -217,6 +232,8 @@ struct Block {
     parent_hash: B256,
     state_root: B256,
     timestamp: U64,
+    /// Since the Amsterdam fork.
+    block_access_list_hash: Option<B256>,
 }
 
 /// The header of a block, with all of the source's answer. The caller checks the source's chain.
@@ -233,6 +250,7 @@ fn header(
         parent: block.parent_hash,
         timestamp_ms: block.timestamp.to::<u64>().saturating_mul(1_000),
         root: block.state_root,
+        block_hash: block.block_access_list_hash.unwrap_or_default(),
         ..Header::default()
     };
     let json = json.to_string().into_bytes().into();

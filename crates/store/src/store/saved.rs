@@ -28,7 +28,8 @@ impl Store {
         let (limit_bytes, mut bytes) = (self.writer.options().saved_blocks_bytes(), 0);
         let too_old = blocks.iter().rposition(|saved| {
             bytes += saved.block.len();
-            bytes > limit_bytes
+            // Nothing could vouch for an access list's header after a restart.
+            bytes > limit_bytes || saved.signed.names_access_list()
         });
         let newest = &blocks[too_old.map_or(0, |at| at + 1)..];
         self.block_log().save_floor(newest, &self.floor_at_base()?)

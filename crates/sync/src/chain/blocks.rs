@@ -1,10 +1,13 @@
 //! Recent blocks, in memory: waiting to be applied, and for other nodes to fetch.
+//!
+//! Under a root source they are access lists, and all of the head's branch.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::map::B256Map;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_wire::Response;
 use parking_lot::RwLock;
@@ -26,11 +29,29 @@ impl Blocks {
     pub(super) fn answer(&self, first: u64, count: u32, bytes: u64) -> Response {
         let blocks = self.usable.read();
         let run = (first..=u64::MAX).map_while(|number| blocks.get(&number));
+        let run = run.take_while(|(header, _)| !header.has_access_list());
         Response::blocks(
             run.map(|(header, block)| (header.signed().clone(), block.clone())),
             count,
             bytes,
         )
+    }
+
+    /// The answer to a request for the access lists of the blocks with these `hashes`, in about `bytes`.
+    pub(super) fn answer_with_lists(&self, hashes: &[B256], bytes: u64) -> Response {
+        let blocks = self.usable.read();
+        let lists = blocks.values().filter(|(header, _)| header.has_access_list());
+        let mut lists: B256Map<_> = lists.map(|(header, list)| (header.hash(), list)).collect();
+        // Each is sent once, however often it is named.
+        Response::access_lists(
+            hashes.iter().map(|hash| lists.remove(hash).cloned().unwrap_or_default()),
+            bytes,
+        )
+    }
+
+    /// The size of block `number`, if it is here.
+    pub(super) fn bytes(&self, number: u64) -> Option<usize> {
+        self.usable.read().get(&number).map(|(_, block)| block.len())
     }
 
     /// Up to `count` consecutive blocks from `first` on: as many as fit in `bytes`, or else one.
@@ -61,7 +82,8 @@ impl Blocks {
             signed: header.signed().clone(),
             block: block.clone(),
         };
-        blocks.into_values().map(saved).collect()
+        // An access list is not saved, since only the root source can vouch for its header after a restart.
+        blocks.into_values().filter(|(header, _)| !header.has_access_list()).map(saved).collect()
     }
 
     /// Whether block `number` need not be fetched.

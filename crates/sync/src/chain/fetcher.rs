@@ -35,7 +35,7 @@ const HANDOVER_BYTES: usize = 400;
 /// The most that is asked for at once: 64 handovers between 20 validators, or 7 between 256.
 const MAX_HANDOVERS_BYTES: usize = 128 << 10;
 
-/// The source of `GetBlocks` and `GetHandovers` tasks.
+/// The source of `GetBlocks`, `GetAccessLists` and `GetHandovers` tasks.
 #[derive(Debug)]
 pub(crate) struct Fetcher {
     blocks: Blocks,
@@ -136,6 +136,7 @@ impl Fetcher {
         Some(Assignment {
             task: Task::Handovers(first),
             pivot: Pivot::default(),
+            lists: Vec::new(),
             expected_bytes: HANDOVER_BYTES,
             // The bisection in `claims.rs` needs only one handover at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },
@@ -165,6 +166,7 @@ impl Fetcher {
             bytes += size;
         }
         self.asked.extend(numbers.clone());
+        let lists = self.chain.headers_with_lists(numbers.clone());
         let task = Task::Blocks(numbers);
         // A node that is behind is seldom the only one, and the uplinks then carry several blocks for each.
         // Beyond a few it looks for other peers, and must stop waiting before it turns to healing.
@@ -175,6 +177,7 @@ impl Fetcher {
         // a large block they all seem slow, and nothing but the chain's pace says that it is late.
         let wanted = (self.wanted.end - self.wanted.start) as u32;
         Some(Assignment {
+            lists,
             patience: each * behind,
             max_wait: self.root_interval * wanted,
             ..Assignment::new(task, Pivot::default(), bytes, peer.bytes.max(bytes))

@@ -37,6 +37,21 @@ impl Headers {
         self.by_number.get(&number)
     }
 
+    pub(crate) fn contains(&self, header: &TrustedHeader) -> bool {
+        self.get(header.number).is_some_and(|known| known.hash() == header.hash())
+    }
+
+    /// The header with this number, if it has an access list.
+    pub(super) fn with_list(&self, number: u64) -> Option<&TrustedHeader> {
+        self.get(number).filter(|header| header.has_access_list())
+    }
+
+    /// The numbers of the newest headers that all have access lists, if the head has one.
+    pub(crate) fn numbers_with_lists(&self) -> Option<RangeInclusive<u64>> {
+        let oldest = self.window().rev().take_while(|header| header.has_access_list()).last()?;
+        Some(oldest.number..=self.newest()?.number)
+    }
+
     /// The header with this number, or else the last before it.
     pub(super) fn at_or_before(&self, number: u64) -> Option<&TrustedHeader> {
         self.by_number.range(..=number).next_back().map(|(_, header)| header)

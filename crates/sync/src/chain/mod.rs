@@ -181,13 +181,14 @@ impl Chain {
         resumed.map(|block| block.epoch).chain(of_header).max().unwrap_or(0)
     }
 
-    /// Whether block `number` could be checked if a peer sent it. A root source's headers have no
-    /// blocks. And a node that was away may have a newer network file by now, or find that the
+    /// Whether block `number` could be checked if a peer sent it. A root source's header has at most
+    /// an access list. And a node that was away may have a newer network file by now, or find that the
     /// trust period of its next block's validators is over.
     pub(crate) fn can_check_block(&self, number: u64) -> bool {
         let oldest_epoch = self.known.validators.oldest_trusted_epoch(self.known.unix_ms);
-        self.headers().newest().is_some_and(TrustedHeader::has_block)
-            && oldest_epoch.is_some_and(|oldest| oldest <= self.least_epoch(number))
+        let is_trusted = self.headers().newest().is_some_and(TrustedHeader::is_signed)
+            && oldest_epoch.is_some_and(|oldest| oldest <= self.least_epoch(number));
+        is_trusted || self.headers().with_list(number).is_some()
     }
 
     pub(crate) fn set_time(&mut self, clock: &Clock) {
@@ -242,6 +243,13 @@ impl Chain {
         }
     }
 
+    /// Takes in the access list of `header`, unless the chain has left that since it was asked for.
+    pub(crate) fn insert_list(&mut self, header: TrustedHeader, list: Bytes) {
+        if self.headers().contains(&header) {
+            self.blocks.insert(header, list);
+        }
+    }
+
     /// Returns whether the header is trusted and its time is possible.
     fn insert_header(&mut self, header: TrustedHeader, source: Source) -> bool {
         let unix_ms = self.known.unix_ms;
@@ -251,6 +259,7 @@ impl Chain {
             let standing = &mut self.known.standing;
             standing.source_reached = standing.source_reached.max(header.number);
             self.known.headers.insert_vouched(header);
+            self.blocks.retain(|header| self.headers().contains(header));
         } else if is_sound {
             if source == Source::News {
                 self.known.headers.drop_impossible(&header, unix_ms);

@@ -21,6 +21,10 @@ impl Chain {
         if let Some(tip) = resume.tip.as_ref().filter(|tip| tip.is_signed()) {
             self.resumed_blocks.push(NextBlock::after(tip));
         }
+        self.known.standing.opened_at = [
+            resume.held.tip.as_ref().map(|tip| tip.number),
+            resume.held.next_block.map(|next| next.number),
+        ];
         self.known.standing.base = None;
         self.known.standing.base_since_ms = self.known.unix_ms;
         if let Some(base) = &resume.held.base {

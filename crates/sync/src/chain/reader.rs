@@ -1,6 +1,7 @@
 //! What other threads may know of the chain: those that serve peers, verify replies and answer reads.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
@@ -46,11 +47,14 @@ impl ChainReader {
         self.snapshot.write().unix_ms = unix_ms;
     }
 
-    /// The answer to a request for blocks or handovers. Other requests are the store's to answer.
+    /// The answer to a request for blocks, access lists or handovers. Other requests are the store's to answer.
     pub fn answer(&self, request: &Request) -> Option<Response> {
         match *request {
             Request::GetBlocks { first, count, bytes } => {
                 Some(self.blocks.answer(first, count, bytes))
+            }
+            Request::GetAccessLists { ref hashes, bytes } => {
+                Some(self.blocks.answer_with_lists(hashes, bytes))
             }
             Request::GetHandovers { first, bytes } => {
                 Some(Response::handovers(self.validators().handovers_from(first).iter(), bytes))
@@ -97,6 +101,12 @@ impl ChainReader {
         snapshot.headers.window().rfind(|header| header.hash() == hash).map(|header| header.number)
     }
 
+    /// The oldest header from number `least` on that the store needs, to go on by blocks from where it was opened.
+    pub fn resumes_from(&self, least: u64) -> Option<u64> {
+        let opened_at = self.snapshot.read().standing.opened_at;
+        opened_at.into_iter().flatten().filter(|number| *number >= least).min()
+    }
+
     /// The sets of validators that are known.
     pub fn validators(&self) -> ValidatorHistory {
         self.snapshot.read().validators.clone()
@@ -120,9 +130,20 @@ impl ChainReader {
         (known.is_signed() && known.signed() == signed).then(|| known.clone())
     }
 
-    /// The size of block `number`, if its header is known.
+    /// The size of block `number`, if its header is known. That of an access list is known only once it is here.
     pub(super) fn block_bytes(&self, number: u64) -> Option<usize> {
-        self.snapshot.read().headers.get(number).map(|header| header.block_bytes as usize)
+        let snapshot = self.snapshot.read();
+        let header = snapshot.headers.get(number)?;
+        if header.has_access_list() {
+            return self.blocks.bytes(number);
+        }
+        Some(header.block_bytes as usize)
+    }
+
+    /// The headers with these `numbers`, as far as they have access lists.
+    pub(super) fn headers_with_lists(&self, numbers: Range<u64>) -> Vec<TrustedHeader> {
+        let headers = &self.snapshot.read().headers;
+        numbers.map_while(|number| headers.with_list(number).cloned()).collect()
     }
 
     /// The equivocating headers that the validators have signed.

@@ -1,8 +1,8 @@
-//! Verifying replies that carry signed headers: blocks, and handovers.
+//! Verifying replies that go with headers: blocks, access lists and handovers.
 
 use std::ops::Range;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_trie::Forgery;
 
@@ -27,6 +27,24 @@ pub(super) fn verify_blocks(
         Ok((header, Bytes::copy_from_slice(&block)))
     };
     asked.zip(verify_in_order(headers, chain)?).zip(blocks).map(verify).collect()
+}
+
+/// Those access lists of the headers `asked` that a peer has. Whether one is well formed is up to whoever
+/// made the header, so only its hash is checked.
+pub(super) fn verify_access_lists(
+    asked: &[TrustedHeader],
+    lists: &[Bytes],
+) -> Result<Vec<(TrustedHeader, Bytes)>, Forgery> {
+    if lists.len() > asked.len() {
+        return Err(Forgery::Surplus);
+    }
+    let verify = |(header, list): (&TrustedHeader, &Bytes)| {
+        if keccak256(list) != header.block_hash {
+            return Err(Forgery::Mismatch);
+        }
+        Ok((header.clone(), Bytes::copy_from_slice(list)))
+    };
+    asked.iter().zip(lists).filter(|(_, list)| !list.is_empty()).map(verify).collect()
 }
 
 /// The handovers that ended epoch `first` and those after it.

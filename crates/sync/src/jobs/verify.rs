@@ -12,7 +12,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_trie::{Forgery, Proven, keccak_all, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Response};
 
-use super::headers::{verify_blocks, verify_handovers};
+use super::headers::{verify_access_lists, verify_blocks, verify_handovers};
 use super::heal::{HealReply, hash_guesses};
 use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
@@ -55,6 +55,7 @@ pub(crate) enum Verdict {
     /// Trie nodes that nothing has named yet, each with its hash. They prove nothing so far.
     Guessed(Vec<(B256, Bytes)>),
     Blocks(Vec<(TrustedHeader, Bytes)>),
+    AccessLists(Vec<(TrustedHeader, Bytes)>),
     Handovers(Handovers),
 }
 
@@ -149,7 +150,10 @@ impl Verify {
             (Task::Guesses { places, .. }, Response::TrieNodes(items)) => {
                 hash_guesses(places.len(), &items).map(Verdict::Guessed)
             }
-            (Task::Blocks(asked), Response::Blocks(blocks)) => {
+            (Task::Blocks(_), Response::AccessLists(lists)) => {
+                verify_access_lists(&self.assignment.lists, &lists).map(Verdict::AccessLists)
+            }
+            (Task::Blocks(asked), Response::Blocks(blocks)) if self.assignment.lists.is_empty() => {
                 let blocks = verify_blocks(asked.clone(), blocks, &self.chain)?;
                 Ok(if blocks.is_empty() { Verdict::Refusal } else { Verdict::Blocks(blocks) })
             }
@@ -181,7 +185,9 @@ impl Verdict {
             Self::Lie(_) | Self::OwnFault | Self::Refusal | Self::Guessed(_) => 0,
             Self::Proven(proven) => proven.bytes(),
             Self::Healed(reply) => reply.bytes,
-            Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
+            Self::Blocks(blocks) | Self::AccessLists(blocks) => {
+                blocks.iter().map(|(_, block)| block.len()).sum()
+            }
             Self::Handovers(Handovers::Verified(all)) => {
                 all.iter().map(|it| it.signed().length()).sum()
             }
@@ -203,7 +209,7 @@ impl Verdict {
             (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
             // Whatever has come of guesses, they are not made again.
             (_, Task::Guesses { .. }) => true,
-            (Self::Blocks(blocks), Task::Blocks(asked)) => {
+            (Self::Blocks(blocks) | Self::AccessLists(blocks), Task::Blocks(asked)) => {
                 blocks.iter().filter(|(_, block)| !block.is_empty()).count()
                     == asked.clone().count()
             }

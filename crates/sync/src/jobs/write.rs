@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{EncodedBlock, Header, TrustedHeader};
+use larkspur_chain::{BlockBody, Header, TrustedHeader};
 use larkspur_store::{
-    Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written,
+    Debt, DebtChange, Error, NextBlock, Reader, Result, Store, Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -30,7 +30,7 @@ pub(crate) enum Change {
     /// Consecutive blocks, to be applied as one, and the header of the last.
     Blocks(Vec<SavedBlock>, TrustedHeader),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
-    RollForward(Vec<Bytes>, NextBlock),
+    RollForward(Vec<(TrustedHeader, Bytes)>, NextBlock),
     /// The blocks after the tip of a store that a heal left unfinished, and the header of the last.
     Replay(Vec<SavedBlock>, TrustedHeader),
     /// A validator's block. It is all or nothing, if the store has its base.
@@ -127,7 +127,7 @@ impl Write {
             Change::Blocks(blocks, _) | Change::Replay(blocks, _) => {
                 blocks.iter().map(|it| it.block.len()).sum()
             }
-            Change::RollForward(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
+            Change::RollForward(blocks, _) => blocks.iter().map(|(_, block)| block.len()).sum(),
             Change::Submitted { block, .. } => block.len(),
             Change::Proven(_)
             | Change::Healed(..)
@@ -161,7 +161,9 @@ impl Write {
                 Outcome::Complete(header)
             }
             Change::RollForward(blocks, next_block) => {
-                Outcome::Stored(store.roll_forward(&decode(&blocks), next_block)?)
+                let bodies =
+                    blocks.iter().filter_map(|(header, it)| decode_block(header.signed(), it));
+                Outcome::Stored(store.roll_forward(&Vec::from_iter(bodies), next_block)?)
             }
             Change::Replay(blocks, _) if replaces_unchecked(&blocks[0].signed.header, store) => {
                 store.take_back()?;
@@ -196,11 +198,6 @@ fn all_debts(store: &Store) -> Written {
     }
 }
 
-/// A signed block that does not decode is left out, which then shows in the root.
-fn decode(blocks: &[Bytes]) -> Vec<EncodedBlock> {
-    blocks.iter().filter_map(|block| EncodedBlock::new(block.clone()).ok()).collect()
-}
-
 fn base(store: &Store) -> TrustedHeader {
     store.base().expect("blocks are applied only to a store that has been complete")
 }
@@ -215,7 +212,7 @@ enum Commit {
 }
 
 /// Applies blocks in one write, to a complete store.
-fn commit(blocks: &[EncodedBlock], header: &TrustedHeader, store: &mut Store) -> Result<Commit> {
+fn commit(blocks: &[BlockBody], header: &TrustedHeader, store: &mut Store) -> Result<Commit> {
     let prepared = store.prepare_with_room(blocks);
     let is_checked = prepared.is_ok();
     match prepared.and_then(|prepared| store.commit(prepared, header.clone())) {
@@ -234,10 +231,10 @@ fn follow(
     blocks: &[SavedBlock],
     header: TrustedHeader,
     store: &mut Store,
-    apply: fn(&[EncodedBlock], TrustedHeader, &mut Store) -> Result<Outcome>,
+    apply: fn(&[BlockBody], TrustedHeader, &mut Store) -> Result<Outcome>,
 ) -> Result<Outcome> {
-    let bodies = Vec::from_iter(blocks.iter().map(|it| it.block.clone()));
-    let outcome = apply(&decode(&bodies), header.clone(), store)?;
+    let bodies = Vec::from_iter(blocks.iter().filter_map(|it| decode_block(&it.signed, &it.block)));
+    let outcome = apply(&bodies, header.clone(), store)?;
     if is_base(&header, store) {
         store.save_applied(blocks)?;
     }
@@ -251,7 +248,7 @@ fn is_base(header: &TrustedHeader, store: &Store) -> bool {
 /// Applies peers' blocks to a complete store. The network has gone on with them, so pieces that fill
 /// the disk must be able to take the place of the base. Those whose root may be wrong are on trial
 /// instead. If they do not fit, a heal gets there too, and only if the root is real.
-fn apply(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+fn apply(blocks: &[BlockBody], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     match commit(blocks, &header, store)? {
         Commit::Done(outcome) => return Ok(outcome),
         Commit::TooLarge { is_checked: true } => return replay(blocks, header, store),
@@ -272,7 +269,7 @@ fn apply(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> R
 }
 
 fn replay_over_heal(
-    blocks: &[EncodedBlock],
+    blocks: &[BlockBody],
     header: TrustedHeader,
     store: &mut Store,
 ) -> Result<Outcome> {
@@ -283,7 +280,7 @@ fn replay_over_heal(
     replay(blocks, header, store)
 }
 
-fn replay(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+fn replay(blocks: &[BlockBody], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     let stored = store.replay(blocks, header.clone())?;
     declare_if_complete(stored, header, store)
 }
@@ -312,7 +309,7 @@ fn submit(
         store.take_back()?;
         return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
     }
-    let blocks = decode(std::slice::from_ref(&block));
+    let blocks = Vec::from_iter(decode_block(header.signed(), &block));
     if !store.has_base() {
         return Ok(match try_without_base(&blocks, &header, store)? {
             Outcome::Replayed { stored, declared: Some(declared) } => {
@@ -336,11 +333,7 @@ fn submit(
     Ok(outcome)
 }
 
-fn try_block(
-    blocks: &[EncodedBlock],
-    header: &TrustedHeader,
-    store: &mut Store,
-) -> Result<Outcome> {
+fn try_block(blocks: &[BlockBody], header: &TrustedHeader, store: &mut Store) -> Result<Outcome> {
     if let Commit::Done(outcome) = commit(blocks, header, store)? {
         return Ok(outcome);
     }
@@ -357,7 +350,7 @@ fn try_block(
 /// Applies a block whose root cannot be checked yet. The block before may have had a wrong root too, and
 /// the validators may have signed another since. It must then go, or what it changed would stay for good.
 fn try_without_base(
-    blocks: &[EncodedBlock],
+    blocks: &[BlockBody],
     header: &TrustedHeader,
     store: &mut Store,
 ) -> Result<Outcome> {

@@ -1,6 +1,6 @@
 //! Which roots and blocks a peer says that it has. Nothing here is verified.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use super::EarlierRoots;
 
@@ -23,6 +23,10 @@ pub(crate) struct Holdings {
     served: Option<u64>,
     /// The last root that it refused, unless it has served that since.
     refused: Option<u64>,
+    /// The number after the last access list that a peer which cannot announce them has refused.
+    lists_from: u64,
+    /// The first list that it refused without having been as far. It may just have been late with that block.
+    awaited_list: Option<u64>,
 }
 
 impl Holdings {
@@ -126,6 +130,28 @@ impl Holdings {
         }
     }
 
+    /// Such a peer is taken to hold the access lists with these `numbers`, after any that it has refused.
+    pub(super) fn assume_lists(&mut self, numbers: &RangeInclusive<u64>) {
+        let lists = self.lists_from.max(*numbers.start())..=*numbers.end();
+        self.blocks = Some(lists).filter(|lists| !lists.is_empty());
+    }
+
+    pub(super) fn forget_blocks(&mut self) {
+        self.blocks = None;
+    }
+
+    /// It is not asked for these lists again, since the heal that takes their place may have nobody else to
+    /// ask. But it is if that heal shows that it has got to their block since.
+    pub(super) fn on_lists_refused(&mut self, numbers: Range<u64>) {
+        if !self.has_served_from(numbers.start) {
+            self.awaited_list.get_or_insert(numbers.start);
+        }
+        self.lists_from = self.lists_from.max(numbers.end);
+        if let Some(lists) = self.blocks() {
+            self.assume_lists(&lists);
+        }
+    }
+
     pub(super) fn on_refused(&mut self, number: u64) {
         self.refused = Some(number);
         if self.earlier_roots.contains(number) {
@@ -140,6 +166,10 @@ impl Holdings {
             self.lag = self.lag.saturating_sub(1);
         }
         self.served = self.served.max(Some(number));
+        if let Some(first) = self.awaited_list.take_if(|first| *first <= number) {
+            self.lists_from = first;
+            self.assume_lists(&(first..=self.newest_block().unwrap_or(0).max(number)));
+        }
     }
 
     /// Whether it has served root `number`, or a later one.

@@ -1,6 +1,6 @@
 //! One connected peer.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use larkspur_wire::{Allowance, Floor, Reputation, Subnet};
@@ -35,6 +35,8 @@ pub(crate) struct Peer {
     connection: Connection,
     connected_at: Duration,
     holdings: Holdings,
+    /// Whether it can be asked for access lists.
+    serves_lists: bool,
     pace: Pace,
     conduct: Conduct,
     /// The size of its answers that have proved something new.
@@ -70,6 +72,7 @@ impl Peer {
             connection,
             connected_at: now,
             holdings: Holdings::default(),
+            serves_lists: false,
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
             delivered_bytes: 0,
@@ -131,6 +134,32 @@ impl Peer {
     pub(super) fn assume_window(&mut self, window: RangeInclusive<u64>) {
         if !self.connection.lark {
             self.holdings.assume(window);
+        }
+    }
+
+    pub(crate) fn set_serves_lists(&mut self) {
+        self.serves_lists = true;
+    }
+
+    /// Our own nodes announce their access lists as blocks, even where no protocol could carry them.
+    pub(super) fn assume_lists(&mut self, numbers: &RangeInclusive<u64>) {
+        if !self.serves_lists {
+            self.holdings.forget_blocks();
+        } else if !self.connection.lark {
+            self.holdings.assume_lists(numbers);
+        }
+    }
+
+    pub(crate) fn on_lists_refused(&mut self, numbers: Range<u64>) {
+        if !self.connection.lark {
+            self.holdings.on_lists_refused(numbers);
+        }
+    }
+
+    /// Another client has a list because it has executed that block, so it has been at that root.
+    pub(crate) fn on_list_served(&mut self, number: u64) {
+        if !self.connection.lark {
+            self.on_root_served(number);
         }
     }
 

@@ -259,7 +259,8 @@ impl Follower {
         let shortfall = blocks_shortfall(head, newest.number, peers, now);
         self.has_waited_in_vain |= waited > patience;
         self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
-        let gives_up = !newest.has_block()
+        // Other clients do not take turns to offer access lists, so one that is not on offer is not waited for.
+        let gives_up = (!newest.is_signed() && !offered)
             || (self.has_waited_in_vain && !is_jam)
             || self.has_left_jam
             || self.bad_block_after == Some(head)

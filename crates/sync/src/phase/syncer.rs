@@ -365,6 +365,11 @@ impl Syncer {
         self.snap.on_sketched(sketches);
     }
 
+    /// Notes that an access list of this size has arrived.
+    pub(crate) fn on_list(&mut self, bytes: usize) {
+        self.fetcher.measure(bytes);
+    }
+
     /// Notes that a block has arrived, before the chain takes it in.
     pub(crate) fn on_block(&mut self, header: &TrustedHeader, now: Duration) {
         self.fetcher.measure(header.block_bytes as usize);

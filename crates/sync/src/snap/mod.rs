@@ -20,6 +20,7 @@ mod roll_forward;
 use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
+use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
 use larkspur_trie::{EMPTY_ROOT, Proven, ProvenDiff, Tree};
 use larkspur_wire::PeerId;
@@ -313,12 +314,12 @@ impl SnapSync {
     /// The write of blocks to a store that is not complete. No full heal starts before it is done.
     pub(crate) fn roll_forward(
         &mut self,
-        blocks: Vec<Bytes>,
+        blocks: Vec<(TrustedHeader, Bytes)>,
         next_block: NextBlock,
         backlog: &Backlog,
     ) -> NewWrite {
         self.last_accounts_write = backlog.next_write();
-        let bytes = blocks.iter().map(|block| block.len()).sum();
+        let bytes = blocks.iter().map(|(_, block)| block.len()).sum();
         NewWrite { change: Change::RollForward(blocks, next_block), bytes, pivot: None }
     }
 

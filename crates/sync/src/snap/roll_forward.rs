@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::Network;
+use larkspur_chain::{Network, TrustedHeader};
 
 use crate::chain::{Blocks, MERGED_BYTES};
 
@@ -72,7 +72,7 @@ pub(crate) enum Roll {
     /// These blocks are to be fetched. While there are none, old ranges are waited for.
     Fetch(Range<u64>),
     /// These blocks are to be written, with the number of the one that follows them.
-    Apply { blocks: Vec<Bytes>, next_block: u64 },
+    Apply { blocks: Vec<(TrustedHeader, Bytes)>, next_block: u64 },
 }
 
 impl Roller {
@@ -173,7 +173,7 @@ impl Roller {
         self.next_block = Some(next_block);
         self.applied_to = next_block - 1;
         self.progress_at = Some(now);
-        Roll::Apply { blocks: run.into_iter().map(|(_, block)| block).collect(), next_block }
+        Roll::Apply { blocks: run, next_block }
     }
 
     /// Does without the blocks before `end` that have not been applied.
@@ -195,7 +195,7 @@ impl Roller {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_chain::{Header, TrustedHeader};
+    use larkspur_chain::Header;
 
     use super::*;
 
@@ -228,8 +228,8 @@ mod tests {
 
         fn receive(&self, numbers: &[u8]) {
             for number in numbers {
-                let header = Header { number: (*number).into(), ..Header::default() };
-                self.blocks.insert(TrustedHeader::vouched(header, header.hash()), [*number].into());
+                let (header, block) = block(*number);
+                self.blocks.insert(header, block);
             }
         }
 
@@ -249,9 +249,14 @@ mod tests {
         }
     }
 
+    fn block(number: u8) -> (TrustedHeader, Bytes) {
+        let header = Header { number: number.into(), ..Header::default() };
+        (TrustedHeader::vouched(header, header.hash()), [number].into())
+    }
+
     fn apply(numbers: Range<u8>) -> Roll {
         let next_block = numbers.end.into();
-        Roll::Apply { blocks: numbers.map(|number| [number].into()).collect(), next_block }
+        Roll::Apply { blocks: numbers.map(block).collect(), next_block }
     }
 
     #[test]

@@ -181,6 +181,7 @@ impl Kind {
             Request::GetTrieNodes { paths, .. } => (Self::Nodes, paths.len() as u32),
             Request::GetTrieDiffs { sketches, .. } => (Self::Nodes, sketches.len() as u32),
             Request::GetBlocks { count, .. } => (Self::Blocks, *count),
+            Request::GetAccessLists { hashes, .. } => (Self::Blocks, hashes.len() as u32),
             // A node that lacks a handover can take no block, so a gang treats them alike.
             Request::GetHandovers { .. } => (Self::Blocks, 1),
         }

@@ -41,6 +41,7 @@ pub fn first_item(request: &Request) -> Request {
     let mut short = request.clone();
     match &mut short {
         Request::GetStorageRanges { accounts: list, .. }
+        | Request::GetAccessLists { hashes: list, .. }
         | Request::GetByteCodes { hashes: list, .. } => list.truncate(1),
         Request::GetTrieNodes { paths, .. } => paths.truncate(1),
         Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),

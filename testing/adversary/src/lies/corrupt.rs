@@ -18,6 +18,7 @@ pub(super) fn alter(
         Response::ByteCodes(codes) => flip_any(codes, rng).map(|()| "altered codes")?,
         Response::TrieNodes(nodes) => flip_any(nodes, rng).map(|()| "altered trie nodes")?,
         Response::TrieDiffs(diffs) => flip_any(diffs, rng).map(|()| "altered diffs")?,
+        Response::AccessLists(lists) => flip_any(lists, rng).map(|()| "altered blocks")?,
         Response::Blocks(blocks) => {
             flip(&mut blocks.choose_mut(rng)?.1, rng);
             "altered blocks"

@@ -52,6 +52,7 @@ impl Draft {
             | Response::TrieNodes(_)
             | Response::TrieDiffs(_)
             | Response::Blocks(_)
+            | Response::AccessLists(_)
             | Response::Handovers(_) => None,
         }
     }

@@ -40,9 +40,10 @@ fn edit_items(
             "nodes said not to exist"
         }
         Response::TrieDiffs(diffs) if rng.random_ratio(3, 4) => edit_diff(request, diffs, rng)?,
-        Response::TrieNodes(blobs) | Response::TrieDiffs(blobs) | Response::ByteCodes(blobs) => {
-            shuffle(blobs, rng)?
-        }
+        Response::TrieNodes(blobs)
+        | Response::TrieDiffs(blobs)
+        | Response::ByteCodes(blobs)
+        | Response::AccessLists(blobs) => shuffle(blobs, rng)?,
         Response::Blocks(blocks) => shuffle(blocks, rng)?,
         Response::Handovers(handovers) => shuffle(handovers, rng)?,
         Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,

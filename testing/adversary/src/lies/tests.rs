@@ -59,9 +59,10 @@ fn a_trickle_is_one_item_at_once() {
     let items = |response| match response {
         Response::AccountRange { accounts, slots, .. } => accounts.len() + slots.len(),
         Response::StorageRanges { slots, .. } => slots.len(),
-        Response::ByteCodes(blobs) | Response::TrieNodes(blobs) | Response::TrieDiffs(blobs) => {
-            blobs.len()
-        }
+        Response::ByteCodes(blobs)
+        | Response::TrieNodes(blobs)
+        | Response::TrieDiffs(blobs)
+        | Response::AccessLists(blobs) => blobs.len(),
         Response::Blocks(blocks) => blocks.len(),
         Response::Handovers(handovers) => handovers.len(),
     };

@@ -1,4 +1,4 @@
-//! Every message of snap/1 and lark/1. What decodes is of the class that its first bytes promised,
+//! Every message of snap, lark and eth. What decodes is of the class that its first bytes promised,
 //! is no larger than it said it would be, encodes to the same again, and is safe to verify.
 
 #![no_main]
@@ -10,8 +10,8 @@ use larkspur_wire::{Class, Encoding, Gossip, Protocol, Raw, Request, Response};
 
 libfuzzer_sys::fuzz_target!(|payload: Item| {
     let payload = alloy_primitives::Bytes::from(payload.encode());
-    for protocol in [Protocol::Snap, Protocol::Lark] {
-        for code in 0..=Protocol::LARK_MESSAGES {
+    for protocol in [Protocol::Snap, Protocol::Lark, Protocol::Eth] {
+        for code in 0..Protocol::Eth.ids(u64::MAX) {
             check(&Raw { protocol, code, payload: payload.clone() });
         }
     }
@@ -66,6 +66,7 @@ fn assert_proves_nothing(response: Response) {
         Response::ByteCodes(_)
         | Response::TrieNodes(_)
         | Response::Blocks(_)
+        | Response::AccessLists(_)
         | Response::Handovers(_) => {}
     }
 }

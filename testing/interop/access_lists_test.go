@@ -1,0 +1,106 @@
+package interop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"larkspur/interop/geth"
+	"larkspur/interop/larkspur"
+)
+
+// startAmsterdam starts a chain whose blocks have access lists from forkTime on.
+func (t test) startAmsterdam(size geth.Size, forkTime uint64) *geth.Chain {
+	return t.startGethWith(geth.Options{Size: size, Genesis: func(genesis *core.Genesis) {
+		geth.AmsterdamAt(forkTime)(genesis)
+		geth.AddStorageOnlyAccounts(genesis)
+	}})
+}
+
+func (t test) mineVaried(chain *geth.Chain, blocks int) *types.Header {
+	t.Helper()
+	for range blocks {
+		_, err := chain.MineVaried()
+		t.check(err)
+	}
+	return chain.Head()
+}
+
+// healBytesAt waits until the node has a block's state, and returns how much it has healed since it started.
+func (t test) healBytesAt(node *larkspur.Node, at *types.Header) uint64 {
+	t.Helper()
+	return t.await(node, larkspur.SyncedAt(at.Root)).HealBytes
+}
+
+// followsByLists has the chain make blocks, which the nodes must reach without healing.
+func (t test) followsByLists(chain *geth.Chain, blocks int, nodes ...*larkspur.Node) {
+	t.Helper()
+	healed := map[*larkspur.Node]uint64{}
+	for _, node := range nodes {
+		healed[node] = t.healBytesAt(node, chain.Head())
+	}
+	head := t.mineVaried(chain, blocks)
+	for _, node := range nodes {
+		t.sameAnswers(node, chain, head)
+		t.equal("the bytes healed", t.healBytesAt(node, head), healed[node])
+	}
+}
+
+func TestWeFollowGethByAccessListsAndSoDoesANodeThatKnowsOnlyUs(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, 0)
+	head := t.mineVaried(chain, 1)
+	first := t.startNode(t.followerOf(chain, chain.URL()))
+	config := t.followerOf(chain, chain.URL())
+	config.Peers = []string{t.await(first, larkspur.SyncedAt(head.Root)).Enode}
+	second := t.startNode(config)
+	for _, blocks := range []int{1, 1, 1, 4} {
+		t.followsByLists(chain, blocks, first, second)
+	}
+	t.equal("the number of geth's peers", chain.PeerCount(), 1)
+}
+
+func TestWeHealUntilTheForkAndFollowByAccessListsFromItsFirstBlock(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, uint64(time.Now().Add(time.Hour).Unix()))
+	head := t.mineVaried(chain, 1)
+	node := t.startNode(t.followerOf(chain, chain.URL()))
+	if joined := t.healBytesAt(node, head); t.healBytesAt(node, t.mineVaried(chain, 1)) == joined {
+		t.Fatal("the node followed without healing before the fork")
+	}
+	healed := t.healBytesAt(node, chain.Head())
+	t.check(chain.Skip(time.Hour))
+	t.equal("the bytes healed", t.healBytesAt(node, chain.Head()), healed)
+	t.followsByLists(chain, 2, node)
+}
+
+func TestWeReturnToAccessListsAfterEachReorganisation(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, 0)
+	t.mineVaried(chain, 1)
+	node := t.startNode(t.followerOf(chain, chain.URL()))
+	t.followsByLists(chain, 3, node)
+	for _, fork := range []struct{ drop, mine int }{{2, 3}, {1, 1}, {3, 1}} {
+		t.check(chain.Rewind(uint64(fork.drop)))
+		t.sameAnswers(node, chain, t.mineVaried(chain, fork.mine))
+		t.followsByLists(chain, 1, node)
+	}
+	t.equal("the number of lies", t.await(node, larkspur.Open).Peers[0].Lies, 0)
+}
+
+func TestANodeThatWasKilledCatchesUpByAccessLists(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, 0)
+	t.mineVaried(chain, 1)
+	config := t.followerOf(chain, chain.URL())
+	node := t.startNode(config)
+	t.followsByLists(chain, 1, node)
+	t.mineVaried(chain, 1)
+	node.Kill()
+	head := t.mineVaried(chain, 5)
+	node = t.startNode(config)
+	t.sameAnswers(node, chain, head)
+	t.equal("the bytes healed", t.healBytesAt(node, head), 0)
+}
