@@ -134,6 +134,11 @@ func (c *Chain) MineVaried() (*types.Header, error) {
 	return c.mine(c.traffic.variedBlock(c.Genesis.Config, c.Nonce(), authorityNonce))
 }
 
+// MineBusy makes a block that pays so many accounts and writes so many slots, all of which exist.
+func (c *Chain) MineBusy(payments, writes int) (*types.Header, error) {
+	return c.mine(c.traffic.busyBlock(c.Genesis.Config, c.Nonce(), payments, writes))
+}
+
 // Skip makes an empty block that is dated so much later than the head.
 func (c *Chain) Skip(by time.Duration) error { return c.beacon.AdjustTime(by) }
 

@@ -145,6 +145,22 @@ func (t *traffic) block(config *params.ChainConfig, nonce uint64) (txs []*types.
 	return txs
 }
 
+func (t *traffic) busyBlock(config *params.ChainConfig, nonce uint64, payments, writes int) (txs []*types.Transaction) {
+	const pairBytes, pairsPerTransaction = 64, 100
+	var pairs []byte
+	for range writes {
+		pairs = slices.Concat(pairs, slot(t.random.IntN(t.size.GiantSlots)).Bytes(), t.value().Bytes())
+	}
+	for input := range slices.Chunk(pairs, pairBytes*pairsPerTransaction) {
+		txs = append(txs, t.sign(config, nonce+uint64(len(txs)), &giant, 0, input))
+	}
+	for range payments {
+		payee := account(t.random.IntN(t.size.Accounts))
+		txs = append(txs, t.sign(config, nonce+uint64(len(txs)), &payee, 1, nil))
+	}
+	return txs
+}
+
 func (t *traffic) samples() []Sample {
 	samples := []Sample{
 		{t.sender, []common.Hash{slot(0)}},

@@ -1,0 +1,151 @@
+// Command follow measures what it costs to follow a go-ethereum node: the bytes received for each block, and
+// the time from hearing of a head until it can be read. Several builds take turns on one chain.
+package main
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"larkspur/interop/geth"
+	"larkspur/interop/larkspur"
+)
+
+var (
+	builds    = flag.String("builds", larkspur.Binary, "the programs to measure, with commas between")
+	accounts  = flag.Int("accounts", 500_000, "accounts in the state")
+	slots     = flag.Int("slots", 1_000_000, "slots in the state")
+	payments  = flag.Int("payments", 600, "accounts paid in each block")
+	writes    = flag.Int("writes", 1000, "slots written in each block")
+	blocks    = flag.Int("blocks", 10, "blocks in each run")
+	rounds    = flag.Int("rounds", 3, "runs of each build")
+	interval  = flag.Duration("interval", 2*time.Second, "the time between blocks")
+	roundTrip = flag.Duration("round-trip", 100*time.Millisecond, "between the node and its peer")
+)
+
+// runLimit ends a run that hangs.
+const runLimit = 10 * time.Minute
+
+func main() {
+	flag.Parse()
+	if err := compare(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func compare() error {
+	dir, err := os.MkdirTemp("", "follow")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	size := geth.Size{Accounts: *accounts, GiantSlots: *slots}
+	chain, err := geth.StartChain(dir, geth.Options{Size: size, Genesis: geth.AmsterdamAt(0)})
+	if err != nil {
+		return err
+	}
+	defer chain.Close()
+	config := larkspur.Config{Network: filepath.Join(dir, "network.toml"), DataDir: filepath.Join(dir, "node")}
+	network := larkspur.Network{ID: chain.Genesis.Config.ChainID.Uint64(), RootInterval: *interval}
+	if err := network.Write(config.Network); err != nil {
+		return err
+	}
+	fmt.Println("| build | list, kB | received, kB | ratio | median, ms | slowest, ms |\n|---|--:|--:|--:|--:|--:|")
+	for range *rounds {
+		for _, larkspur.Binary = range strings.Split(*builds, ",") {
+			if err := run(chain, config); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// run has an empty node join and then follow, and prints a row.
+func run(chain *geth.Chain, config larkspur.Config) error {
+	ctx, cancel := context.WithTimeout(context.Background(), runLimit)
+	defer cancel()
+	link, err := openLink(chain.Enode())
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	source := &source{chain: chain}
+	server := httptest.NewServer(source)
+	defer server.Close()
+	config.Peers = []string{link.enode}
+	config.Flags = []string{"--root-source", server.URL, "--fresh-intervals", "1000"}
+	if _, err := chain.MineBusy(1, 1); err != nil {
+		return err
+	}
+	defer os.RemoveAll(config.DataDir)
+	node, err := larkspur.Start(config)
+	if err != nil {
+		return err
+	}
+	defer node.Stop()
+	if _, err := node.Await(ctx, larkspur.SyncedAt(chain.Head().Root)); err != nil {
+		return err
+	}
+
+	var times []int64
+	joined, listBytes := link.received.Load(), 0
+	tick := time.Tick(*interval)
+	for range *blocks {
+		<-tick
+		head, err := chain.MineBusy(*payments, *writes)
+		if err != nil {
+			return err
+		}
+		for node.RPC.CallContext(ctx, nil, "eth_getBalance", chain.Sender(), hexutil.EncodeBig(head.Number)) != nil {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		times = append(times, source.since(head).Milliseconds())
+		listBytes += len(chain.Eth.BlockChain().GetAccessListRLP(head.Hash()))
+	}
+	slices.Sort(times)
+	list, received := float64(listBytes/(*blocks))/1e3, float64(link.received.Load()-joined)/float64(*blocks)/1e3
+	fmt.Printf("| %s | %.1f | %.1f | %.2f | %d | %d |\n", larkspur.Binary, list, received, received/list, times[len(times)/2], slices.Max(times))
+	return nil
+}
+
+// source passes calls on to geth, and notes when an answer first names each head.
+type source struct {
+	chain *geth.Chain
+	named sync.Map
+}
+
+func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	response, err := http.Post(s.chain.URL(), "application/json", r.Body)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	if head := s.chain.Head().Hash(); bytes.Contains(answer, []byte(head.Hex())) {
+		s.named.LoadOrStore(head, time.Now())
+	}
+	w.Write(answer)
+}
+
+func (s *source) since(head *types.Header) time.Duration {
+	named, _ := s.named.Load(head.Hash())
+	return time.Since(named.(time.Time))
+}
