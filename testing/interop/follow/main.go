@@ -64,7 +64,7 @@ func compare() error {
 	if err := network.Write(config.Network); err != nil {
 		return err
 	}
-	fmt.Println("| build | list, kB | received, kB | ratio | median, ms | slowest, ms |\n|---|--:|--:|--:|--:|--:|")
+	fmt.Println("| build | list, kB | received once heard of, kB | ratio | with gossip, kB | ratio | median, ms | slowest, ms |\n|---|--:|--:|--:|--:|--:|--:|--:|")
 	for range *rounds {
 		for _, larkspur.Binary = range strings.Split(*builds, ",") {
 			if err := run(chain, config); err != nil {
@@ -84,7 +84,7 @@ func run(chain *geth.Chain, config larkspur.Config) error {
 		return err
 	}
 	defer link.Close()
-	source := &source{chain: chain}
+	source := &source{chain: chain, link: link}
 	server := httptest.NewServer(source)
 	defer server.Close()
 	config.Peers = []string{link.enode}
@@ -103,7 +103,8 @@ func run(chain *geth.Chain, config larkspur.Config) error {
 	}
 
 	var times []int64
-	joined, listBytes := link.received.Load(), 0
+	var listBytes, fetchedBytes int64
+	joined := link.received.Load()
 	tick := time.Tick(*interval)
 	for range *blocks {
 		<-tick
@@ -117,19 +118,31 @@ func run(chain *geth.Chain, config larkspur.Config) error {
 			}
 			time.Sleep(2 * time.Millisecond)
 		}
-		times = append(times, source.since(head).Milliseconds())
-		listBytes += len(chain.Eth.BlockChain().GetAccessListRLP(head.Hash()))
+		heard := source.naming(head)
+		times = append(times, time.Since(heard.time).Milliseconds())
+		fetchedBytes += link.received.Load() - heard.received
+		listBytes += int64(len(chain.Eth.BlockChain().GetAccessListRLP(head.Hash())))
 	}
 	slices.Sort(times)
-	list, received := float64(listBytes/(*blocks))/1e3, float64(link.received.Load()-joined)/float64(*blocks)/1e3
-	fmt.Printf("| %s | %.1f | %.1f | %.2f | %d | %d |\n", larkspur.Binary, list, received, received/list, times[len(times)/2], slices.Max(times))
+	kB := func(bytes int64) float64 { return float64(bytes) / float64(*blocks) / 1e3 }
+	// geth gossips a block's transactions before it makes the block.
+	list, fetched, all := kB(listBytes), kB(fetchedBytes), kB(link.received.Load()-joined)
+	fmt.Printf("| %s | %.1f | %.1f | %.2f | %.1f | %.2f | %d | %d |\n",
+		larkspur.Binary, list, fetched, fetched/list, all, all/list, times[len(times)/2], slices.Max(times))
 	return nil
 }
 
 // source passes calls on to geth, and notes when an answer first names each head.
 type source struct {
 	chain *geth.Chain
+	link  *link
 	named sync.Map
+}
+
+// moment is a time, and how much the node had received by then.
+type moment struct {
+	time     time.Time
+	received int64
 }
 
 func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -140,12 +153,12 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer response.Body.Close()
 	answer, _ := io.ReadAll(response.Body)
 	if head := s.chain.Head().Hash(); bytes.Contains(answer, []byte(head.Hex())) {
-		s.named.LoadOrStore(head, time.Now())
+		s.named.LoadOrStore(head, moment{time.Now(), s.link.received.Load()})
 	}
 	w.Write(answer)
 }
 
-func (s *source) since(head *types.Header) time.Duration {
+func (s *source) naming(head *types.Header) moment {
 	named, _ := s.named.Load(head.Hash())
-	return time.Since(named.(time.Time))
+	return named.(moment)
 }
