@@ -4,9 +4,10 @@
 //! and the seed. So after any crash the chain goes on where it was, and never signs a number twice.
 
 use std::path::Path;
+use std::thread;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{Block, Header, TrustedHeader};
 use larkspur_state::{FlatGrowth, Model};
 use larkspur_store::{Options, Store};
 
@@ -17,10 +18,18 @@ use crate::scenario::Scenario;
 /// A header and its encoded block.
 pub(super) type Made = (TrustedHeader, Bytes);
 
+/// A block whose root is not known yet.
+struct Drawn {
+    block: Block,
+    encoded: Bytes,
+    growth_bytes: i64,
+}
+
 pub(super) struct Producer {
     validators: Validators,
     model: Model,
     growth: FlatGrowth,
+    drawn: Option<Drawn>,
     store: Store,
     log: Log,
     head: TrustedHeader,
@@ -41,7 +50,7 @@ impl Producer {
         }
         let validators = Validators::new(scenario.seed, &scenario.chain);
         let (model, growth) = (scenario.model(), FlatGrowth::default());
-        let mut producer = Self { validators, model, growth, store, log, head };
+        let mut producer = Self { validators, model, growth, drawn: None, store, log, head };
 
         let last = producer.log.entries().len() as u64 - 1;
         producer.model.reach(last);
@@ -91,16 +100,23 @@ impl Producer {
     }
 
     /// Makes the next block, and hands it to `announce` before waiting for the store to write it.
+    /// Meanwhile another thread draws the block after it.
     pub(super) fn make(&mut self, announce: impl FnOnce(Made)) -> Result<(), Error> {
-        let block = self.model.advance();
-        let encoded = block.encode();
-        let prepared = self.store.prepare(&[block])?;
-        let growth_bytes = self.growth.catch_up(&self.model);
-        let timestamp_ms = crate::now_ms().max(self.head.timestamp_ms + 1);
-        self.head = self.validators.next(&self.head, timestamp_ms, prepared.root(), &encoded);
-        self.log.append(Entry::new(&self.head, growth_bytes))?;
-        announce((self.head.clone(), encoded));
-        Ok(self.store.commit(prepared, self.head.clone())?)
+        let Self { validators, model, growth, drawn, store, log, head } = self;
+        let mut draw = || {
+            let block = model.advance();
+            Drawn { encoded: block.encode(), block, growth_bytes: growth.catch_up(model) }
+        };
+        let Drawn { block, encoded, growth_bytes } = drawn.take().unwrap_or_else(&mut draw);
+        thread::scope(|scope| {
+            scope.spawn(|| *drawn = Some(draw()));
+            let prepared = store.prepare(&[block])?;
+            let timestamp_ms = crate::now_ms().max(head.timestamp_ms + 1);
+            *head = validators.next(head, timestamp_ms, prepared.root(), &encoded);
+            log.append(Entry::new(head, growth_bytes))?;
+            announce((head.clone(), encoded));
+            Ok(store.commit(prepared, head.clone())?)
+        })
     }
 }
 
