@@ -20,8 +20,9 @@ use super::{Layout, Links, Shape, streams};
 /// and a crowd that finds no server keeps as many again being opened and closed.
 const CONNECTIONS_PER_DOOR: usize = 250;
 
-/// What one thread relays with time to spare, so that its timers are not late: 2.5 Gbit/s.
-const THREAD_BYTES_PER_SECOND: u64 = 312_500_000;
+/// Half of the turns that one thread can relay among thousands of connections, so that its timers
+/// are not late. A turn costs much the same whatever its size.
+const THREAD_TURNS_PER_SECOND: u64 = 4_000;
 
 /// Where nothing is limited, more threads than this would only take cores from the nodes.
 const UNLIMITED_THREADS: usize = 6;
@@ -68,7 +69,8 @@ impl Layout {
         let is_open = |shape: &&Shape| shape.uplink.is_none() && shape.downlink.is_none();
         let is_bounded =
             self.sites.is_empty() && self.shapes.iter().filter(is_open).count() <= IDLE_OPEN_LINKS;
-        let needed = total.unwrap_or(0).div_ceil(THREAD_BYTES_PER_SECOND) as usize;
+        let turns = total.zip(self.turn_bytes()).map_or(0, |(total, turn)| total / turn as u64);
+        let needed = turns.div_ceil(THREAD_TURNS_PER_SECOND) as usize;
         let threads = if is_bounded { needed } else { needed.max(UNLIMITED_THREADS) };
         threads.clamp(1, thread::available_parallelism().map_or(1, usize::from))
     }

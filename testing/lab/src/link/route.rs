@@ -46,26 +46,27 @@ pub(super) struct Routes {
     pub(super) turn_bytes: Option<usize>,
 }
 
+impl Layout {
+    /// See [`Routes::turn_bytes`].
+    pub(super) fn turn_bytes(&self) -> Option<usize> {
+        let own = self.shapes.iter().flat_map(|shape| [shape.uplink, shape.downlink]);
+        let shared = self.sites.iter().flat_map(|site| [site.uplink, site.downlink]);
+        let slowest = own.chain(shared).flatten().min()?;
+        // Each turn through a tunnel is a packet, which a virtual machine pays for whatever its
+        // size.
+        let turns = if self.machines.tunnels.is_empty() { 1000 } else { 100 };
+        Some((slowest / turns).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()) as usize)
+    }
+}
+
 impl Routes {
     /// The run's token, two nodes and a flag.
     pub(super) const ENVELOPE_BYTES: usize = 8 + 2 + 2 + 1;
 
-    pub(super) fn new(Layout { addresses, shapes, sites, machines }: Layout, table: Table) -> Self {
-        let own = shapes.iter().flat_map(|shape| [shape.uplink, shape.downlink]);
-        let shared = sites.iter().flat_map(|site| [site.uplink, site.downlink]);
-        let slowest = own.chain(shared).flatten().min();
-        // Each turn through a tunnel is a packet, which a virtual machine pays for whatever its
-        // size.
-        let turns = if machines.tunnels.is_empty() { 1000 } else { 100 };
-        Self {
-            addresses,
-            shapes,
-            sites,
-            table: Arc::new(table),
-            machines,
-            turn_bytes: slowest
-                .map(|rate| (rate / turns).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()) as usize),
-        }
+    pub(super) fn new(layout: Layout, table: Table) -> Self {
+        let turn_bytes = layout.turn_bytes();
+        let Layout { addresses, shapes, sites, machines } = layout;
+        Self { addresses, shapes, sites, machines, table: Arc::new(table), turn_bytes }
     }
 
     pub(super) fn nodes(&self) -> usize {
