@@ -90,7 +90,7 @@ pub(crate) enum RecordKind {
     /// A copy of a page, or of a delta, that only earlier versions read. Replay passes over it.
     HeldPage,
     HeldDelta,
-    /// Which of the records before it are live. Only a replay without a snapshot needs it.
+    /// In format 10, which of the records before it are live.
     Inventory,
     /// In a snapshot, where some small codes are.
     SmallCodeLocations,
@@ -104,6 +104,8 @@ pub(crate) enum RecordKind {
     UncheckedBlock,
     /// The end of an append to the block log, with the headers that were declared and confirmed.
     Floor,
+    /// All deletions up to some position. Only a replay without a snapshot needs it.
+    Deletions = 32,
 }
 
 impl RecordKind {
@@ -126,6 +128,7 @@ impl RecordKind {
             Block,
             UncheckedBlock,
             Floor,
+            Deletions,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }

@@ -7,7 +7,6 @@ mod bound;
 mod choice;
 mod clean;
 mod collect;
-mod inventory;
 mod repack;
 mod reserve;
 mod schedule;
@@ -15,7 +14,6 @@ mod snapshot;
 mod snapshot_schedule;
 
 pub use self::bound::DiskUse;
-pub(crate) use self::inventory::Inventory;
 pub(crate) use self::repack::{Repacking, join_branches};
 pub(crate) use self::schedule::Maintenance;
 pub(crate) use self::snapshot::{Loaded, Snapshot, load_snapshot};

@@ -23,7 +23,9 @@ pub(crate) use self::large::LargePatch;
 pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
-pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, put_new_base, read_delta};
+pub(crate) use self::record::{
+    Heading, RawPage, put_base, put_clear, put_empty_delta, put_new_base, read_delta,
+};
 pub(crate) use self::reshape::Base;
 pub use self::scan::InlineSlots;
 pub(crate) use self::scan::PageLeaves;

@@ -10,7 +10,7 @@ use larkspur_trie::{Path, Subtree};
 use super::hashes::{PageHashes, Piece};
 use crate::Options;
 
-/// What any page takes: its heading, and its part of the snapshot, the inventories and the reserve.
+/// What any page takes: its heading, and its part of the snapshot and the reserve.
 const PAGE_BYTES: usize = 300;
 
 /// What a small subtree takes beside its path: its hash, and three lengths.

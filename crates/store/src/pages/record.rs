@@ -114,6 +114,11 @@ pub(super) fn put_delta<'a>(
     })
 }
 
+/// Adds a delta that leaves its base as it is.
+pub(crate) fn put_empty_delta(heading: &Heading, records: &mut Records) -> Range<usize> {
+    put_delta(heading, tag(&heading.node), false, std::iter::empty(), records, |_| {})
+}
+
 /// The parts of a delta.
 struct Delta<'a> {
     heading: Heading,

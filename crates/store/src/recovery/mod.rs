@@ -1,8 +1,9 @@
 //! Opening a store after any kind of stop, checking it, and repairing it.
 
 mod audit;
+mod dead;
 mod debts;
-mod deleted;
+mod inventory;
 pub(crate) mod mend;
 mod pending;
 mod rehearsal;
@@ -11,6 +12,7 @@ mod replay;
 mod small_codes;
 mod tail;
 mod unfinished;
+mod unnamed;
 
 pub use self::audit::Audit;
 pub(crate) use self::audit::audit;

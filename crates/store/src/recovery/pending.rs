@@ -8,10 +8,10 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use larkspur_trie::{Malformed, Path, Tree};
 
+use super::dead::Dead;
 use crate::code::take_code;
 use crate::files::{File, Folder, Found, Location, Position, RecordKind, Scanner};
 use crate::index::Cell;
-use crate::maintenance::Inventory;
 use crate::meta::{Commit, Meta};
 use crate::pages::{Heading, Stored};
 use crate::{Error, Result};
@@ -28,21 +28,23 @@ pub(super) enum Logged {
 }
 
 impl Logged {
-    /// Nothing, if replay passes over that record. What had become of the records before an
-    /// `inventory` is said by that, and not by other records.
+    /// Nothing, if replay passes over that record. A replay without a snapshot is told which are `dead`.
     pub(super) fn of(
         location: Location,
         kind: RecordKind,
         mut body: &[u8],
-        inventory: Option<&Inventory>,
+        dead: Option<&Dead>,
     ) -> Result<Option<Self>, Malformed> {
-        let inventory = inventory.filter(|it| it.covers(kind, location.start));
-        if kind != RecordKind::Commit && inventory.is_some_and(|it| !it.lists(location.start)) {
+        let dead = dead.filter(|it| it.covers(kind, location.start));
+        if kind != RecordKind::Commit && dead.is_some_and(|it| it.has_record(location.start)) {
             return Ok(None);
         }
         Ok(Some(match kind {
             RecordKind::Page | RecordKind::Delta => {
                 let Heading { tree, path, node, base } = Heading::take(&mut body)?;
+                if dead.is_some_and(|it| it.has_page(tree, &path)) {
+                    return Ok(None);
+                }
                 let stored = Stored::of_record(location, base);
                 Self::Cell(tree, path, Cell::Page { node, stored })
             }
@@ -53,12 +55,14 @@ impl Logged {
             RecordKind::Code => Self::Code(take_code(body)?.0, location),
             RecordKind::Commit => {
                 let mut commit: Commit = alloy_rlp::decode_exact(body)?;
-                if inventory.is_some() {
+                // It may be of a write that a crash has torn.
+                if dead.is_some() {
                     commit.dropped_codes.clear();
                 }
                 Self::Commit(location.start.file, Box::new(commit))
             }
             RecordKind::Inventory
+            | RecordKind::Deletions
             | RecordKind::HeldPage
             | RecordKind::HeldDelta
             | RecordKind::Padding => return Ok(None),
@@ -87,14 +91,14 @@ impl Stretch {
         &self,
         folder: &Folder,
         salt: u64,
-        inventory: Option<&Inventory>,
+        dead: Option<&Dead>,
     ) -> Result<Vec<Logged>> {
         let mut all = Vec::with_capacity(self.count);
         let mut scanner = Scanner::new(folder, &self.file, salt, self.start, self.end);
         while let Some(found) = scanner.next()? {
             // The first reading has reported any damage.
             if let Found::Record(location, kind, body) = found
-                && let Ok(Some(logged)) = Logged::of(location, kind, body, inventory)
+                && let Ok(Some(logged)) = Logged::of(location, kind, body, dead)
             {
                 all.push(logged);
             }

@@ -1,5 +1,5 @@
 //! Reading, while the store is open, what its next opening will read: the mark, the snapshot, and all
-//! of the log after that, garbage included. The inventories, which stand in for the snapshot, are read too.
+//! of the log after that, garbage included. The deletions that it began with are read too.
 //!
 //! An open store needs none of it, so damage there costs nothing yet. But every command opens the
 //! store and would fail, and the next start would take a repair. So the mark is replaced at once, and

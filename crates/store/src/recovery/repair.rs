@@ -12,17 +12,17 @@ use larkspur_trie::{Path, Tree};
 
 use super::audit::{Contents, check_page};
 use super::debts::{interrupted, list_debts};
-use super::deleted::drop_deleted;
 use super::replay::{OnDamage, Replayed, Until, renew_mark, replay};
+use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
 use crate::error::unless_damaged;
 use crate::files::{Folder, Location};
 use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
-use crate::pages::{Heading, RawPage, Stored};
+use crate::pages::{Heading, RawPage, Stored, put_empty_delta};
 use crate::shared::Shared;
-use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
+use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
 use crate::{Error, Options, Result};
 
 /// A report names at most this many lost pages, and as many faults in the log.
@@ -82,8 +82,7 @@ pub(crate) fn repair(
 ) -> Result<Repair> {
     let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
     refuse_to_drop_much(&replayed)?;
-    // Trees and code that had been deleted may be back, and the last commit does not count those.
-    let may_have_more = replayed.doubtful_before.is_some();
+    let has_other_codes = replayed.has_other_codes;
     let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
         replayed;
     unfinished.take_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
@@ -98,7 +97,8 @@ pub(crate) fn repair(
     if !writer.shared().blocks.load(&writer.shared().log, declared)? && noted_base.is_some() {
         return Err(Error::Full);
     }
-    let changes = move_up(&writer, &lone)?;
+    let mut changes = hide_lost_deltas(&writer, &repair);
+    move_up(&writer, &lone, &mut changes)?;
     writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
     let shared = writer.shared().clone();
     rehash(&mut shared.index.write())?;
@@ -116,7 +116,7 @@ pub(crate) fn repair(
     let unlisted = listing.unlisted;
     drop(index);
     let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
-    if root != writer.meta().root || !debts.is_empty() || may_have_more {
+    if root != writer.meta().root || !debts.is_empty() || has_other_codes {
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
@@ -143,8 +143,10 @@ fn drop_damage(
     go_on: &dyn Fn() -> bool,
 ) -> Result<(Replayed, Repair)> {
     let mut replayed = replay(folder, options, OnDamage::GoOn, Until::LastWholeWrite)?;
-    let Replayed { shared, damage, torn, unreadable, doubtful_before, meta, noted_base, .. } =
-        &mut replayed;
+    if replayed.snapshot.bytes == 0 {
+        unless_damaged(drop_unnamed(&replayed, go_on))?;
+    }
+    let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
     let mut lost = Vec::new();
     if torn.mark {
@@ -155,10 +157,6 @@ fn drop_damage(
     let check: Check =
         if damage.is_empty() { check_page } else { |_, raw| Contents::of(&raw.decode()?) };
     repair.kept_bytes = drop_bad_pages(shared, check, go_on, &mut repair, &mut lost)?;
-    if let Some(unbroken_from) = *doubtful_before {
-        let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
-        repair.kept_bytes -= drop_deleted(shared, unbroken_from, root, go_on)?;
-    }
     for hash in shared.code_hashes() {
         let code = unless_damaged(shared.code(&hash))?.flatten();
         if let Some(code) = code.filter(|code| keccak256(code) == hash) {
@@ -250,15 +248,29 @@ fn drop_bad_pages(
     Ok(sound_bytes)
 }
 
-/// The changes that put in the place of each of these branches the one page that is left under it.
-fn move_up(writer: &Writer, branches: &[(Tree, Path)]) -> Result<Changes> {
-    let shared = writer.shared();
+/// Gives each page that has gone back to its base a delta that changes nothing. Without one, a replay of
+/// the log alone would find its earlier deltas.
+fn hide_lost_deltas(writer: &Writer, repair: &Repair) -> Changes {
+    let index = writer.shared().index.read();
     let mut changes = Changes::default();
+    for &(tree, path) in &repair.lost_pages {
+        if let Cell::Page { node, stored } = index.cell(tree, &path) {
+            let base = Some(stored.base());
+            let record = put_empty_delta(&Heading { tree, path, node, base }, &mut changes.records);
+            changes.moved(tree, path, Content::Page { node, base, record });
+        }
+    }
+    changes
+}
+
+/// Adds the changes that put in the place of each of these branches the one page that is left under it.
+fn move_up(writer: &Writer, branches: &[(Tree, Path)], changes: &mut Changes) -> Result<()> {
+    let shared = writer.shared();
     let index = shared.index.read();
     for &(tree, path) in branches {
         let draft =
             Draft::merged((&shared.log, &index), (tree, path), index.cell(tree, &path), |_| true)?;
-        write_drafts(&mut [draft], writer.options(), &mut changes)?;
+        write_drafts(&mut [draft], writer.options(), changes)?;
     }
-    Ok(changes)
+    Ok(())
 }

@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::dead::Dead;
 use crate::Result;
 use crate::files::{
     File, Folder, Found, HEADER_BYTES, Header, MarkCopies, Name, Note, Position, RecordKind,
     Scanner,
 };
-use crate::maintenance::Inventory;
 use crate::meta::{Commit, digest};
 
 /// The files of a log that is being opened.
@@ -106,12 +106,6 @@ impl LogFiles {
 
     pub(super) fn has_header(&self, number: u32) -> bool {
         self.headers.contains_key(&number)
-    }
-
-    /// The first file from which on none is missing.
-    pub(super) fn unbroken_from(&self) -> u32 {
-        let follows_gap = |number: &u32| !self.files.contains_key(&number.saturating_sub(1));
-        self.files.keys().copied().rfind(follows_gap).unwrap_or(0)
     }
 
     /// Leaves out all that lies after the mark. Returns that end, and how many bytes those are.
@@ -228,20 +222,20 @@ impl LogFiles {
         })
     }
 
-    /// The last inventory that can be read in a log that ends at `end`.
-    pub(super) fn last_inventory(&self, end: Position) -> Result<Option<Inventory>> {
+    /// The last word on dead records that can be read in a log that ends at `end`.
+    pub(super) fn find_dead(&self, end: Position) -> Result<Option<Dead>> {
         for (&number, file) in self.files.iter().rev() {
             let last = if number == end.file { end.offset } else { self.end_of(number)? };
             let size = file.size()?.min(last.into()) as u32;
             let mut scanner = self.scan(Position { file: number, offset: HEADER_BYTES }, size);
-            let mut inventory = None;
+            let mut dead = None;
             while let Some(found) = scanner.next()? {
-                if let Found::Record(location, RecordKind::Inventory, body) = found {
-                    inventory = Inventory::take(location.start, body).ok().or(inventory);
+                if let Found::Record(location, kind, body) = found {
+                    dead = Dead::take(location.start, kind, body).or(dead);
                 }
             }
-            if inventory.is_some() {
-                return Ok(inventory);
+            if dead.is_some() {
+                return Ok(dead);
             }
         }
         Ok(None)

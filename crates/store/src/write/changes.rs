@@ -9,7 +9,7 @@ use larkspur_trie::{NodeRef, Path, Tree};
 use crate::DebtChange;
 use crate::code::put_code;
 use crate::files::{Location, Position, RecordKind, Records};
-use crate::index::{Cell, HeldPage};
+use crate::index::{Cell, HeldPage, Index};
 use crate::pages::{RawPage, Stored, put_clear};
 
 /// What a path holds after a write. A `record` is a place in [`Changes::records`].
@@ -102,13 +102,28 @@ impl Changes {
 
     /// What goes before its records: a copy of each clear record, at least `gap_bytes` from that.
     /// So one bad sector cannot bring pages back, and thereby cost a root that is sound.
-    pub(super) fn spare_clears(&self, gap_bytes: usize) -> Records {
+    ///
+    /// A tree that gets its first pages is cleared too, unless one page covers it. Its account no longer says
+    /// that the pages which it once had are gone.
+    pub(super) fn spare_clears(&self, index: &Index, gap_bytes: usize) -> Records {
+        let new = self.pages.iter().filter(|page| page.revert.is_none() && page.path != Path::ROOT);
+        let mut born = Vec::from_iter(new.map(|page| page.tree));
+        born.dedup();
+        born.retain(|tree| index.root(*tree) == Cell::Empty);
         let mut records = Records::default();
-        let Some(first_clear) = self.first_clear else { return records };
         for page in self.pages.iter().filter(|page| matches!(page.content, Content::Empty)) {
             put_clear(page.tree, &page.path, &mut records);
         }
-        records.pad(gap_bytes.saturating_sub(first_clear));
+        for tree in &born {
+            put_clear(*tree, &Path::ROOT, &mut records);
+        }
+        let first_clear = if born.is_empty() { self.first_clear } else { Some(0) };
+        if let Some(first_clear) = first_clear {
+            records.pad(gap_bytes.saturating_sub(first_clear));
+        }
+        for tree in &born {
+            put_clear(*tree, &Path::ROOT, &mut records);
+        }
         records
     }
 

@@ -10,6 +10,7 @@
 
 mod accounts;
 mod changes;
+mod deletions;
 mod draft;
 mod flat;
 mod fresh;
@@ -24,6 +25,7 @@ mod top;
 mod writer;
 
 pub(crate) use self::changes::{Changes, Content, PageChange};
+pub(crate) use self::deletions::Deletions;
 pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::loss::plan_loss;
 pub(crate) use self::plan::{plan, plan_piece, plan_repacking};

@@ -11,6 +11,7 @@ use alloy_primitives::map::B256Set;
 use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 
 use super::changes::{Changes, HeldCopy, PageChange};
+use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
 use super::space::Space;
 use crate::debts::Debts;
@@ -45,6 +46,7 @@ pub(crate) struct Writer {
     last_commit: u64,
     debts: Debts,
     space: Space,
+    deletions: CarriedDeletions,
     /// The newest version, and those before it from the oldest that a view may still be reading.
     versions: VecDeque<Arc<Version>>,
     /// While code is being collected, the code that writes have named since that last took note.
@@ -81,6 +83,7 @@ impl Writer {
             last_commit,
             debts,
             space,
+            deletions: CarriedDeletions::default(),
             versions,
             named_codes: None,
             released_codes: B256Set::default(),
@@ -178,9 +181,14 @@ impl Writer {
             ));
         }
         let log = &self.shared.log;
-        let mut records = changes.spare_clears(self.options.sector_bytes());
+        let mut records =
+            changes.spare_clears(&self.shared.index.read(), self.options.sector_bytes());
         let spare_bytes = records.len() as u64;
         records.append(std::mem::take(&mut changes.records));
+        // Among a repair's commits, a copy says that its snapshot was begun.
+        if !self.meta.repairing {
+            self.deletions.carry(&mut records);
+        }
         let differs =
             |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
         let debt = |change: &DebtChange| AccountDebt {
@@ -317,6 +325,27 @@ impl Writer {
         })?;
         meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
         Ok(())
+    }
+
+    /// Lists the deletions that writes carry from now on. The index must have the log up to `until`.
+    pub(crate) fn list_deletions(&mut self, until: Position) {
+        self.deletions = CarriedDeletions::list(&self.shared.index.read(), until);
+    }
+
+    /// Durably writes so many copies of them, each in a sector of its own.
+    pub(crate) fn write_deletions(&mut self, copies: usize) -> Result<()> {
+        let mut changes = Changes::default();
+        self.deletions.put(&mut changes.records);
+        for _ in 1..copies {
+            changes.records.pad(self.options.sector_bytes());
+            self.deletions.put(&mut changes.records);
+        }
+        self.apply(changes, self.meta.clone(), Durability::Now).map(drop)
+    }
+
+    /// The size of a copy.
+    pub(crate) fn deletions_bytes(&self) -> u64 {
+        self.deletions.bytes()
     }
 
     /// Finds out which files a clone shares now.

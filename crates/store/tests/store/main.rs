@@ -5,6 +5,7 @@ mod block_log;
 mod chosen_keys;
 mod codes;
 mod crashes;
+mod deletions;
 mod downloads;
 mod folder;
 mod forgeries;

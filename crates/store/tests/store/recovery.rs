@@ -4,7 +4,7 @@ use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, Block, Header, TrustedHeader};
-use larkspur_simfs::{SimFs, StoreFile, Survives};
+use larkspur_simfs::{Holds, SimFs, StoreFile, Survives};
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
 
@@ -112,7 +112,7 @@ fn a_lost_page_of_accounts_does_not_cost_the_large_storage_of_its_accounts() {
 }
 
 /// A store that is whole at its base but for one code, and in which a repair without the snapshot
-/// and without an inventory has brought back the pages of `DESTROYED`.
+/// and without the accounts has brought back the pages of `DESTROYED`.
 fn with_orphan(code: &Bytes) -> SimFs {
     let disk = SimFs::default();
     let mut store = disk.open_store(layout::options()).unwrap();
@@ -126,26 +126,28 @@ fn with_orphan(code: &Bytes) -> SimFs {
     commit(&mut store, [AccountChange { key: DESTROYED, ..AccountChange::default() }]);
     follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
     drop(store);
-    let page_bytes =
-        || disk.copy().open_store(layout::options()).unwrap().reader().sizes().unwrap().pages;
-    let bytes_before = page_bytes();
+    let source = disk.copy().open_store(layout::options()).unwrap();
     disk.replace(Path::new("/state/index"), None);
     for path in disk.files().into_iter().filter(|path| is_log(path)) {
         let records = StoreFile::read(&disk, &path).records;
-        for inventory in records.iter().filter(|record| record.payload[0] == INVENTORY) {
-            disk.flip_bit(&path, inventory.at.end - 1);
+        for page in
+            records.iter().filter(|it| matches!(it.holds(), Holds::Leaves(Tree::Accounts, _)))
+        {
+            disk.flip_bit(&path, page.at.end - 1);
         }
     }
     flip_in(&disk, code);
     disk.repair_store(layout::options()).unwrap();
-    assert!(page_bytes() > bytes_before, "no page has come back");
+    let mut store = disk.open_store(layout::options()).unwrap();
+    store.write(&World::new(0).range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    let page_bytes = |store: &Store| store.reader().sizes().unwrap().pages;
+    assert!(page_bytes(&store) > page_bytes(&source) + 200 * 32, "no page has come back");
+    assert_eq!((store.root(), store.debts().len()), (source.root(), 1));
+    store.close().unwrap();
     disk
 }
 
 const DESTROYED: B256 = B256::ZERO;
-
-/// The byte for that kind of record.
-const INVENTORY: u8 = 10;
 
 #[test]
 fn a_view_does_not_come_to_show_orphaned_storage() {

@@ -8,12 +8,13 @@ use std::process::Command;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, TrustedHeader};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, FORMAT, FileSystem, Gaps, Options, Store};
 use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
+use crate::snapshots::rebuilt;
 use crate::world::{self, World, in_case};
 
 const FOLDERS: [&str; 9] = [
@@ -291,5 +292,35 @@ fn each_opens_on_a_full_disk_and_goes_on_once_there_is_room() {
                 released.assert_goes_on(name, &disk, &peer);
             });
         }
+    }
+}
+
+#[test]
+fn one_that_has_lost_its_snapshot_keeps_its_root() {
+    let released = Released::unpack();
+    for name in WITH_ROOT {
+        let store = rebuilt(&released.disk(name), &options());
+        assert_eq!(store.audit(|_| {}).unwrap().header, released.header(4), "{name}");
+    }
+}
+
+#[test]
+fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_cleaned_away() {
+    const INVENTORY: u8 = 10;
+    let disk = Released::unpack().disk("aged");
+    // A backup keeps the file with the deleted pages from being cleaned.
+    disk.link(Path::new("/state/00000001.log"), Path::new("/backup")).unwrap();
+    let mut store = open("aged", &disk);
+    let (_, moments) = disk.record(|| while store.maintain().unwrap() {});
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(&disk, &path).records;
+        for inventory in records.iter().filter(|record| record.payload[0] == INVENTORY) {
+            disk.flip_bit(&path, inventory.at.end - 1);
+        }
+    }
+    assert!(disk.files().contains(&"/state/00000001.log".into()), "the deleted pages are gone");
+    for (at, moment) in moments.iter().chain([&disk]).enumerate() {
+        let rebuilt = rebuilt(&crashed(moment, at % CRASHES.len(), at), &options());
+        assert_eq!(describe(&rebuilt), describe(&store), "change {at}");
     }
 }

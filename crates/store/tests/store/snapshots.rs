@@ -13,6 +13,7 @@ use larkspur_trie::Proven;
 use rayon::prelude::*;
 
 use crate::crashes::{is_log, without_unsynced};
+use crate::deletions::copies;
 use crate::world::{Summary, World, in_case, open_checked, options, sweep_seeds};
 
 const SNAPSHOT: &str = "/state/index";
@@ -42,33 +43,29 @@ fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_aw
     });
 }
 
-/// A copy of `sound` with a flipped bit in the inventories that `choose` picks. That is given a place in the
-/// list of them all, which has the file of each in the order of the log.
-fn without_inventories(sound: &SimFs, choose: impl Fn(usize, &[&Path]) -> bool) -> SimFs {
-    const INVENTORY: u8 = 10;
-    let (disk, mut inventories) = (sound.copy(), Vec::new());
-    for path in disk.files().into_iter().filter(|path| is_log(path)) {
-        let records = StoreFile::read(&disk, &path).records.into_iter();
-        let found = records.filter(|record| record.payload[0] == INVENTORY);
-        inventories.extend(found.map(|record| (path.clone(), record.at.end - 1)));
-    }
-    let files = Vec::from_iter(inventories.iter().map(|(path, _)| path.as_path()));
-    for (at, (path, offset)) in inventories.iter().enumerate() {
+/// A copy of `sound` with a flipped bit in those copies of the deletions that begin a file and that `choose` picks.
+/// That is given a place in the list of them all, which has the file of each in the order of the log.
+fn without_deletions(sound: &SimFs, choose: impl Fn(usize, &[&Path]) -> bool) -> SimFs {
+    const HEADER_BYTES: usize = 48;
+    let (disk, mut copies) = (sound.copy(), copies(sound));
+    copies.retain(|(_, record)| record.at.start == HEADER_BYTES);
+    let files = Vec::from_iter(copies.iter().map(|(path, _)| path.as_path()));
+    for (at, (path, record)) in copies.iter().enumerate() {
         if choose(at, &files) {
-            disk.flip_bit(path, *offset);
+            disk.flip_bit(path, record.at.end - 1);
         }
     }
     disk
 }
 
-/// Follows blocks. After each it loses the inventories that `choose` picks, and the snapshot too.
-fn lose_snapshot_and_inventories(choose: impl Fn(usize, &[&Path]) -> bool) {
+/// Follows blocks. After each it loses the copies that `choose` picks, and the snapshot too.
+fn lose_snapshot_and_deletions(choose: impl Fn(usize, &[&Path]) -> bool) {
     let (mut world, sound) = (World::sized(8, 100, 200), SimFs::default());
     let mut store = world.import(&sound, options());
     let mut lost_roots = 0;
     for _ in 0..40 {
         world.follow(&mut store).unwrap();
-        let disk = without_inventories(&sound, &choose);
+        let disk = without_deletions(&sound, &choose);
         let mut rebuilt = rebuilt(&disk, &options());
         if rebuilt.head() != store.head() {
             lost_roots += 1;
@@ -82,30 +79,30 @@ fn lose_snapshot_and_inventories(choose: impl Fn(usize, &[&Path]) -> bool) {
 }
 
 #[test]
-fn the_loss_of_the_snapshot_and_of_the_last_inventory_does_not_cost_the_root() {
-    lose_snapshot_and_inventories(|at, all| at + 1 == all.len());
+fn the_loss_of_the_snapshot_and_of_the_last_deletions_does_not_cost_the_root() {
+    lose_snapshot_and_deletions(|at, all| at + 1 == all.len());
 }
 
 #[test]
-fn the_loss_of_the_snapshot_and_of_all_inventories_in_one_file_does_not_cost_the_root() {
-    lose_snapshot_and_inventories(|at, files| files.last() == Some(&files[at]));
-    lose_snapshot_and_inventories(|at, files| files.last() != Some(&files[at]));
+fn the_loss_of_the_snapshot_and_of_the_deletions_in_one_file_does_not_cost_the_root() {
+    lose_snapshot_and_deletions(|at, files| files.last() == Some(&files[at]));
+    lose_snapshot_and_deletions(|at, files| files.last() != Some(&files[at]));
 }
 
 #[test]
-fn the_loss_of_the_snapshot_and_of_every_inventory_does_not_cost_the_root() {
-    lose_snapshot_and_inventories(|_, _| true);
+fn the_loss_of_the_snapshot_and_of_all_deletions_that_begin_a_file_does_not_cost_the_root() {
+    lose_snapshot_and_deletions(|_, _| true);
 }
 
 /// An older one may be left, which knows nothing of what was deleted since.
 #[test]
-fn the_loss_of_the_snapshot_and_of_both_of_its_inventories_does_not_cost_the_root() {
-    lose_snapshot_and_inventories(|at, all| at + 2 >= all.len());
+fn the_loss_of_the_snapshot_and_of_two_copies_of_its_deletions_does_not_cost_the_root() {
+    lose_snapshot_and_deletions(|at, all| at + 2 >= all.len());
 }
 
 /// Where keys are hashes, this and a wiped tree are how pages come to lie under an empty path.
 #[test]
-fn the_loss_of_the_snapshot_and_of_every_inventory_does_not_bring_back_a_tree_that_went_inline() {
+fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_bring_back_a_tree_that_went_inline() {
     let options =
         Options { page_bytes: 4_000, file_bytes: 100_000, retained_roots: 1, ..options() };
     let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
@@ -123,7 +120,10 @@ fn the_loss_of_the_snapshot_and_of_every_inventory_does_not_bring_back_a_tree_th
         let block = world.large_block(0, 1, 0);
         world.commit(&mut store, block).unwrap();
     }
-    let rebuilt = rebuilt(&without_inventories(&sound, |_, _| true), &options);
+    for (path, record) in copies(&sound) {
+        sound.flip_bit(&path, record.at.end - 1);
+    }
+    let rebuilt = rebuilt(&sound, &options);
     assert_eq!(rebuilt.head(), Some(world.header()));
     rebuilt.audit(|_| {}).unwrap();
 }
@@ -143,7 +143,7 @@ fn finds_deleted_among_old_pages(deleted: u8) -> bool {
         let block = world.large_block(0, 0, 0);
         world.commit(&mut store, block).unwrap();
     }
-    rebuilt(&without_inventories(&sound, |_, _| true), &options).head() == Some(world.header())
+    rebuilt(&without_deletions(&sound, |_, _| true), &options).head() == Some(world.header())
 }
 
 #[test]
@@ -152,45 +152,8 @@ fn the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "pages that were deleted have come back")]
-fn known_issue_the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
+fn the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
     assert!(finds_deleted_among_old_pages(8), "pages that were deleted have come back");
-}
-
-/// A repair asks whether to go on once for each equal share of a search's work.
-#[test]
-fn a_search_for_deleted_pages_gives_up_no_later_in_a_deep_tree() {
-    let options = Options { file_bytes: 100_000, retained_roots: 1, ..options() };
-    let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
-    // This keeps the file with the tree's pages from being cleaned.
-    world.codes.push(vec![9; 500_000].into());
-    let code_hash = keccak256(&world.codes[4]);
-    let state = AccountState { nonce: 1, balance: U256::MAX, code_hash };
-    // Two pages of four accounts lie beside each nibble of one path.
-    let page = |depth: usize, nibble: u8, state| {
-        (0..4).map(move |last: u8| {
-            let key = (U256::from(nibble) << (252 - 4 * depth)) + U256::from(last);
-            (B256::from(key), state)
-        })
-    };
-    let places = (0..60).rev().flat_map(|depth| [(depth, 1), (depth, 2)]);
-    world.set(&Vec::from_iter(places.flat_map(|(at, nibble)| page(at, nibble, Some(state)))), &[]);
-    drop(world.import(&sound, Options { file_bytes: 1 << 20, ..options.clone() }));
-    let mut store = sound.open_store(options.clone()).unwrap();
-    let block = world.set(&Vec::from_iter((0..8).rev().flat_map(|at| page(at, 2, None))), &[]);
-    world.commit(&mut store, block).unwrap();
-    while sound.files().contains(&"/state/00000002.log".into()) {
-        let block = world.set(&[], &[]);
-        world.commit(&mut store, block).unwrap();
-    }
-    let (disk, asked) = (without_inventories(&sound, |_, _| true), Cell::new(0));
-    disk.replace(Path::new(SNAPSHOT), None);
-    let go_on = || {
-        asked.set(asked.get() + 1);
-        true
-    };
-    Store::repair_on(Arc::new(disk), SimFs::STORE, options, go_on).unwrap();
-    assert!((128..150).contains(&asked.get()), "it has asked {} times", asked.get());
 }
 
 /// A store that has a snapshot, several files after it, and none of its first ones.
@@ -211,7 +174,7 @@ fn followed() -> SimFs {
 
 /// The file of the spare inventory has no live records, so an opening does not notice if it is a twin's.
 #[test]
-fn a_header_that_is_a_twins_does_not_hide_what_the_inventory_lists_in_the_file_before() {
+fn a_header_that_is_a_twins_does_not_hide_what_is_live_in_the_file_before() {
     let (world, disk) = (World::sized(0, 60, 100), SimFs::default());
     drop(world.import(&disk, Options { file_bytes: 1 << 20, ..options() }));
     disk.repair_store(options()).unwrap();

@@ -69,6 +69,11 @@ pub(super) fn live(seed: u64, features: Features) {
     life.features.skip_scrub = Default::default();
     let mut store = life.open(found_damage);
     Session::new(&mut life, &mut store).finish().unwrap();
+    // Only one root is held after an opening, so cleaning can take every record that deleted anything.
+    drop(store);
+    let mut store = life.disk.open_store(life.features.options.clone()).unwrap();
+    store.reclaim().unwrap();
+    life.assert_log_is_enough(&store);
 }
 
 impl Life {
@@ -135,13 +140,15 @@ impl Life {
     /// The loss of the snapshot would cost a complete store nothing.
     fn assert_log_is_enough(&self, store: &Store) {
         let (copy, options) = (self.disk.copy(), &self.features.options);
-        // The inventory may have rotted, which no opening reads.
+        // The deletions may have rotted, which no opening reads.
         let is_sound = || {
             let reader = copy.open_store(options.clone()).unwrap().reader();
             reader.rehearse_opening(|| true).unwrap().is_empty()
         };
         if store.head().is_some() && !self.has_bad_sector() && is_sound() {
-            assert_eq!(snapshots::rebuilt(&self.disk, options).head(), store.head());
+            let rebuilt = snapshots::rebuilt(&self.disk, options);
+            assert_eq!(rebuilt.head(), store.head());
+            rebuilt.audit(|_| {}).unwrap();
         }
     }
 

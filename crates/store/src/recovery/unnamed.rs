@@ -1,0 +1,92 @@
+//! Dropping the trees and code that no account names, from an index that was made from the log alone.
+//!
+//! Nothing is carried forward for a tree that was destroyed or went inline, or for code that was collected:
+//! the accounts say that they are gone. So any number of those takes neither memory nor disk.
+
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Set;
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Path, Tree};
+
+use super::debts::interrupted;
+use super::replay::Replayed;
+use crate::Result;
+use crate::index::{Cell, Undo, Walk, prune, root_of_pages};
+use crate::pages::{Page, Piece, RawPage, hash_leaves};
+use crate::shared::Shared;
+
+/// Does that if the accounts have the root of the last commit. If they do not, some are lost, and what those
+/// named must be kept for them.
+pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Result<()> {
+    let Replayed { shared, meta, noted_base, has_other_codes, .. } = replayed;
+    let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
+    prune(&mut shared.index.write());
+    let index = shared.index.read();
+    if root_of_pages(&index, Tree::Accounts)? != root {
+        return Ok(());
+    }
+    let mut trees = B256Set::from_iter(index.trees(Tree::Accounts).filter_map(|it| it.0.account()));
+    trees.retain(|account| meta.orphans.binary_search(account).is_err());
+    let mut codes = B256Set::default();
+    // While accounts are still to come, code that none names yet is not garbage.
+    if *has_other_codes && meta.gaps.is_empty() {
+        codes.extend(index.codes().keys());
+    }
+    drop(index);
+
+    let mut walk = Walk::accounts(B256::ZERO);
+    while !walk.is_done() {
+        if !go_on() {
+            return Err(interrupted());
+        }
+        let of_page = |_: &_, raw: Result<RawPage>| Named::by(shared, &raw?.decode()?);
+        for named in shared.map_pages(&mut walk, of_page)? {
+            for account in &named.trees {
+                trees.remove(account);
+            }
+            for code in &named.codes {
+                codes.remove(code);
+            }
+        }
+    }
+    let mut index = shared.index.write();
+    for account in trees {
+        index.set(Tree::Storage(account), &Path::ROOT, Cell::Empty, Undo::Replace);
+    }
+    for code in codes {
+        index.set_code(code, None);
+    }
+    Ok(())
+}
+
+/// What some accounts need.
+#[derive(Default)]
+struct Named {
+    /// Those of them whose slots are in pages.
+    trees: Vec<B256>,
+    codes: Vec<B256>,
+}
+
+impl Named {
+    fn by(shared: &Shared, page: &Page) -> Result<Self> {
+        let mut named = Self::default();
+        for entry in page.entries() {
+            let (root, code) = Account::links(page.value(entry));
+            if code != EMPTY_CODE {
+                named.codes.push(code);
+            }
+            if root == EMPTY_ROOT
+                || shared.index.read().root(Tree::Storage(entry.key)) == Cell::Empty
+            {
+                continue;
+            }
+            let is_inline = entry.inline_bytes() > 0 && {
+                let slots = Page::of_inline(page.inline(entry))?;
+                hash_leaves(&[Piece::whole(&slots)])[0].hash() == root
+            };
+            if !is_inline {
+                named.trees.push(entry.key);
+            }
+        }
+        Ok(named)
+    }
+}
