@@ -1,6 +1,6 @@
 # A repair without inventories left the flat size too small
 
-Fixed.
+Fixed, but this fix is overturned: [deletions are now kept in the log](deletions-in-the-log.md).
 
 ## How it showed
 

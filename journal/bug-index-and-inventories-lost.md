@@ -1,6 +1,6 @@
 # The loss of the snapshot and of both inventories costs the root
 
-Open, if all three are lost before the scrub has found any, and many pages of one tree have been emptied while many others stayed as they were. It is fixed in every other case.
+Overturned: [deletions are now kept in the log](deletions-in-the-log.md), and neither the inventories nor the search is left. The code and tests named here are those of `c6ddbc0f`.
 
 ## How it showed
 

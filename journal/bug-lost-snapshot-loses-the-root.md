@@ -1,6 +1,6 @@
 # One flipped bit in `index` took the root from a store whose log was sound
 
-Fixed.
+Fixed, but this fix is overturned: [deletions are now kept in the log](deletions-in-the-log.md).
 
 ## How it showed
 

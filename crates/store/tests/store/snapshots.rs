@@ -128,7 +128,7 @@ fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_bring_back_a_tree_that
     rebuilt.audit(|_| {}).unwrap();
 }
 
-/// A store that has lost its snapshot and inventories, in which a block has emptied `deleted` pages of a
+/// A store that has lost its snapshot and some deletions, in which a block has emptied `deleted` pages of a
 /// tree whose 256 pages have not changed otherwise. Returns whether a repair finds its root.
 fn finds_deleted_among_old_pages(deleted: u8) -> bool {
     let options =
@@ -172,7 +172,7 @@ fn followed() -> SimFs {
     disk.copy()
 }
 
-/// The file of the spare inventory has no live records, so an opening does not notice if it is a twin's.
+/// The file of the spare deletions has no live records, so an opening does not notice if it is a twin's.
 #[test]
 fn a_header_that_is_a_twins_does_not_hide_what_is_live_in_the_file_before() {
     let (world, disk) = (World::sized(0, 60, 100), SimFs::default());
