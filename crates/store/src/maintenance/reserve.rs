@@ -35,15 +35,18 @@ impl Reserve {
         if wanted < options.file_bytes / 2 && self.bytes < options.file_bytes {
             return Ok(());
         }
-        self.resize(writer.shared().log.folder(), wanted)
+        self.resize(writer.shared().log.folder(), wanted, options.slack_bytes)
     }
 
     /// Holds about `wanted` bytes, if the disk has them. It is not made again for a small change.
-    fn resize(&mut self, folder: &Folder, wanted: u64) -> Result<()> {
+    fn resize(&mut self, folder: &Folder, wanted: u64, slack_bytes: u64) -> Result<()> {
         if (wanted..=wanted + wanted / 2).contains(&self.bytes) {
             return Ok(());
         }
-        let bytes = wanted + wanted / 4;
+        // A node whose disk was full waits until the slack is free, so room to grow is not taken from that.
+        let spare_bytes =
+            folder.free_bytes().unwrap_or(u64::MAX).saturating_sub(wanted + slack_bytes);
+        let bytes = wanted + spare_bytes.min(wanted / 4);
         let allocate = || {
             let file = folder.create(Name::Reserve)?;
             file.allocate(bytes)?;
