@@ -20,6 +20,9 @@ const OWN_FORK: Fork = Fork::Osaka;
 /// learns of one only when it is upgraded.
 const TRUSTED_SECONDS: u64 = 60;
 
+/// The codes with which nodes and providers say that they lack a method. Any other refusal may pass.
+const NO_SUCH_METHOD: [i64; 3] = [-32601, -32600, -32004];
+
 /// The answer to `eth_config`.
 #[derive(Deserialize)]
 struct Forks {
@@ -33,8 +36,6 @@ struct Described {
     config: ForkConfig,
     /// When the next begins, as far as the source knew.
     end: u64,
-    /// The newest block for which the source was asked.
-    asked_at: u64,
 }
 
 impl Described {
@@ -43,9 +44,17 @@ impl Described {
     }
 }
 
-/// What the root source has said of its forks, oldest first. Older ones stay, for the roots that are held.
+/// What the root source has said of its forks.
 #[derive(Default)]
-pub(super) struct ForkSchedule(Mutex<Vec<Described>>);
+pub(super) struct ForkSchedule(Mutex<Answers>);
+
+#[derive(Default)]
+struct Answers {
+    /// Oldest first. Those that have ended stay, for the roots that are held.
+    forks: Vec<Described>,
+    /// For a block from this time on, the source is asked again.
+    until: u64,
+}
 
 impl ForkSchedule {
     /// The rules at `header`. A call that is to see another `time` must have the same ones then.
@@ -101,19 +110,20 @@ impl ForkSchedule {
         root_source: Option<SourceClient>,
         timestamp: u64,
     ) -> Result<Option<Described>, SourceError> {
-        let is_known = self.0.lock().last().is_some_and(|last| {
-            timestamp < last.end.min(last.asked_at.saturating_add(TRUSTED_SECONDS))
-        });
-        if let Some(root_source) = root_source.filter(|_| !is_known) {
-            let Forks { current, next } = match root_source.call("eth_config", json!([])) {
-                Err(SourceError::Refused(..)) => return Ok(None),
+        if let Some(root_source) = root_source.filter(|_| timestamp >= self.0.lock().until) {
+            let forks = match root_source.call("eth_config", json!([])) {
+                Err(SourceError::Refused(_, Some(code))) if NO_SUCH_METHOD.contains(&code) => None,
                 answer => answer?,
             };
-            let mut forks = self.0.lock();
-            forks.retain(|earlier| earlier.end <= current.activation_time);
-            let end = next.map_or(u64::MAX, |next| next.activation_time);
-            forks.push(Described { config: current, end, asked_at: timestamp });
+            let mut answers = self.0.lock();
+            answers.until = timestamp.saturating_add(TRUSTED_SECONDS);
+            if let Some(Forks { current, next }) = forks {
+                let end = next.map_or(u64::MAX, |next| next.activation_time);
+                answers.until = answers.until.min(end);
+                answers.forks.retain(|earlier| earlier.end <= current.activation_time);
+                answers.forks.push(Described { config: current, end });
+            }
         }
-        Ok(self.0.lock().iter().rfind(|fork| fork.times().contains(&timestamp)).cloned())
+        Ok(self.0.lock().forks.iter().rfind(|fork| fork.times().contains(&timestamp)).cloned())
     }
 }
