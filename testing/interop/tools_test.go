@@ -210,9 +210,9 @@ func TestFoundryAndHardhatWorkWithANodeOfOurOwnNetwork(tt *testing.T) {
 		}
 	}
 	t.equal("the gas price", t.cast(node.URL, "gas-price"), "0")
-	complaint, err := t.tool("cast", "call", token.Hex(), "totalSupply()", "--rpc-url", node.URL).CombinedOutput()
+	complaint, err := t.tool("cast", "publish", "0x00", "--rpc-url", node.URL).CombinedOutput()
 	if err == nil || !bytes.Contains(complaint, []byte("anvil --fork-url")) {
-		t.Fatalf("a call should be sent to anvil, and got: %s", complaint)
+		t.Fatalf("a transaction should be sent to anvil, and got: %s", complaint)
 	}
 	t.forksExecute(node.URL, token)
 }
