@@ -88,14 +88,7 @@ impl Chain {
         let first = validators.first(oracle.root(&state));
         let (disk, first_bytes) =
             import(&state, &first, &setup.store).expect("a state can be imported");
-        let replica = || {
-            let retained_roots = network.retained_roots + LAG_ROOTS;
-            let Options { history_bytes, slack_bytes, write_bytes, .. } = Options::default();
-            let roomy = Options { history_bytes, slack_bytes, write_bytes, ..setup.store.clone() };
-            let options = Options { retained_roots, ..roomy };
-            let store = disk.copy().open_store(options).expect("it opens");
-            Arc::new(Replica::new(store, retained_roots, validators.clone()))
-        };
+        let replica = || open_replica(&disk, setup, &validators).expect("it opens");
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
         Self {
@@ -164,6 +157,19 @@ impl Chain {
             model: Some((model, last_change)),
             ..empty
         }
+    }
+
+    /// A chain that goes on from the store on `disk` by [`Self::append`]. It has no states either.
+    pub(crate) fn of_disk(setup: &Setup, disk: &SimFs) -> larkspur_store::Result<Self> {
+        let empty = Self::new(setup);
+        let replica = || open_replica(disk, setup, &empty.validators);
+        Ok(Self {
+            headers: Vec::from_iter(disk.copy().open_store(setup.store.clone())?.head()),
+            honest: replica()?,
+            stale: replica()?,
+            forged: empty.forged.is_some().then(replica).transpose()?,
+            ..empty
+        })
     }
 
     /// A recorded chain at its start, with `setup`'s window.
@@ -264,12 +270,7 @@ impl Chain {
         if let Some((model, last_change)) = &mut self.model {
             let block =
                 if model.number() < *last_change { model.advance() } else { Block::default() };
-            let root = self.honest.root_after(&block).expect("a block can be prepared");
-            let header = self.validators.next(self.head(), timestamp_ms, root, &block.encode());
-            own(&mut self.honest)
-                .follow(vec![block], &header, false)
-                .expect("a block can be applied");
-            return self.headers.push(header);
+            return self.append(block, timestamp_ms);
         }
         let old = self.states[self.states.len() - 1].clone();
         let is_rival = !calm && self.drop_head();
@@ -299,15 +300,31 @@ impl Chain {
             honest.follow(vec![block], &header, false)
         }
         .expect("a block can be applied");
-        if let Some(forged) = &mut self.forged {
-            own(forged).follow(vec![step], &header, true).expect("a forged block can be applied");
-        }
-        own(&mut self.stale).hear(&header);
+        self.tell_liars(&step, &header);
         self.current_file = file_after(&header, timestamp_ms, &self.current_file);
         self.vouch(&header, calm, is_rival);
         self.peak_flat_bytes = self.peak_flat_bytes.map(|peak| peak.max(state.flat_bytes()));
         self.states.push(state);
         self.headers.push(header);
+    }
+
+    /// Makes a scenario's `block` the next.
+    pub(crate) fn append(&mut self, block: Block, timestamp_ms: u64) {
+        let root = self.honest.root_after(&block).expect("a block can be prepared");
+        self.head_block = block.encode();
+        let header = self.validators.next(self.head(), timestamp_ms, root, &self.head_block);
+        self.tell_liars(&block, &header);
+        own(&mut self.honest).follow(vec![block], &header, false).expect("a block can be applied");
+        self.headers.push(header);
+    }
+
+    /// Shows the stores that do not follow honestly the `step` to `header`.
+    fn tell_liars(&mut self, step: &Block, header: &TrustedHeader) {
+        if let Some(forged) = &mut self.forged {
+            let blocks = vec![step.clone()];
+            own(forged).follow(blocks, header, true).expect("a forged block can be applied");
+        }
+        own(&mut self.stale).hear(header);
     }
 
     /// Now and then drops the newest header, so that the next has its number. Two handovers would
@@ -371,6 +388,19 @@ fn file_after(header: &TrustedHeader, timestamp_ms: u64, before: &Network) -> Ne
         file.validators.clone_from(&header.signed().next_validators);
     }
     file
+}
+
+/// A peer's store, on a copy of `disk`.
+fn open_replica(
+    disk: &SimFs,
+    setup: &Setup,
+    validators: &Validators,
+) -> larkspur_store::Result<Arc<Replica>> {
+    let retained_roots = setup.store.retained_roots + LAG_ROOTS;
+    let Options { history_bytes, slack_bytes, write_bytes, .. } = Options::default();
+    let roomy = Options { history_bytes, slack_bytes, write_bytes, ..setup.store.clone() };
+    let store = disk.copy().open_store(Options { retained_roots, ..roomy })?;
+    Ok(Arc::new(Replica::new(store, retained_roots, validators.clone())))
 }
 
 fn own(replica: &mut Arc<Replica>) -> &mut Replica {

@@ -9,19 +9,15 @@ use std::time::Duration;
 use larkspur_adversary::Behaviour;
 use larkspur_adversary::gang::Strategy;
 use larkspur_simfs::SimFs;
-use larkspur_state::{Model, NETWORK_ID, spec};
-use larkspur_store::{Options, Store};
+use larkspur_state::{Model, spec};
+use larkspur_store::Store;
 use larkspur_sync::{Progress, RollForward};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::chain::Chain;
 use crate::promises::Violation;
 use crate::setup::{PeerSetup, Setup, Timed};
-use crate::signers::Signers;
 use crate::world::{Side, World};
-
-/// The validators are trusted for longer than any join takes.
-const TRUST_PERIOD: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// A join to be measured. Rates are in bytes a second.
 pub struct Join {
@@ -112,8 +108,6 @@ impl Join {
     }
 
     fn setup(&self) -> Setup {
-        let spec::Chain { root_interval, retained_roots, validators, handover_every, .. } =
-            self.chain;
         let peer = |&(behaviour, bytes_per_second, round_trip)| PeerSetup {
             // All peers share one state, so none can be behind it or beside it.
             behaviour: match behaviour {
@@ -125,10 +119,9 @@ impl Join {
             round_trip,
             bytes_per_second,
             lag: Duration::ZERO,
-            window: retained_roots,
+            window: self.chain.retained_roots,
             has_blocks: true,
         };
-        let handovers = handover_every.map(|every| (every, TRUST_PERIOD));
         let timed = Timed {
             downlink: self.downlink,
             uplink: Some(self.uplink),
@@ -136,15 +129,12 @@ impl Join {
             gang_dials_after: Duration::ZERO,
         };
         Setup {
-            root_interval,
-            signers: Signers { count: validators, handovers, ..Signers::ONE },
-            store: Options { network: NETWORK_ID, retained_roots, ..Options::default() },
             packed: self.packed,
             max_peers: self.max_peers,
             peers: self.peers.iter().map(peer).collect(),
             gang: self.gang.clone(),
-            joiners: vec![root_interval * self.missed_blocks.unwrap_or(0)],
-            ..Setup::timed(self.seed, timed)
+            joiners: vec![self.chain.root_interval * self.missed_blocks.unwrap_or(0)],
+            ..Setup::of_scenario(self.seed, &self.chain, timed)
         }
     }
 }

@@ -16,6 +16,7 @@ pub mod ideal;
 mod joiner;
 mod links;
 mod lonely;
+pub mod many;
 mod node;
 mod peers;
 mod promises;

@@ -218,7 +218,12 @@ pub(super) fn serves_truly(reader: &Reader, chain: &Chain, rng: &mut SeededRng) 
         },
         Request::GetTrieNodes { root, paths: paths.collect(), bytes },
     ];
-    let Some(request) = requests.choose(rng) else { return Ok(()) };
+    requests.choose(rng).map_or(Ok(()), |request| answers_truly(reader, request, chain))
+}
+
+/// The same for one `request`.
+pub(super) fn answers_truly(reader: &Reader, request: &Request, chain: &Chain) -> Verdict {
+    let Some(root) = request.root() else { return Ok(()) };
     let answer = larkspur_serve::answer(reader, request, Encoding::Snap)?;
     let truth = chain.replica(Behaviour::Honest).answer(request, Encoding::Snap);
     let right = match reader.held().iter().any(|held| held.root == root) {

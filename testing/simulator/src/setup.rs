@@ -9,7 +9,7 @@ use larkspur_adversary::Behaviour;
 use larkspur_adversary::gang::Strategy;
 use larkspur_chain::Network;
 use larkspur_simfs::Survives;
-use larkspur_state::NETWORK_ID;
+use larkspur_state::{NETWORK_ID, spec};
 use larkspur_store::Options;
 use larkspur_sync::{Config, RollForward};
 use rand::{Rng, SeedableRng};
@@ -18,6 +18,9 @@ use super::features::Feature;
 use super::signers::Signers;
 use super::state::Shape;
 use super::{SeededRng, millis, spread};
+
+/// A scenario's validators are trusted for longer than any run takes.
+const SCENARIO_TRUST_PERIOD: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// The leech is missing: it asks and never answers, and here serving costs no time.
 pub(crate) const BAD: [Behaviour; 13] = [
@@ -305,6 +308,18 @@ impl Setup {
             faults: Vec::new(),
             calm: Duration::ZERO,
             timed: Some(timed),
+        }
+    }
+
+    /// The same, for a scenario's `chain`.
+    pub(crate) fn of_scenario(seed: u64, chain: &spec::Chain, timed: Timed) -> Self {
+        let spec::Chain { root_interval, retained_roots, validators, handover_every, .. } = *chain;
+        let handovers = handover_every.map(|every| (every, SCENARIO_TRUST_PERIOD));
+        Self {
+            root_interval,
+            signers: Signers { count: validators, handovers, ..Signers::ONE },
+            store: Options { network: NETWORK_ID, retained_roots, ..Options::default() },
+            ..Self::timed(seed, timed)
         }
     }
 

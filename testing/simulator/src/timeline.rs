@@ -41,10 +41,10 @@ pub(crate) enum Event {
     Links(LinkEvent),
 }
 
-pub(crate) struct Timeline {
+pub(crate) struct Timeline<E = Event> {
     now: Duration,
     /// By time, and then in the order in which they were planned.
-    future: BTreeMap<(Duration, u64), Event>,
+    future: BTreeMap<(Duration, u64), E>,
     planned: u64,
     rng: SeededRng,
     tally: Tally,
@@ -53,7 +53,7 @@ pub(crate) struct Timeline {
     tracing: bool,
 }
 
-impl Timeline {
+impl<E> Timeline<E> {
     pub(crate) fn new(seed: u64, tracing: bool) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
         rng.set_stream(1);
@@ -79,22 +79,31 @@ impl Timeline {
         millis(range, &mut self.rng)
     }
 
-    pub(crate) fn after(&mut self, delay: Duration, event: Event) {
+    pub(crate) fn after(&mut self, delay: Duration, event: E) {
         self.at(self.now + delay, event);
     }
 
     /// A time in the past means now.
-    pub(crate) fn at(&mut self, time: Duration, event: Event) {
+    pub(crate) fn at(&mut self, time: Duration, event: E) {
         self.planned += 1;
         self.future.insert((time.max(self.now), self.planned), event);
     }
 
     /// Moves on to the next event.
-    pub(crate) fn advance(&mut self) -> Event {
+    pub(crate) fn advance(&mut self) -> E {
         let ((at, _), event) = self.future.pop_first().expect("a next block is always planned");
         self.now = at;
         self.note((at, std::mem::discriminant(&event)));
         event
+    }
+
+    /// Moves on to the next event if that is before `end`, and otherwise to `end`.
+    pub(crate) fn advance_until(&mut self, end: Duration) -> Option<E> {
+        if self.future.first_key_value().is_some_and(|((at, _), _)| *at < end) {
+            return Some(self.advance());
+        }
+        self.now = self.now.max(end);
+        None
     }
 
     /// Makes the digest depend on `detail`.
@@ -119,5 +128,24 @@ impl Timeline {
     /// The digest and the counts of all that has happened.
     pub(crate) fn record(&self) -> (u64, Tally) {
         (self.digest.finish(), self.tally.clone())
+    }
+}
+
+/// An event that is wanted at the earliest of the times that are asked for. One that was planned for a
+/// later time cannot be taken back, so its owner asks whether it still [rings](Self::rings).
+#[derive(Default)]
+pub(crate) struct Alarm(Option<Duration>);
+
+impl Alarm {
+    pub(crate) fn set<E>(&mut self, at: Duration, event: E, time: &mut Timeline<E>) {
+        if self.0.is_none_or(|due| at < due) {
+            self.0 = Some(at);
+            time.at(at, event);
+        }
+    }
+
+    /// Whether it is due. It is then no longer set.
+    pub(crate) fn rings(&mut self, now: Duration) -> bool {
+        self.0.take_if(|due| *due <= now).is_some()
     }
 }

@@ -337,7 +337,10 @@ impl World {
 }
 
 /// A message in a line of the trace.
-fn describe(raw: &Raw) -> String {
+pub(crate) fn describe(raw: &Raw) -> String {
+    if let Ok((id, _, request)) = Request::decode(raw) {
+        return format!("request {id}: {request:?}");
+    }
     match Gossip::decode(raw) {
         Ok(holding @ Gossip::Holding { .. }) => format!("{holding:?}"),
         Ok(Gossip::Headers(headers)) => {

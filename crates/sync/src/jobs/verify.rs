@@ -78,6 +78,11 @@ impl Verify {
         is_one_block && self.reply.unpacked_bytes() <= QUICK_BYTES
     }
 
+    /// The size of the reply, as it came.
+    pub fn reply_bytes(&self) -> usize {
+        self.reply.payload.len()
+    }
+
     /// Verifies the reply.
     pub fn run(self) -> Verified {
         let verified = || {

@@ -60,6 +60,14 @@ impl Disk {
         kept.iter().filter_map(|file| self.files.get(file)).map(|it| it.bytes().len() as u64).sum()
     }
 
+    /// Drops the files that are not `open`, and that no name leads to, synced or not.
+    pub(crate) fn free_removed(&mut self, open: Vec<u64>) {
+        let unsynced = self.unsynced.iter().flatten().filter_map(|(_, node)| node.as_ref());
+        let named = self.names.values().chain(self.synced_names.values()).chain(unsynced);
+        let kept = BTreeSet::from_iter(named.filter_map(Node::file).chain(open));
+        self.files.retain(|file, _| kept.contains(file));
+    }
+
     /// A file that has no name yet.
     pub(crate) fn new_file(&mut self, contents: Contents) -> u64 {
         self.next_file += 1;

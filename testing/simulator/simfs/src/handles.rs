@@ -20,10 +20,20 @@ use crate::faults::{Call, Fate, Faults};
 #[derive(Clone, Debug, Default)]
 pub struct SimFs(Arc<Mutex<State>>);
 
+/// What has been read from a file system's files, and written to them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// The bytes that were read.
+    pub read_bytes: u64,
+    /// Those that were written.
+    pub written_bytes: u64,
+}
+
 #[derive(Debug, Default)]
 struct State {
     disk: Disk,
     faults: Faults,
+    traffic: Traffic,
     capacity_bytes: Option<u64>,
     is_capacity_hidden: bool,
     seems_full: bool,
@@ -44,8 +54,11 @@ impl State {
     }
 
     fn used_bytes(&self) -> u64 {
-        let open = self.opened.iter().filter(|(_, handle)| handle.strong_count() > 0);
-        self.disk.used_bytes(open.map(|(file, _)| *file))
+        self.disk.used_bytes(self.open_files())
+    }
+
+    fn open_files(&self) -> impl Iterator<Item = u64> {
+        self.opened.iter().filter(|(_, handle)| handle.strong_count() > 0).map(|(file, _)| *file)
     }
 
     fn open(&mut self, fs: &SimFs, file: u64, is_writable: bool) -> Arc<dyn File> {
@@ -122,6 +135,18 @@ impl SimFs {
     /// How many of those changed something, or synced it.
     pub fn changes(&self) -> u64 {
         self.0.lock().faults.changes
+    }
+
+    /// How many bytes they have moved.
+    pub fn traffic(&self) -> Traffic {
+        self.0.lock().traffic
+    }
+
+    /// Frees the memory of the files that are closed, and to which not even a power cut would give a name.
+    pub fn free_removed(&self) {
+        let state = &mut *self.0.lock();
+        let open = Vec::from_iter(state.open_files());
+        state.disk.free_removed(open);
     }
 
     /// Lets so many more calls succeed, and makes the one after them fail with `errno`.
@@ -372,8 +397,9 @@ impl File for SimFile {
             buffer.copy_from_slice(rest.and_then(|it| it.get(..buffer.len())).ok_or(lost.errno)?);
             return Ok(());
         }
-        self.fs.call(Call::Read, |State { disk, faults, .. }| {
+        self.fs.call(Call::Read, |State { disk, faults, traffic, .. }| {
             faults.reads += 1;
+            traffic.read_bytes += buffer.len() as u64;
             if faults.failing_reads.contains(&(faults.reads - 1)) {
                 return Err(Errno::IO.into());
             }
@@ -417,6 +443,7 @@ impl File for SimFile {
             Fate::Fails(error) => (fits / 2, Err(error)),
             Fate::Dies(error) => (fits, Err(error)),
         };
+        state.traffic.written_bytes += len as u64;
         state.disk.contents(self.file).write(offset as usize, &bytes[..len]);
         result
     }

@@ -14,6 +14,6 @@ mod layout;
 mod tests;
 
 pub use contents::Survives;
-pub use handles::SimFs;
+pub use handles::{SimFs, Traffic};
 pub use layout::{Holds, Record, StoreFile};
 pub use rustix::io::Errno;

@@ -11,6 +11,7 @@ use larkspur_wire::Raw;
 use super::waste::Waste;
 use super::{Joiner, JoinerEvent};
 use crate::links::End;
+use crate::node::record_of;
 use crate::promises::{Verdict, Violation};
 use crate::timeline::Event;
 use crate::world::Env;
@@ -240,7 +241,9 @@ impl Joiner {
 
     pub(super) fn discover(&mut self, other: End, env: &mut Env<'_>) {
         if let Some(process) = &mut self.process {
-            process.network_mut().on_discovered(other.contact(env.setup), env.time.now());
+            process
+                .network_mut()
+                .on_discovered(record_of(other.contact(env.setup)), env.time.now());
             self.poll_within(POLL_AFTER_CHANGE, env);
         }
     }

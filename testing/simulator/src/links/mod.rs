@@ -37,6 +37,22 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 const FIRST_PORT: u16 = 30303;
 
+/// The key of the machine with this `number`, and an address whose port tells which machine it is.
+pub(crate) fn identity(number: u16) -> Contact {
+    // Working a public key out at every dial would take a tenth of a run.
+    static CONTACTS: Mutex<BTreeMap<u16, Contact>> = Mutex::new(BTreeMap::new());
+    *CONTACTS.lock().entry(number).or_insert_with(|| {
+        let index = 10 << 24 | u32::from(number) << 8 | 1;
+        let key = SplitMix::new(0, Topic::Address, index, 0).key();
+        Contact::new(key.public_key(), (Ipv4Addr::UNSPECIFIED, FIRST_PORT + number).into())
+    })
+}
+
+/// The number of the machine that has this [`identity`].
+pub(crate) fn number_at(contact: Contact) -> usize {
+    usize::from(contact.addr.port() - FIRST_PORT)
+}
+
 /// Who is at one end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum End {
@@ -69,32 +85,18 @@ impl End {
         Host::of(self.ip(setup).into())
     }
 
-    /// Its key, and an address whose port tells which machine it is.
-    fn identity(self) -> Contact {
-        // Working a public key out at every dial would take a tenth of a run.
-        static CONTACTS: Mutex<BTreeMap<u16, Contact>> = Mutex::new(BTreeMap::new());
-        *CONTACTS.lock().entry(self.number()).or_insert_with(|| {
-            let index = 10 << 24 | u32::from(self.number()) << 8 | 1;
-            let key = SplitMix::new(0, Topic::Address, index, 0).key();
-            Contact::new(
-                key.public_key(),
-                (Ipv4Addr::UNSPECIFIED, FIRST_PORT + self.number()).into(),
-            )
-        })
-    }
-
     pub(crate) fn id(self) -> NodeId {
-        self.identity().id()
+        identity(self.number()).id()
     }
 
     pub(crate) fn contact(self, setup: &Setup) -> Contact {
-        let mut contact = self.identity();
+        let mut contact = identity(self.number());
         contact.addr.set_ip(self.ip(setup).into());
         contact
     }
 
     pub(crate) fn at(contact: Contact) -> Self {
-        let number = usize::from(contact.addr.port() - FIRST_PORT);
+        let number = number_at(contact);
         if number.is_multiple_of(2) { Self::Joiner(number / 2) } else { Self::Peer(number / 2) }
     }
 

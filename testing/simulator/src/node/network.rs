@@ -6,7 +6,7 @@ use alloy_rlp::Encodable;
 use larkspur_net::limits::{MessageKind, PeerBudget};
 use larkspur_net::peer_manager::{Action, Arrival, Discovered, PeerManager};
 use larkspur_net::{Contact, NodeId};
-use larkspur_sync::{Engine, PeerId, Reputation};
+use larkspur_sync::{PeerId, Report, Reputation};
 use larkspur_wire::{Class, Floor, Raw, Request};
 
 use super::budgets::SimBudgets;
@@ -15,7 +15,13 @@ use crate::links::ALWAYS_READ_BYTES;
 use crate::setup::Setup;
 
 /// What framing adds to a message on the wire.
-const FRAME_BYTES: usize = 48;
+pub(crate) const FRAME_BYTES: usize = 48;
+
+/// What discovery would find of a machine that holds the state.
+pub(crate) fn record_of(contact: Contact) -> Discovered {
+    let record = contact.addr.to_string();
+    Discovered { record, contact, sequence: 1, holds_state: true, relay: None }
+}
 
 pub(crate) struct SimNetwork {
     manager: PeerManager,
@@ -55,10 +61,17 @@ impl SimNetwork {
         self.budgets.links().filter(is_useful)
     }
 
-    pub(crate) fn on_discovered(&mut self, contact: Contact, now: Duration) {
-        let record = contact.addr.to_string();
-        let discovered =
-            Discovered { record, contact, sequence: 1, holds_state: true, relay: None };
+    /// Whether discovery should look for more nodes.
+    pub(crate) fn is_searching(&self) -> bool {
+        self.manager.wanted_nodes() > 0
+    }
+
+    /// Whether its record would say that it holds the state.
+    pub(crate) fn has_synced(&self) -> bool {
+        self.manager.has_synced()
+    }
+
+    pub(crate) fn on_discovered(&mut self, discovered: Discovered, now: Duration) {
         self.manager.on_discovered(now - self.started, discovered);
     }
 
@@ -149,11 +162,11 @@ impl SimNetwork {
     }
 
     /// Passes on what the engine has learnt, as the driver does at each tick.
-    pub(crate) fn report(&mut self, engine: &Engine, now: Duration) {
-        for peer in engine.report().peers {
+    pub(crate) fn report(&mut self, report: &Report, now: Duration) {
+        for peer in &report.peers {
             self.manager.report_delivered(now - self.started, peer.id, peer.delivered_bytes);
         }
-        if let Some(head) = engine.head() {
+        if let Some(head) = &report.head {
             self.manager.report_head(now - self.started, head.number, head.signed().length());
         }
     }

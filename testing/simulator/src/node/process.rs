@@ -2,7 +2,7 @@
 //! has threads. Whatever order those threads could run in, a seed can choose.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use larkspur::supervisor::{Access, Folder, Opened, RETRY, Supervisor, Trust};
@@ -12,8 +12,9 @@ use larkspur_chain::Network;
 use larkspur_net::NodeId;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Options, Repair, Result, Store};
-use larkspur_sync::{Action, Checkpoint, Engine, Event, Job, Now, Ready, TICK, Write};
+use larkspur_sync::{Action, Checkpoint, Engine, Event, Job, Now, Ready, Report, TICK, Write};
 use larkspur_wire::Response;
+use parking_lot::Mutex;
 use rand::Rng;
 
 use super::network::SimNetwork;
@@ -69,7 +70,7 @@ pub(crate) struct Process {
     trust: Trust,
     network: SimNetwork,
     access: Arc<Access>,
-    inbox: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
+    inbox: Arc<Mutex<Vec<Event>>>,
     pool: Vec<Job>,
     /// Present from when the store is opened until it is closed.
     opening: Option<Opening>,
@@ -107,9 +108,9 @@ impl Process {
             options: Options { genesis: trust.network().signed_genesis(), ..setup.store.clone() },
             room_bytes: setup.store.file_bytes,
         };
-        let inbox = mpsc::channel();
-        let events = inbox.0.clone();
-        let access = Arc::new(Access::new(move |event| drop(events.send(event))));
+        let inbox = Arc::new(Mutex::new(Vec::new()));
+        let events = inbox.clone();
+        let access = Arc::new(Access::new(move |event| events.lock().push(event)));
         let supervisor = Supervisor::start(folder, access.clone())?;
         let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         Ok(Self {
@@ -132,7 +133,7 @@ impl Process {
         let is_healing = self.store().is_none_or(|store| store.head().is_none());
         let Self { engine, supervisor, trust, network, access, inbox, pool, opening, .. } = self;
         // Messages that wait for the engine have a budget of their own.
-        drop(inbox);
+        *inbox.lock() = Vec::new();
         let network = network.weigh();
         let engine = weigh((engine, trust, pool, opening));
         Weights { engine, store: weigh((supervisor, access)), network, is_healing }
@@ -150,10 +151,11 @@ impl Process {
         &mut self.network
     }
 
-    pub(crate) fn report_to_network(&mut self, now: Duration) {
-        if std::mem::take(&mut self.has_news) {
-            self.network.report(&self.engine, now);
-        }
+    /// Passes on the engine's report and returns it, if there has been a step since the last.
+    pub(crate) fn report_to_network(&mut self, now: Duration) -> Option<Report> {
+        let report = std::mem::take(&mut self.has_news).then(|| self.engine.report())?;
+        self.network.report(&report, now);
+        Some(report)
     }
 
     pub(crate) fn trust(&self) -> &Trust {
@@ -171,7 +173,7 @@ impl Process {
     }
 
     pub(crate) fn tell(&self, event: Event) {
-        self.inbox.0.send(event).expect("it has the other end");
+        self.inbox.lock().push(event);
     }
 
     /// Tries to open the store if that is due, and returns whether it did. Checking its files will take
@@ -229,14 +231,33 @@ impl Process {
     /// Lets a thread do its next piece of work. Returns whether the writer, with nothing to write, has
     /// more of the store's own work to do.
     pub(crate) fn run(&mut self, thread: Thread, rng: &mut SeededRng) -> bool {
+        self.run_with(thread, |pool| pool.swap_remove(rng.random_range(0..pool.len())))
+    }
+
+    /// The same with jobs in their order. It also returns their events, which the engine has not been told.
+    pub(crate) fn run_oldest(&mut self, thread: Thread) -> (bool, Vec<Event>) {
+        let earlier = self.inbox.lock().len();
+        let has_more = self.run_with(thread, |pool| pool.remove(0));
+        (has_more, self.inbox.lock().split_off(earlier))
+    }
+
+    /// If a job waits for `thread`: the size of the reply or of the blocks that the oldest is about.
+    pub(crate) fn next_job_bytes(&self, thread: Thread) -> Option<usize> {
+        match (thread, self.pool.first()) {
+            (Thread::Pool, Some(Job::Verify(verify))) => Some(verify.reply_bytes()),
+            (Thread::Pool, job) => job.map(|_| 0),
+            (Thread::Writer, _) => self.opening.as_ref()?.writes.front().map(Write::block_bytes),
+            (Thread::Checkpointer, _) => self.opening.as_ref()?.checkpoint.as_ref().map(|_| 0),
+        }
+    }
+
+    fn run_with(&mut self, thread: Thread, take: impl FnOnce(&mut Vec<Job>) -> Job) -> bool {
         match (thread, &mut self.opening) {
-            (Thread::Pool, _) if !self.pool.is_empty() => {
-                match self.pool.swap_remove(rng.random_range(0..self.pool.len())) {
-                    Job::Verify(verify) => self.access.verify(verify),
-                    Job::Sketch(sketches) => self.access.sketch(sketches),
-                    job => unreachable!("{job:?} has a thread of its own"),
-                }
-            }
+            (Thread::Pool, _) if !self.pool.is_empty() => match take(&mut self.pool) {
+                Job::Verify(verify) => self.access.verify(verify),
+                Job::Sketch(sketches) => self.access.sketch(sketches),
+                job => unreachable!("{job:?} has a thread of its own"),
+            },
             (Thread::Writer, Some(opening)) => match opening.writes.pop_front() {
                 Some(write) => {
                     self.trust.save_before_write(self.engine.chain());
@@ -254,13 +275,23 @@ impl Process {
         false
     }
 
+    /// Whether the engine has events, or a step is due.
+    pub(crate) fn wants_step(&self, now: Duration) -> bool {
+        now >= self.step_due || !self.inbox.lock().is_empty()
+    }
+
+    /// Makes a step due.
+    pub(crate) fn wake(&mut self) {
+        self.step_due = Duration::ZERO;
+    }
+
     /// Gives the engine its events, unless it has none and is resting. Returns a thread for each new job, and what concerns the network.
     pub(crate) fn think(&mut self, now: Now) -> (Vec<Thread>, Vec<Action>) {
         let (mut threads, mut rest) = (Vec::new(), Vec::new());
-        let mut events = self.inbox.1.try_iter().peekable();
-        if events.peek().is_none() && now.monotonic + TICK <= self.step_due {
+        if self.inbox.lock().is_empty() && now.monotonic + TICK <= self.step_due {
             return (threads, rest);
         }
+        let events = std::mem::take(&mut *self.inbox.lock());
         let actions = self.engine.step(now, events);
         (self.step_due, self.has_news) = (now.monotonic + self.engine.next_step_in(), true);
         for action in actions {

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
-use larkspur_adversary::gang::{Asking, Gang, Member};
+use larkspur_adversary::gang::{Asking, Gang, Member, Strategy};
 use larkspur_adversary::lies::{Act, Asked};
 use larkspur_sync::PeerId;
 use larkspur_wire::Gossip;
 
+use crate::chain::Chain;
 use crate::links::End;
 use crate::setup::Setup;
-use crate::timeline::{Event, Timeline};
+use crate::timeline::{Alarm, Event, Timeline};
 use crate::world::Env;
 
 /// How often members think again about what to announce, besides at each block.
@@ -26,13 +27,18 @@ pub(super) struct Gangs {
 }
 
 struct Victim {
-    gang: Gang,
-    /// Each connected member's link.
-    links: BTreeMap<Member, PeerId>,
+    siege: Siege,
     /// The members that have lost a connection to it, and so dial it from now on.
     returning: Vec<bool>,
-    /// When the gang is next to act.
-    wake_at: Duration,
+    /// For when the gang is next to act.
+    alarm: Alarm,
+}
+
+/// The gang's dealings with one node.
+pub(crate) struct Siege {
+    pub(crate) gang: Gang,
+    /// Each connected member's link.
+    links: BTreeMap<Member, PeerId>,
 }
 
 impl Gangs {
@@ -40,10 +46,9 @@ impl Gangs {
         let is_member = |peer: &usize| setup.peers[*peer].is_in_gang();
         let peers: Vec<_> = (0..setup.peers.len()).filter(is_member).collect();
         let victim = |joiner| Victim {
-            gang: Gang::new(setup.gang.clone(), peers.len(), setup.seed ^ joiner as u64),
-            links: BTreeMap::new(),
+            siege: Siege::new(&setup.gang, peers.len(), setup.seed ^ joiner as u64),
             returning: vec![false; peers.len()],
-            wake_at: Duration::MAX,
+            alarm: Alarm::default(),
         };
         Self { victims: (0..setup.joiners.len()).map(victim).collect(), peers }
     }
@@ -57,7 +62,7 @@ impl Gangs {
         let (member, victim) = (self.member(peer)?, &self.victims[joiner]);
         let first =
             setup.timed.map_or(Duration::ZERO, |timed| setup.joiners[0] + timed.gang_dials_after);
-        (victim.gang.dials(member) || victim.returning[member]).then_some(first)
+        (victim.siege.gang.dials(member) || victim.returning[member]).then_some(first)
     }
 
     /// Has `peer` announce itself, as a new connection or a new block calls for. Returns whether it
@@ -65,7 +70,7 @@ impl Gangs {
     pub(super) fn announce(&mut self, peer: usize, link: PeerId, env: &mut Env<'_>) -> bool {
         let Some(member) = self.member(peer) else { return false };
         if let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer)) {
-            self.victims[joiner].links.insert(member, link);
+            self.victims[joiner].siege.on_connected(member, link);
             self.wake(joiner, env.time.now(), env.time);
         }
         true
@@ -74,14 +79,13 @@ impl Gangs {
     pub(super) fn on_closed(&mut self, joiner: usize, peer: usize) {
         let Some(member) = self.member(peer) else { return };
         let victim = &mut self.victims[joiner];
-        victim.gang.on_disconnect(member);
-        victim.links.remove(&member);
+        victim.siege.on_closed(member);
         victim.returning[member] = true;
     }
 
     pub(super) fn on_gossip(&mut self, joiner: usize, peer: usize, gossip: &Gossip) {
         if self.member(peer).is_some() {
-            self.victims[joiner].gang.on_gossip(gossip);
+            self.victims[joiner].siege.gang.on_gossip(gossip);
         }
     }
 
@@ -97,7 +101,7 @@ impl Gangs {
             return false;
         }
         let (member, replica) = (self.member(peer), env.chain.replica(Behaviour::Gang));
-        let (gang, now) = (&mut self.victims[joiner].gang, env.time.now());
+        let (gang, now) = (&mut self.victims[joiner].siege.gang, env.time.now());
         match member {
             Some(member) => drop(gang.ask(member, asked, replica, now)),
             None => gang.overhear(&asked.request, Asking::Honest, replica, now),
@@ -111,39 +115,64 @@ impl Gangs {
     /// Sends the announcements that have changed, and the answers that are due.
     pub(super) fn act(&mut self, joiner: usize, stored_bytes: u64, env: &mut Env<'_>) {
         let (victim, now) = (&mut self.victims[joiner], env.time.now());
-        if now < victim.wake_at {
+        if !victim.alarm.rings(now) {
             return;
         }
-        victim.wake_at = Duration::MAX;
-        victim.gang.on_progress(stored_bytes as f64 / env.chain.first_bytes.max(1) as f64);
-        victim.update_claims(env);
-        for (member, _, act) in victim.gang.due(now) {
-            if let Some(link) = victim.links.get(&member) {
-                env.links.perform(*link, vec![act], env.time);
-            }
+        let progress = stored_bytes as f64 / env.chain.first_bytes.max(1) as f64;
+        let retained_roots = env.setup.store.retained_roots;
+        for (_, link, act) in victim.siege.act(progress, retained_roots, env.chain, now) {
+            env.links.perform(link, vec![act], env.time);
         }
-        let due = self.victims[joiner].gang.next_due().unwrap_or(Duration::MAX);
-        self.wake(joiner, due.min(now + CLAIM_INTERVAL), env.time);
+        let at = victim.siege.next_act_at(now);
+        self.wake(joiner, at, env.time);
     }
 
     fn wake(&mut self, joiner: usize, at: Duration, time: &mut Timeline) {
-        let wake_at = &mut self.victims[joiner].wake_at;
-        if at < *wake_at {
-            *wake_at = at;
-            time.at(at, Event::Gang(joiner));
-        }
+        self.victims[joiner].alarm.set(at, Event::Gang(joiner), time);
     }
 }
 
-impl Victim {
-    fn update_claims(&mut self, env: &mut Env<'_>) {
-        let newest = env.chain.head().number;
-        let window = (newest + 1).saturating_sub(env.setup.store.retained_roots.into())..=newest;
-        let replica = env.chain.replica(Behaviour::Gang);
+impl Siege {
+    pub(crate) fn new(strategy: &Strategy, members: usize, seed: u64) -> Self {
+        Self { gang: Gang::new(strategy.clone(), members, seed), links: BTreeMap::new() }
+    }
+
+    pub(crate) fn on_connected(&mut self, member: Member, link: PeerId) {
+        self.links.insert(member, link);
+    }
+
+    pub(crate) fn on_closed(&mut self, member: Member) {
+        self.gang.on_disconnect(member);
+        self.links.remove(&member);
+    }
+
+    /// What members are to do now to a node that has this share of the state as its `progress`.
+    pub(crate) fn act(
+        &mut self,
+        progress: f64,
+        retained_roots: u32,
+        chain: &Chain,
+        now: Duration,
+    ) -> Vec<(Member, PeerId, Act)> {
+        self.gang.on_progress(progress);
+        let (newest, replica) = (chain.head().number, chain.replica(Behaviour::Gang));
+        let window = (newest + 1).saturating_sub(retained_roots.into())..=newest;
+        let mut acts = Vec::new();
         for (member, link) in &self.links {
-            for gossip in self.gang.announce(*member, &window, replica, env.time.now()) {
-                env.links.perform(*link, vec![Act::Send(gossip.encode())], env.time);
+            for gossip in self.gang.announce(*member, &window, replica, now) {
+                acts.push((*member, *link, Act::Send(gossip.encode())));
             }
         }
+        for (member, _, act) in self.gang.due(now) {
+            if let Some(link) = self.links.get(&member) {
+                acts.push((member, *link, act));
+            }
+        }
+        acts
+    }
+
+    /// When it should [act](Self::act) next, if it has done so `now`.
+    pub(crate) fn next_act_at(&self, now: Duration) -> Duration {
+        self.gang.next_due().unwrap_or(Duration::MAX).min(now + CLAIM_INTERVAL)
     }
 }

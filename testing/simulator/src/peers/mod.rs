@@ -12,7 +12,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use self::gang::Gangs;
-use self::peer::Peer;
+pub(crate) use self::gang::Siege;
+pub(crate) use self::peer::Peer;
 use crate::links::{End, LinkEvent};
 use crate::setup::Setup;
 use crate::timeline::{Event, Timeline};

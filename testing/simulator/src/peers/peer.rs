@@ -16,7 +16,7 @@ use crate::timeline::Timeline;
 /// Bulky garbage is large beside the simulator's requests, and still quick to make.
 const BULK_BYTES: usize = 20_000;
 
-pub(super) struct Peer {
+pub(crate) struct Peer {
     setup: PeerSetup,
     liar: Liar,
     /// The newest block that it has. Liars have every block at once.
@@ -34,7 +34,7 @@ struct ConnectionState {
 }
 
 impl Peer {
-    pub(super) fn new(setup: PeerSetup, seed: u64) -> Self {
+    pub(crate) fn new(setup: PeerSetup, seed: u64) -> Self {
         Self {
             setup,
             liar: Liar::new(Behaviour::Honest, seed, BULK_BYTES),
@@ -52,7 +52,7 @@ impl Peer {
         if self.is_honest() { self.setup.lag } else { Duration::ZERO }
     }
 
-    pub(super) fn hear(&mut self, number: u64) {
+    pub(crate) fn hear(&mut self, number: u64) {
         self.head = number;
     }
 
@@ -61,21 +61,26 @@ impl Peer {
         matches!(self.setup.behaviour, Behaviour::Laggard | Behaviour::Waster)
     }
 
-    pub(super) fn on_connected(&mut self, link: PeerId) {
+    pub(crate) fn on_connected(&mut self, link: PeerId) {
         self.victims.insert(link, ConnectionState::default());
     }
 
     /// Returns whether the link had been taken up.
-    pub(super) fn on_closed(&mut self, link: PeerId) -> bool {
+    pub(crate) fn on_closed(&mut self, link: PeerId) -> bool {
         self.victims.remove(&link).is_some()
     }
 
-    pub(super) fn on_gossip(&mut self, link: PeerId, gossip: &Gossip) {
+    pub(crate) fn on_gossip(&mut self, link: PeerId, gossip: &Gossip) {
         self.victims.entry(link).or_default().lag.on_gossip(gossip);
     }
 
     /// What it does to a joiner unasked.
-    pub(super) fn pester(&mut self, link: PeerId, chain: &Chain, time: &mut Timeline) -> Vec<Act> {
+    pub(crate) fn pester<E>(
+        &mut self,
+        link: PeerId,
+        chain: &Chain,
+        time: &mut Timeline<E>,
+    ) -> Vec<Act> {
         if self.liar.behaviour() != Behaviour::Waster {
             return self.liar.pester().acts;
         }
@@ -89,12 +94,16 @@ impl Peer {
             .collect()
     }
 
+    pub(crate) fn liar(&mut self) -> &mut Liar {
+        &mut self.liar
+    }
+
     pub(super) fn tally(&self) -> &BTreeMap<Misbehaviour, u64> {
         self.liar.tally()
     }
 
     /// Stops being honest, if its time has come.
-    pub(super) fn turn(&mut self, now: Duration) {
+    pub(crate) fn turn(&mut self, now: Duration) {
         if now >= self.setup.turns_after {
             self.liar.turn(self.setup.behaviour);
         }
@@ -109,7 +118,7 @@ impl Peer {
         (self.setup.has_blocks && !numbers.is_empty()).then_some(numbers)
     }
 
-    pub(super) fn announce(&mut self, link: PeerId, chain: &Chain) -> Vec<Gossip> {
+    pub(crate) fn announce(&mut self, link: PeerId, chain: &Chain) -> Vec<Gossip> {
         if self.liar.behaviour() == Behaviour::Laggard {
             return self
                 .victims
@@ -131,7 +140,7 @@ impl Peer {
         ]
     }
 
-    pub(super) fn answer(&mut self, link: PeerId, asked: &Asked, chain: &Chain) -> Plan {
+    pub(crate) fn answer(&mut self, link: PeerId, asked: &Asked, chain: &Chain) -> Plan {
         let heals = &mut self.victims.entry(link).or_default().heals;
         *heals |=
             matches!(asked.request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });

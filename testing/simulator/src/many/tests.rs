@@ -1,0 +1,168 @@
+use std::time::Duration;
+
+use larkspur_adversary::Behaviour;
+use larkspur_state::spec;
+
+use super::*;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// A state of about 50 bytes for each of so many `leaves`.
+fn state(leaves: u32) -> spec::State {
+    spec::State {
+        accounts: leaves / 5,
+        contracts: leaves / 33,
+        slots: leaves * 4 / 5,
+        giants: vec![leaves / 7],
+        codes: leaves / 2_000,
+        ..spec::State::default()
+    }
+}
+
+fn chain(interval_seconds: u64, retained_roots: u32, changes_per_root: u32) -> spec::Chain {
+    let root_interval = seconds(interval_seconds);
+    spec::Chain { root_interval, retained_roots, changes_per_root, ..spec::Chain::default() }
+}
+
+fn peer(uplink_kbit: u64) -> Machine {
+    let access = Access { uplink: Some(uplink_kbit * 125), downlink: None };
+    Machine { access, round_trip: Duration::from_millis(100), ..Machine::default() }
+}
+
+fn joiner(uplink_kbit: u64, joins_at: Duration) -> Machine {
+    Machine { joins_at: Some(joins_at), has_first_state: false, ..peer(uplink_kbit) }
+}
+
+/// Runs `plan`, which must break no promise.
+fn run(plan: Plan, script: impl FnOnce(&mut World) + Send) -> Figures {
+    let figures = simulate(plan, script).unwrap();
+    assert_eq!(figures.violations, []);
+    figures
+}
+
+fn synced(world: &World, places: std::ops::Range<usize>) -> usize {
+    places.filter(|place| world.status(*place).is_some_and(|status| status.is_synced)).count()
+}
+
+/// Runs until all of `places` are synced, or the clock shows `limit`.
+fn run_until_synced(world: &mut World, places: std::ops::Range<usize>, limit: Duration) {
+    while world.now() < limit && synced(world, places.clone()) < places.len() {
+        world.run_until(world.now() + seconds(1));
+    }
+}
+
+#[test]
+fn a_network_with_bad_peers_joins_and_faults_repeats_by_its_seed_and_all_its_nodes_come_back() {
+    use Behaviour::{Corrupt, Forger, Freeloader, Gang, Garbage, Laggard, Leech, Stale, Waster};
+    let faults = [Fault::Kill, Fault::PowerLoss, Fault::Wipe, Fault::Pause, Fault::Cut];
+    let figures = |seed| {
+        let bad = [Corrupt, Forger, Freeloader, Gang, Gang, Garbage, Laggard, Leech, Stale, Waster];
+        let bad = bad.map(|behaviour| Machine { behaviour, ..peer(2_000) }).to_vec();
+        let machines = [vec![peer(2_000); 8], vec![joiner(2_000, seconds(1)); 2], bad].concat();
+        run(Plan::new(seed, state(4_000), chain(1, 8, 20), machines), |world| {
+            world.run_until(seconds(3));
+            for (place, fault) in faults.into_iter().enumerate() {
+                world.strike(place, fault, Some(seconds(12)));
+            }
+            world.run_until(seconds(14));
+            assert_eq!(synced(world, 0..faults.len()), 0);
+            run_until_synced(world, 0..10, seconds(120));
+            assert_eq!(synced(world, 0..10), 10);
+        })
+    };
+    let first = figures(1);
+    assert!(first == figures(1) && first != figures(2));
+}
+
+#[test]
+fn a_hundred_nodes_apply_each_block_before_the_next_and_fetch_about_one_copy() {
+    let plan = Plan::new(1, state(4_000), chain(2, 128, 20), vec![peer(15_000); 100]);
+    let figures = run(plan, |world| world.run_until(seconds(20)));
+    assert_eq!((figures.worst_lag(), figures.audits), (1, 100));
+    let copies = figures.steady().map(|node| figures.copies(node, node.block_bytes_in).unwrap());
+    let mean = copies.sum::<f64>() / 100.0;
+    assert!((1.0..1.3).contains(&mean), "{mean} copies");
+}
+
+#[test]
+fn the_side_of_a_partition_without_the_chain_keeps_its_own_peers_and_says_that_it_is_syncing() {
+    let plan = Plan::new(1, state(4_000), chain(1, 8, 20), vec![peer(15_000); 10]);
+    run(plan, |world| {
+        (0..4).for_each(|place| world.strike(place, Fault::Partition(0), Some(seconds(20))));
+        world.run_until(seconds(19));
+        assert_eq!((synced(world, 0..4), synced(world, 4..10)), (0, 6));
+        assert!((0..4).all(|place| (1..4).contains(&world.status(place).unwrap().peers)));
+        run_until_synced(world, 0..10, seconds(90));
+        assert_eq!(synced(world, 0..10), 10);
+    });
+}
+
+#[test]
+fn only_the_node_whose_processor_is_too_slow_for_the_blocks_falls_behind() {
+    let machines = [vec![peer(15_000); 4], vec![Machine { cores: 0.002, ..peer(15_000) }]];
+    let plan = Plan::new(1, state(4_000), chain(1, 128, 300), machines.concat());
+    let figures = run(plan, |world| world.run_until(seconds(30)));
+    let head = figures.blocks.last().unwrap().number;
+    let are_behind = Vec::from_iter(figures.nodes.iter().map(|node| node.lag(head) > 2));
+    assert_eq!(are_behind, [false, false, false, false, true]);
+}
+
+#[test]
+fn a_synced_node_whose_disk_is_wrong_is_found_out() {
+    let plan = Plan::new(1, state(4_000), chain(1, 8, 20), vec![peer(15_000); 3]);
+    let figures = simulate(plan, |world| {
+        let disk = world.nodes[1].as_ref().unwrap().disk.clone();
+        let earlier = disk.copy();
+        world.run_until(seconds(3));
+        disk.restore(&earlier);
+    });
+    let violations = figures.unwrap().violations;
+    assert!(matches!(&violations[..], [(1, what)] if what.contains("promise 1")), "{violations:?}");
+}
+
+/// One copy of a block takes 13% of an interval on each uplink.
+#[test]
+#[should_panic = "a block took longer than an interval"]
+fn known_issue_large_blocks_reach_every_home_node_before_the_next() {
+    let mut plan = Plan::new(1, state(4_000), chain(12, 128, 20), vec![peer(1_500); 48]);
+    plan.padding_bytes = 300_000;
+    let lag = run(plan, |world| world.run_until(seconds(61))).worst_lag();
+    assert!(lag <= 4, "it has become worse: {lag} roots");
+    assert_eq!(lag, 1, "a block took longer than an interval");
+}
+
+/// The joiners' uplinks could carry a copy for each in about the time that the servers need for one.
+#[test]
+#[should_panic = "the crowd took over 1.5 times its bound"]
+fn known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy() {
+    let machines = [vec![peer(1_000); 2], vec![joiner(2_000, Duration::ZERO); 24]].concat();
+    let plan = Plan::new(1, state(20_000), chain(2, 128, 5), machines);
+    let figures = run(plan, |world| run_until_synced(world, 2..26, seconds(200)));
+    let slowest = figures.nodes.iter().map(|node| node.synced_at.expect("all join")).max().unwrap();
+    let ratio = slowest.as_secs_f64() / (figures.flat_bytes as f64 / 250_000.0);
+    assert!(ratio <= 18.0, "it has become worse: {ratio}");
+    assert!(ratio <= 1.5, "the crowd took over 1.5 times its bound: {ratio}");
+}
+
+/// A third of the nodes is cut off for two windows. All share a processor that is 60% busy before that.
+#[test]
+#[should_panic = "the network has not recovered"]
+fn known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others() {
+    let chain = spec::Chain { hot_skew: 0.0, ..chain(2, 8, 200) };
+    let mut plan = Plan::new(1, state(80_000), chain, vec![peer(15_000); 18]);
+    plan.shared_cores = Some(0.12);
+    let mut back = 0;
+    let figures = run(plan, |world| {
+        (12..18).for_each(|place| world.strike(place, Fault::Cut, Some(seconds(34))));
+        world.run_until(seconds(64));
+        back = synced(world, 12..18);
+    });
+    let lag = figures.worst_lag();
+    assert!(lag <= 10, "it has become worse: {lag} roots");
+    assert!(
+        lag <= 3 && back == 6,
+        "the network has not recovered: {back} back, {lag} roots behind"
+    );
+}
