@@ -12,6 +12,7 @@ pub mod projection;
 mod report;
 pub mod runner;
 pub mod scenario;
+pub mod simulate;
 
 /// The time in milliseconds since 1970, as headers and logs have it.
 fn now_ms() -> u64 {

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::{chain, dump, ideal, link, peer, projection, runner, scenario};
+use larkspur_lab::{chain, dump, ideal, link, peer, projection, runner, scenario, simulate};
 use larkspur_simulator::{self as simulator, CountingAllocator};
 use mimalloc::MiMalloc;
 
@@ -26,8 +26,8 @@ enum Command {
     Prepare(runner::Prepare),
     /// Make one report of the parts that the machines of a run wrote
     Merge(runner::Merge),
-    /// Run whole nodes against random states, peers and faults, in virtual time
-    Simulate(simulator::Args),
+    /// Run whole nodes in virtual time: against random states, peers and faults, or as a scenario says
+    Simulate(simulate::Args),
     /// Search for the gang of peers that holds a node up for longest, in virtual time
     Search(simulator::search::Search),
     /// Time a gang's strategy again; exit 0 if the harm that it does is within bounds
@@ -72,7 +72,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
     match command {
         Command::Run(options) => return Ok(runner::run(&options)?),
         Command::Merge(options) => return Ok(runner::merge(&options)?),
-        Command::Simulate(args) => return Ok(simulator::main(&args)),
+        Command::Simulate(args) => return simulate::main(&args),
         Command::Search(args) => return Ok(simulator::search::search(&args)?),
         Command::Replay(args) => return Ok(simulator::search::replay(&args)?),
         Command::Up(setting) => runner::up(&setting)?,

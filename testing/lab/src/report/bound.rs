@@ -15,13 +15,13 @@ use std::ops::Range;
 
 /// An honest node. Times are in seconds, and rates in bytes a second, or infinite.
 #[derive(Clone, Debug)]
-pub(super) struct Node {
-    pub(super) start: f64,
+pub(crate) struct Node {
+    pub(crate) start: f64,
     /// When it was down after that.
-    pub(super) outages: Vec<Range<f64>>,
-    pub(super) uplink: f64,
+    pub(crate) outages: Vec<Range<f64>>,
+    pub(crate) uplink: f64,
     /// The least of a joiner's downlink, its disk's rate and its site's downlink.
-    pub(super) intake: f64,
+    pub(crate) intake: f64,
 }
 
 impl Node {
@@ -41,7 +41,7 @@ fn first_after(time: f64, moments: impl Iterator<Item = f64>) -> f64 {
 }
 
 /// Each joiner's bound. It is none where nothing is limited, or where the links never suffice.
-pub(super) fn bounds(flat_bytes: f64, peers: &[Node], joiners: &[Node]) -> Vec<Option<f64>> {
+pub(crate) fn bounds(flat_bytes: f64, peers: &[Node], joiners: &[Node]) -> Vec<Option<f64>> {
     let starts: Vec<_> = joiners.iter().map(|joiner| joiner.start).collect();
     let first = starts.iter().copied().fold(f64::INFINITY, f64::min);
     let served = copies(flat_bytes, &[first], peers, |node| node.uplink)[0];

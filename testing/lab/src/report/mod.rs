@@ -4,7 +4,7 @@
 //! thousand. A run is `ok` only on evidence: a part that is missing, or a joiner that was not
 //! audited, fails it. `docs/testing/lab.md` describes each field.
 
-mod bound;
+pub(crate) mod bound;
 pub(crate) mod following;
 mod html;
 mod load;

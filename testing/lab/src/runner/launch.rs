@@ -26,9 +26,6 @@ pub(super) const REQUEST_LOG: &str = "requests";
 /// once.
 const BOOTNODES: usize = 4;
 const NODES_PER_BOOTNODE: usize = 200;
-/// The slots that a serving node has besides those for joiners: for other peers, the chain, the
-/// checker and nodes started by hand.
-const SPARE_SLOTS: u32 = 80;
 
 /// Knows how each member of the topology is started.
 pub(super) struct Launcher {
@@ -239,15 +236,9 @@ impl Launcher {
         self.log_requests.then(|| self.log(member, REQUEST_LOG))
     }
 
-    /// Adds what every peer is told. It gets room for all joiners, or, in a network too large for
-    /// that, for four times its even share of their connections.
+    /// Adds what every peer is told.
     fn serving(&self, line: Line, group: &Peers) -> Line {
-        let groups = self.scenario.joiners.iter();
-        let joiners: u64 = groups.clone().map(|group| u64::from(group.count)).sum();
-        let dials: u64 = groups.map(|g| u64::from(g.count) * u64::from(g.max_peers)).sum();
-        let peers: u64 = self.scenario.peers.iter().map(|group| u64::from(group.count)).sum();
-        let slots = u64::from(SPARE_SLOTS) + joiners.min(4 * dials.div_ceil(peers));
-        line.flag("--max-peers", slots.to_string())
+        line.flag("--max-peers", self.scenario.serving_slots().to_string())
             .flag("--retained-roots", self.scenario.retained_roots(group).to_string())
     }
 }

@@ -25,7 +25,7 @@ struct FaultProgress {
 
 /// Something that has become due.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Due {
+pub(crate) enum Due {
     /// The copy of a node's disk, for a rollback to come.
     Copy {
         fault: usize,
@@ -50,7 +50,7 @@ impl Due {
 impl Schedule {
     /// What has become due by `now`. `progress` gives the share of the state that the furthest
     /// joiner among some nodes has received, or the furthest of all if there is none among them.
-    pub(super) fn advance(
+    pub(crate) fn advance(
         &mut self,
         scenario: &Scenario,
         topology: &[Member],

@@ -22,6 +22,10 @@ pub use moment::Moment;
 pub use nodes::{Action, CHAIN, Fault, Joiners, Node, Peers, Site};
 pub use units::Rate;
 
+/// The slots that a serving node has besides those for joiners: for other peers, the chain, the
+/// checker and nodes started by hand.
+const SPARE_SLOTS: u32 = 80;
+
 /// Why a scenario was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -140,6 +144,16 @@ impl Scenario {
     /// The `--checkpoint-bytes` of the joiners of `group`, if not the node's default.
     pub fn checkpoint_bytes(&self, group: &Joiners) -> Option<u64> {
         group.checkpoint_bytes.or(self.node.checkpoint_bytes)
+    }
+
+    /// The `--max-peers` of its peers. Each gets room for all joiners, or, in a network too large for
+    /// that, for four times its even share of their connections.
+    pub fn serving_slots(&self) -> u64 {
+        let groups = self.joiners.iter();
+        let joiners: u64 = groups.clone().map(|group| u64::from(group.count)).sum();
+        let dials: u64 = groups.map(|g| u64::from(g.count) * u64::from(g.max_peers)).sum();
+        let peers: u64 = self.peers.iter().map(|group| u64::from(group.count)).sum();
+        u64::from(SPARE_SLOTS) + joiners.min(4 * dials.div_ceil(peers))
     }
 
     /// How many roots the peers of `group` keep.

@@ -25,6 +25,11 @@ fn bad_input_is_named_before_anything_starts() {
         ("run", "", "--dir .", "network.toml"),
         ("run", "", "--index 0", "--hosts"),
         ("run", "", &format!("{fleet} --index 2"), "--index"),
+        ("simulate", "faults = [{ at = '1s', target = 'good', do = 'bit-rot' }]", "", "faults[0]"),
+        ("simulate", "joiners = [{ args = ['--faster'] }]", "", "--faster"),
+        ("simulate", "", "--shrink 0", "--shrink"),
+        ("simulate", "", "--follow nobody", "--follow"),
+        ("simulate", "", "--seeds 1", "--seeds"),
         ("up", "", "", "--dir"),
         ("merge", "", "", "no part"),
     ];

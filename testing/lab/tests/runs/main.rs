@@ -6,4 +6,5 @@ mod lab;
 mod machines;
 mod programs;
 mod scenarios;
+mod simulated;
 mod traces;
