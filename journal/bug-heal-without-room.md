@@ -22,7 +22,7 @@ So from some size on, a node must pass its limit, give up the old root, or never
 None, for that. All that need not follow from it is fixed:
 
 - The root [stays while there is room](bug-large-heal-costs-the-root.md), and [memory no longer ends that](bug-memory-costs-the-root.md).
-- Once it has gone, [a block that the validators replace](bug-unchecked-block-stays.md) is taken back, if it fits beside the state before it. One that does not fit stays until a peer heals it.
+- Once it has gone, [a block that the validators replace](bug-unchecked-block-stays.md) is [not written](root-before-the-write.md).
 
 ## Cost
 
@@ -31,4 +31,4 @@ None.
 ## Test
 
 `known_issue_a_heal_that_does_not_fit_beside_the_last_root_leaves_it_on_the_disk` in `crates/store/tests/store/large_heals.rs`, which is expected to fail.
-So is `known_issue_a_wrong_block_that_does_not_fit_beside_the_state_before_it_is_taken_back` in `crates/store/tests/store/unchecked.rs`.
+

@@ -1,6 +1,6 @@
 # A peer's blocks, or a full disk, made a replaced block final
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

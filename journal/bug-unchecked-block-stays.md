@@ -1,6 +1,6 @@
 # A block with a wrong root stayed for good in a node whose heal had replaced its root
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

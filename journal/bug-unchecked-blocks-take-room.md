@@ -1,6 +1,6 @@
 # Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

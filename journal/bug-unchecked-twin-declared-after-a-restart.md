@@ -1,6 +1,6 @@
 # A restart at the end of a heal declared a block that nothing had checked
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node was synced at a block that nothing had checked, since it claimed the right root
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A peer's block with a wrong root could replace the last complete state
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

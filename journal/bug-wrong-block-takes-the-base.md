@@ -1,6 +1,6 @@
 # A peer's block with a wrong root could still replace the state before it
 
-Fixed.
+Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
 
 ## How it showed
 

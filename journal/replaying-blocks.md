@@ -1,6 +1,6 @@
 # Blocks are replayed over an unfinished heal
 
-**Status: partly replaced.** A replayed block is no longer confirmed before its root is compared, and a small heal is taken back: see [where a store stands](where-a-store-stands.md).
+**Status: partly replaced.** The blocks now wait until they give their root, none of them is confirmed, and a small heal is taken back: see [the root before the write](root-before-the-write.md).
 
 **Problem.** A whole node missed some blocks, began to heal, and lost its only peer. Validators then handed it all 25
 missing blocks. It applied none, and reported success for 24; after a restart, for all. Blocks were applied only to a

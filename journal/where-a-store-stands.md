@@ -1,6 +1,6 @@
 # Where a store stands
 
-**Status: stands.**
+**Status: partly replaced.** No block is on trial any more, and the flags are one value: see [the root before the write](root-before-the-write.md).
 
 **Problem.** Sixteen bugs lost confirmed blocks or read from the wrong chain, and nearly all lay between different ideas of where the store stood. The base moved
 with blocks that nobody had checked. Commands went by the held root, reads by any held root, and the pivot by a base that the follower could drop. A healthy peer healed each

@@ -19,6 +19,9 @@ pub enum SubmitError {
         "not confirmed yet: {0}. The block may still take effect, so submit the same one again"
     )]
     Undecided(String),
+    /// It is kept, and this node cannot check it against its parent.
+    #[error("not confirmed yet: {0}. Go on with that one")]
+    Unchecked(String),
 }
 
 /// A node as seen from outside. Tests put one here whose status they choose.

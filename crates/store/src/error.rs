@@ -55,7 +55,7 @@ pub enum Error {
     #[error("the store is not complete at root {0}")]
     Incomplete(B256),
     /// Blocks change more than [one write may](crate::Options::write_bytes), or than the disk has room for. The store is unchanged,
-    /// and [`Store::replay`](crate::Store::replay) can apply them in pieces.
+    /// and [`Store::apply`](crate::Store::apply) can write them in pieces.
     #[error("the blocks change too much for one write")]
     TooLarge,
     /// Any other failure of the disk.

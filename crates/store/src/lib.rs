@@ -13,6 +13,7 @@
 //! | to change | see |
 //! |---|---|
 //! | the files, and how they become durable | `files` |
+//! | where a store stands | `position` |
 //! | what a page holds | `pages` |
 //! | the top of the trie, and how old roots stay readable | `index` |
 //! | how leaves, nodes and proofs are read | `read` |
@@ -35,6 +36,7 @@ mod maintenance;
 mod meta;
 mod options;
 mod pages;
+mod position;
 mod read;
 mod recovery;
 mod scrub;
@@ -50,9 +52,9 @@ pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_
 pub use gaps::Gaps;
 pub use import::Import;
 pub use maintenance::DiskUse;
-pub use meta::NextBlock;
 pub use options::Options;
 pub use pages::InlineSlots;
+pub use position::{NextBlock, Position, Progress};
 pub use read::{Cursor, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};
-pub use store::{Prepared, Store, Submitted, Written};
+pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};

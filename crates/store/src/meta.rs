@@ -3,16 +3,16 @@
 
 use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_chain::{Header, TrustedHeader};
 use larkspur_trie::EMPTY_ROOT;
 use twox_hash::XxHash3_64;
 
+use crate::debts::Debts;
 use crate::files::{RecordKind, Records};
+use crate::position::{Position, Step};
 use crate::{Debt, Gaps};
 
 /// What the store knows about itself, beside its leaves, code and debts.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
-#[rlp(trailing)]
 pub(crate) struct Meta {
     /// The root of the account leaves.
     pub root: B256,
@@ -35,36 +35,8 @@ pub(crate) struct Meta {
     pub unlisted: Gaps,
     /// Set in the commits of a repair, which count only once its snapshot is complete.
     pub repairing: bool,
-    /// Set in the commits of a heal over a held root. Nothing that such writes replace may leave
-    /// the disk until a commit without this, so that the held root outlasts any crash.
-    pub provisional: bool,
-    /// Set in provisional commits that must not outlast this opening unless a final one follows.
-    /// The next opening takes them back, with all provisional writes before them.
-    pub on_trial: bool,
-    /// Set from when damage has cost records until the store is complete again.
-    pub has_lost_records: bool,
-    /// See [`Store::base`](crate::Store::base).
-    pub base: Option<TrustedHeader>,
-    /// The header of the last block that was [replayed](crate::Store::replay) since the base.
-    pub replayed: Option<TrustedHeader>,
-    /// See [`Store::next_block`](crate::Store::next_block).
-    pub next_block: Option<NextBlock>,
-}
-
-/// The first block that a store lacks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
-pub struct NextBlock {
-    /// Its number.
-    pub number: u64,
-    /// Its epoch, which tells a restarted node whether it still trusts those who signed it.
-    pub epoch: u64,
-}
-
-impl NextBlock {
-    /// The block after `header`'s.
-    pub fn after(header: &Header) -> Self {
-        Self { number: header.number.saturating_add(1), epoch: header.next_epoch() }
-    }
+    /// This must end the commit record, since format 10 does not say where it ends.
+    pub position: Position,
 }
 
 impl Default for Meta {
@@ -79,29 +51,30 @@ impl Default for Meta {
             orphans: Vec::new(),
             unlisted: Gaps::default(),
             repairing: false,
-            provisional: false,
-            on_trial: false,
-            has_lost_records: false,
-            base: None,
-            replayed: None,
-            next_block: None,
+            position: Position::default(),
         }
     }
 }
 
 impl Meta {
-    /// The same in a store that is complete at `header`.
-    pub(crate) fn declared(self, header: TrustedHeader) -> Self {
-        Self {
-            base: Some(header),
-            replayed: None,
-            next_block: None,
-            gaps: Gaps::default(),
-            provisional: false,
-            on_trial: false,
-            has_lost_records: false,
-            ..self
+    pub(crate) fn after(mut self, step: Step) -> Self {
+        if matches!(step, Step::Declare(_)) {
+            self.gaps = Gaps::default();
         }
+        Self { position: self.position.after(step), ..self }
+    }
+
+    /// Whether a store with these `debts` has every node and code under `root`.
+    pub(crate) fn is_complete_at(&self, root: B256, debts: &Debts) -> bool {
+        self.root == root && debts.is_empty() && self.unlisted.is_empty()
+    }
+
+    /// The same, in a store that has turned out to have these `debts`. One that has healed back to its base
+    /// needs no declaration.
+    pub(crate) fn compared(self, debts: &Debts) -> Self {
+        let is_at_base = !self.repairing
+            && self.position.base().is_some_and(|base| self.is_complete_at(base.root, debts));
+        self.after(Step::Compare { is_at_base })
     }
 }
 

@@ -3,7 +3,7 @@
 
 use alloy_primitives::{U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
-use larkspur_store::{Options, Store};
+use larkspur_store::{Options, Sender, Store};
 use larkspur_trie::EMPTY_CODE;
 
 fn peak_bytes() -> usize {
@@ -25,9 +25,14 @@ fn a_block_of_many_changes_takes_no_more_memory_than_a_write_may() {
         |at: u32| AccountChange { key: keccak256(at.to_be_bytes()), state, ..Default::default() };
     let mut accounts = Vec::from_iter((0..100_000).map(change));
     accounts.sort_unstable_by_key(|change| change.key);
+    let blocks = [Block { accounts, codes: Vec::new() }];
+    let encoded = blocks[0].encode();
 
     let before = peak_bytes();
-    store.replay(&[Block { accounts, codes: Vec::new() }], header).unwrap();
+    let header = Header { root: store.root_after(&blocks).unwrap().unwrap(), number: 1, ..*header };
+    let header = TrustedHeader::vouched(header, header.hash());
+    store.apply(&[(header.clone(), encoded)], Sender::Peer).unwrap();
+    assert_eq!(store.head(), Some(header));
     let is_within = peak_bytes().saturating_sub(before) <= 4 * write_bytes;
     assert!(is_within, "the block has taken more memory than a write may");
 }

@@ -38,7 +38,7 @@ fn change(contract: u8, keys: impl Iterator<Item = B256>) -> AccountChange {
 
 fn add(store: &mut Store, changes: impl IntoIterator<Item = AccountChange>) {
     let block = Block { accounts: changes.into_iter().collect(), codes: Vec::new() };
-    store.replay(&[block], TrustedHeader::vouched(Header::default(), B256::ZERO)).unwrap();
+    store.roll_forward(&[block], Default::default()).unwrap();
 }
 
 #[test]

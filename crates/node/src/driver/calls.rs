@@ -127,10 +127,9 @@ impl Backend for Node {
         self.shared.tell(Event::Submitted(submission));
         match self.wait_for(&answer)? {
             Ok(()) => self.save_handovers(),
-            // This very block may be among those that wait, or be shown right by later ones.
-            Err(open @ (Rejection::Busy | Rejection::Unchecked(_))) => {
-                Err(SubmitError::Undecided(open.to_string()))
-            }
+            // This very block may be among those that wait.
+            Err(open @ Rejection::Busy) => Err(SubmitError::Undecided(open.to_string())),
+            Err(open @ Rejection::Unchecked(_)) => Err(SubmitError::Unchecked(open.to_string())),
             Err(rejection) => {
                 if matches!(rejection, Rejection::Equivocation(_)) {
                     // The thread that saves the validators reports a failure, and tries again.

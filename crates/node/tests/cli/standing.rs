@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Block, TrustedHeader};
+use larkspur_chain::Block;
 use larkspur_store::{Options, Store};
 use serde_json::json;
 
@@ -15,9 +15,8 @@ use crate::validating::{KEPT, SUBMIT, make_block, network, set_balance};
 /// Leaves the store on its way to a later root.
 fn begin_a_heal(place: &Place) {
     let mut store = Store::open(place.path("data/state"), Options::default()).unwrap();
-    let later = store.head().unwrap().child(0, B256::ZERO, &[]);
     let block = Block { codes: vec![Bytes::from([1])], ..Block::default() };
-    store.replay(&[block], TrustedHeader::vouched(later, later.hash())).unwrap();
+    store.roll_forward(&[block], Default::default()).unwrap();
     store.close().unwrap();
 }
 

@@ -130,7 +130,10 @@ impl Contents {
         if kind == Kind::Checked {
             self.checked.insert(header.number, entry);
         } else {
-            self.unchecked.split_off(&header.number);
+            // An append that moves several to a new file may be torn after the first.
+            if self.unchecked.get(&header.number).is_none_or(|old| old.hash != entry.hash) {
+                self.unchecked.split_off(&header.number);
+            }
             self.unchecked.insert(header.number, entry);
         }
     }
@@ -170,8 +173,11 @@ impl Contents {
     pub(super) fn needed_files(&self) -> BTreeSet<u32> {
         let declared = self.ending.floor.declared.as_ref().map_or(0, |header| header.number);
         let checked = self.waiting.iter().chain([&declared]).filter_map(|it| self.checked.get(it));
-        let unchecked = self.ending.unchecked.iter().filter_map(|it| self.unchecked.get(it));
-        checked.chain(unchecked).filter_map(Entry::file).collect()
+        checked.filter_map(Entry::file).chain(self.unchecked_files()).collect()
+    }
+
+    pub(super) fn unchecked_files(&self) -> impl Iterator<Item = u32> {
+        self.ending.unchecked.iter().filter_map(|it| self.unchecked.get(it)?.file())
     }
 
     pub(super) fn forget_file(&mut self, number: u32) {

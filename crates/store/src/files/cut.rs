@@ -20,7 +20,7 @@ impl Log {
         // If the mark cannot be moved, only the files that are about to go make room for a new one.
         // That leaves a sound store sound only if the note tells the next opening not to miss them.
         let is_marked = self.move_mark()?;
-        if !is_marked && !is_damaged && !folder.note()?.is_some_and(|note| note.on_trial) {
+        if !is_marked && !is_damaged && !folder.note()?.is_some_and(|note| note.is_returning) {
             return Err(Error::Full);
         }
         self.remove_later_files()?;

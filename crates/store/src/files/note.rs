@@ -18,15 +18,15 @@ const PLACE: Position = Position { file: 0, offset: 0 };
 pub(crate) struct Note {
     /// Its width is fixed, so that a full disk has room for the next note.
     final_end: [u8; 8],
-    /// Whether the writes after that end are on trial.
-    pub on_trial: bool,
+    /// Whether the writes after that end are to be taken back.
+    pub is_returning: bool,
     /// The base at that end.
     pub base: Option<TrustedHeader>,
 }
 
 impl Note {
     pub(crate) fn new(final_end: Position, base: Option<TrustedHeader>) -> Self {
-        Self { final_end: final_end.to_word().to_le_bytes(), on_trial: false, base }
+        Self { final_end: final_end.to_word().to_le_bytes(), is_returning: false, base }
     }
 
     /// Where the last final commit ends.

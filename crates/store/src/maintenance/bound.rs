@@ -40,7 +40,7 @@ pub(super) struct RecentFlat {
 
 impl RecentFlat {
     pub(super) fn observe(&mut self, meta: &Meta, flat_bytes: u64) {
-        let period = meta.base.as_ref().map_or(0, |base| base.number / PERIOD_ROOTS);
+        let period = meta.position.base().map_or(0, |base| base.number / PERIOD_ROOTS);
         if period != self.period {
             let is_next = period == self.period + 1;
             self.peak_bytes = [0, if is_next { self.peak_bytes[0] } else { 0 }];

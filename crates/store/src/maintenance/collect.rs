@@ -137,7 +137,9 @@ impl Collector {
     /// That frees no room, and the base keeps its code: an opening stops short of the commits that drop any.
     pub(super) fn step_for_memory(&mut self, writer: &mut Writer, bytes: u64) -> Result<bool> {
         let memory_bytes = writer.meta().released_codes * CODE_MEMORY_BYTES;
-        if memory_bytes <= writer.options().history_bytes as u64 / 2 || writer.meta().on_trial {
+        if memory_bytes <= writer.options().history_bytes as u64 / 2
+            || writer.meta().position.is_returning()
+        {
             return Ok(false);
         }
         // An opening could not hold the base again, so this waits until it is held no more.

@@ -41,8 +41,8 @@ impl Repacking {
     /// Whether the store is complete, which a repacking needs it to be.
     pub(crate) fn is_possible(writer: &Writer) -> bool {
         let meta = writer.meta();
-        meta.base.as_ref().is_some_and(|base| base.root == meta.root)
-            && !meta.provisional
+        meta.position.base().is_some_and(|base| base.root == meta.root)
+            && !meta.position.is_provisional()
             && meta.orphans.is_empty()
             && meta.unlisted.is_empty()
             && writer.debts().is_empty()

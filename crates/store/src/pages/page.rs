@@ -278,11 +278,22 @@ impl Page {
 
     /// Adds the leaves of a page that lies under this one's path, after all its own.
     pub(crate) fn append(&mut self, other: &Self) {
-        for entry in &other.entries {
+        self.append_entries(other, &other.entries);
+        self.known.extend_from_slice(&other.known);
+    }
+
+    /// Its leaves under `path`, as a page of their own.
+    pub(crate) fn part(&self, path: Path) -> Self {
+        let mut part = Self::empty(self.kind, path);
+        part.append_entries(self, &self.entries[self.within(path.span())]);
+        part
+    }
+
+    fn append_entries(&mut self, other: &Self, entries: &[Entry]) {
+        for entry in entries {
             let value = Extent::append(other.value(entry), &mut self.buffer);
             let slots = Extent::append(other.inline(entry), &mut self.buffer);
             self.entries.push(Entry { key: entry.key, value, slots });
         }
-        self.known.extend_from_slice(&other.known);
     }
 }

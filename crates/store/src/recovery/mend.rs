@@ -16,6 +16,7 @@ use crate::error::unless_damaged;
 use crate::files::{Location, Position};
 use crate::meta::Meta;
 use crate::pages::RawPage;
+use crate::position::Step;
 use crate::scrub::Live;
 use crate::shared::Shared;
 use crate::write::{Changes, Durability, Writer, plan_loss};
@@ -76,8 +77,8 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let lost = BTreeSet::from_iter(repair.lost_pages.iter().copied());
     let (mut changes, root) = plan_loss(writer, &lost)?;
     changes.dropped_codes.clone_from(&repair.lost_codes);
-    let mut meta = Meta { root, repairing: true, provisional: false, ..writer.meta().clone() };
-    meta.has_lost_records |= repair.lost_bytes > 0;
+    let mut meta = Meta { root, repairing: true, ..writer.meta().clone() };
+    meta = meta.after(Step::Damage { has_lost_records: repair.lost_bytes > 0 });
     // What those records held cannot be measured any more, and is about as large as they were.
     meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
     writer.apply(changes, meta.clone(), Durability::Later)?;

@@ -142,7 +142,7 @@ impl Pending {
             _ => self.stretches.push(Stretch { file: file.clone(), start, end, count: 1 }),
         }
         match logged {
-            Logged::Commit(file, commit) if commit.meta.provisional => {
+            Logged::Commit(file, commit) if commit.meta.position.is_provisional() => {
                 self.logged = Vec::new();
                 self.last_meta = Some(commit.meta);
                 self.first_file.get_or_insert(file);

@@ -21,6 +21,7 @@ use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
 use crate::pages::{Heading, RawPage, Stored, put_empty_delta};
+use crate::position::Step;
 use crate::shared::Shared;
 use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
 use crate::{Error, Options, Result};
@@ -93,7 +94,7 @@ pub(crate) fn repair(
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
     maintenance.release_reserve(&writer)?;
     // The note is about to be written over, and may be all that knows of the last header.
-    let declared = noted_base.as_ref().or(writer.meta().base.as_ref());
+    let declared = noted_base.as_ref().or(writer.meta().position.base());
     if !writer.shared().blocks.load(&writer.shared().log, declared)? && noted_base.is_some() {
         return Err(Error::Full);
     }
@@ -122,10 +123,11 @@ pub(crate) fn repair(
     }
     // If that header's state is not all here, its block can still be applied to the base before it.
     if let Some(base) = noted_base.filter(|base| base.root == root && debts.is_empty()) {
-        meta = meta.declared(base);
+        meta = meta.after(Step::Declare(base));
     }
-    let is_complete = meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty();
-    meta.has_lost_records = !is_complete;
+    let is_complete =
+        meta.position.base().is_some_and(|base| base.root == root) && debts.is_empty();
+    meta = meta.after(Step::Damage { has_lost_records: !is_complete });
     if is_complete {
         // The store is complete without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();

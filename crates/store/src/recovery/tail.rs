@@ -80,7 +80,7 @@ impl LogFiles {
         let note = mark.note().filter(|_| mark.are_enough() && marked >= others);
         // A full disk can keep the mark from moving back until the files of a trial are gone.
         if let Some(note) = &note
-            && note.on_trial
+            && note.is_returning
             && files.range(marked.file..).next().is_none()
         {
             marked = note.final_end();

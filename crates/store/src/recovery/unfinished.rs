@@ -2,7 +2,7 @@
 //! complete root, when the store was last closed or crashed.
 //!
 //! They are durable, but so are all the records that they replaced. An opening first stops short of
-//! them, where the store is complete, and holds that root. If the last is on trial, it then cuts them
+//! them, where the store is complete, and holds that root. If the store is returning, it then cuts them
 //! all off the log. Otherwise it makes them again in memory, so that the heal goes on from where it was.
 
 use std::ops::Range;
@@ -22,8 +22,6 @@ use crate::{Error, Reader, Result};
 pub(crate) struct Provisional {
     pub start: Position,
     pub disk_bytes: u64,
-    /// Whether the store was complete before them. If not, they begin with a block that nothing has checked.
-    pub is_over_base: bool,
 }
 
 impl Provisional {
@@ -82,8 +80,7 @@ impl Unfinished {
     /// Makes the writes again, as versions after the one that `writer` has. `reader` goes on holding the
     /// root under them if the memory allows.
     pub(crate) fn resume(self, writer: &mut Writer, reader: &Reader) -> Result<Provisional> {
-        let is_over_base = reader.latest().is_some();
-        let mut resumed = Provisional { start: self.start, disk_bytes: 0, is_over_base };
+        let mut resumed = Provisional { start: self.start, disk_bytes: 0 };
         if self.is_empty() {
             return Ok(resumed);
         }

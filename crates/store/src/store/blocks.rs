@@ -1,21 +1,141 @@
-//! Blocks whose root cannot be compared before they are written: those for a store that is not
-//! complete, and those that are too large for one write.
+//! How blocks enter a store. Their root is worked out first, and they are written only if it is their header's.
 //!
-//! None of this moves the base. A block *on trial* is all or nothing: unless it gives its root, the
-//! next opening takes back all that it wrote, whatever has failed meanwhile.
+//! | the store | the root is right | it is not |
+//! |---|---|---|
+//! | is complete | one write, or pieces; then the header is declared | nothing is written |
+//! | is in a heal | pieces; then the header is declared | the blocks [wait](super::unchecked) for later ones |
 //!
-//! A store without its base can check no block before the last. There a block can be taken back until
-//! the next is built on it, which shows that the validators have not replaced it.
+//! Over a heal, a right root may be the work of the heal. So a validator's block has the heal taken back
+//! first, and is never confirmed if the base is gone.
 
-use larkspur_chain::{BlockChanges, TrustedHeader};
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{BlockBody, BlockChanges, TrustedHeader};
 
+use super::pieces::Goal;
 use super::{Store, Written};
-use crate::Result;
-use crate::meta::{Meta, NextBlock};
-use crate::write::{Changes, Durability, Portions, StorageRoots};
+use crate::position::{NextBlock, Step};
+use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
+use crate::{Error, Result, decode_block};
+
+/// Who has brought blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// The network has gone on with them. So their pieces outlast a crash, and may take the place of the
+    /// base on a disk that cannot hold both.
+    Peer,
+    /// They are all or nothing. Whatever fails between their pieces, the next opening takes those back.
+    Validator,
+}
+
+/// What became of blocks.
+#[derive(Debug)]
+pub enum Applied {
+    /// They lead from the base to their root. The store is complete and durable there, and holds it.
+    Checked,
+    /// The same, but from an unfinished heal, which may have made changes that they leave out.
+    Unchecked(Written),
+    /// They do not finish the heal, and wait durably. The last is the [tip](Store::tip).
+    Waiting(Written),
+    /// They do not lead from the base to their root. Nothing has changed.
+    WrongRoot,
+    /// A validator's do not fit beside the base. Nothing has changed.
+    NoRoom,
+    /// A validator's have met a heal. Open the store again, which takes that back, and apply them then.
+    MustReopen,
+}
 
 impl Store {
-    /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This
+    /// Applies consecutive encoded blocks, each with its header, as one step. The first must follow the
+    /// [tip](Self::tip) or the base.
+    pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
+        if self.head().is_some() {
+            self.apply_to_base(blocks, sender)
+        } else if sender == Sender::Validator && self.has_base() {
+            self.take_back()?;
+            Ok(Applied::MustReopen)
+        } else {
+            self.apply_over_heal(blocks, sender)
+        }
+    }
+
+    /// The root that consecutive blocks would give, if the store would be complete at it. This writes
+    /// nothing, and holds a few pages at a time however many the blocks change.
+    pub fn root_after(&self, blocks: &[impl BlockChanges]) -> Result<Option<B256>> {
+        root_after(&self.writer, blocks)
+    }
+
+    fn apply_to_base(&mut self, run: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
+        let (blocks, header) = decode(run);
+        let bytes = run.iter().map(|(_, block)| block.len()).sum();
+        if sender == Sender::Validator && !self.make_room_to_keep(&blocks, bytes)? {
+            return Ok(Applied::NoRoom);
+        }
+        let prepared = self.prepare_with_room(&blocks);
+        let is_planned = prepared.is_ok();
+        match prepared.and_then(|prepared| self.commit(prepared, header.clone())) {
+            Ok(()) => return Ok(Applied::Checked),
+            Err(Error::Incomplete(_)) => return Ok(Applied::WrongRoot),
+            Err(Error::TooLarge) => {}
+            Err(error) => return Err(error),
+        }
+        tracing::warn!("block {} changes so much that it is applied in pieces", header.number);
+        // If only the disk is too small for one write, the plan has had the right root.
+        if !is_planned && self.root_after(&blocks)? != Some(header.root) {
+            return Ok(Applied::WrongRoot);
+        }
+        let has_room = self.make_room_to_try(&blocks)?;
+        if sender == Sender::Validator {
+            if !has_room {
+                return Ok(Applied::NoRoom);
+            }
+            self.take_back()?;
+        }
+        let written = self.write_to_root(&blocks, header)?;
+        Ok(match sender {
+            _ if self.head().is_some() => Applied::Checked,
+            Sender::Validator => Applied::MustReopen,
+            Sender::Peer => Applied::Waiting(written),
+        })
+    }
+
+    fn apply_over_heal(
+        &mut self,
+        new: &[(TrustedHeader, Bytes)],
+        sender: Sender,
+    ) -> Result<Applied> {
+        let Some(run) = self.after_waiting_blocks(new, sender)? else {
+            return Ok(Applied::Waiting(self.written(Vec::new(), false)));
+        };
+        let (blocks, header) = decode(&run);
+        if self.root_after(&blocks)? != Some(header.root) {
+            drop(blocks);
+            return self.let_wait(run).map(Applied::Waiting);
+        }
+        if sender == Sender::Validator {
+            // No crash may leave the header declared, and nothing to say that its block is unchecked.
+            self.set_unchecked(
+                [&run[..run.len() - 1], &[(header.clone(), Bytes::new())]].concat(),
+            )?;
+        }
+        let written = self.write_to_root(&blocks, header)?;
+        Ok(if self.head().is_some() {
+            Applied::Unchecked(written)
+        } else {
+            Applied::Waiting(written)
+        })
+    }
+
+    /// Writes blocks that are known to give the root of `header`, and declares that. It is left undeclared
+    /// only if they name code that they do not bring, and that has been collected meanwhile.
+    fn write_to_root(&mut self, blocks: &[BlockBody], header: &TrustedHeader) -> Result<Written> {
+        let written = self.write_blocks(blocks, StorageRoots::Computed, Goal::Complete(header))?;
+        if written.root != header.root {
+            return Err(Error::Damaged("its pages have given two roots for one block".into()));
+        }
+        Ok(written)
+    }
+
+    /// Applies blocks to whatever parts of a download are here, so that they need not be healed. This
     /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint.
     /// `next_block` is the block that follows them.
     ///
@@ -26,124 +146,55 @@ impl Store {
         blocks: &[impl BlockChanges],
         next_block: NextBlock,
     ) -> Result<Written> {
-        self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, |meta| {
-            meta.next_block = Some(next_block)
-        })
+        self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
     }
 
-    /// Durably applies the blocks from [`Self::tip`] up to `header` to a store that a heal left
-    /// unfinished, or that are [too large](crate::Error::TooLarge) to prepare, and makes `header` the tip.
-    ///
-    /// A heal changes only leaves that later blocks change too, and blocks overwrite them. So the
-    /// store is complete at `header` once that is no older than any root that was healed to.
-    pub fn replay(
-        &mut self,
-        blocks: &[impl BlockChanges],
-        header: TrustedHeader,
-    ) -> Result<Written> {
-        self.write_blocks(blocks, StorageRoots::Computed, |meta| {
-            meta.replayed = Some(header.clone());
-            meta.next_block = None;
-        })
-    }
-
-    /// Writes blocks a portion at a time, and has `finish` change the state after the last.
-    fn write_blocks(
+    /// Writes blocks a portion at a time.
+    pub(super) fn write_blocks(
         &mut self,
         blocks: &[impl BlockChanges],
         roots: StorageRoots,
-        finish: impl Fn(&mut Meta),
+        goal: Goal<'_>,
     ) -> Result<Written> {
         let mut portions = Portions::new(blocks, self.writer.options());
         // Over a heal, any number of such writes may follow each other, and they count as the heal's do.
         let is_large = self.head().is_some() || self.must_reopen();
+        self.maintenance.set_writes_large_block(is_large);
         let mut debts = Vec::new();
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
             let batch = portions.take(self.gaps(), owed);
             let set = batch.write_set(roots).with_layout(self.layout);
             if portions.is_done() {
-                let mut written = self.write_in_pieces(&set, is_large, finish)?;
+                let mut written = self.write_in_pieces(&set, is_large, goal)?;
+                self.maintenance.set_writes_large_block(false);
                 debts.append(&mut written.debts);
                 return Ok(Written { debts, ..written });
             }
-            debts.append(&mut self.write_in_pieces(&set, is_large, |_| {})?.debts);
+            debts.append(&mut self.write_in_pieces(&set, is_large, goal.partly())?.debts);
         }
     }
 
-    /// Replays blocks on trial, over a store that [has its base](Self::has_base), and declares `header`.
-    ///
-    /// Fails with [`Error::Incomplete`](crate::Error::Incomplete) if they do not give all of that root. After any error the
-    /// store must be opened again, and is then complete at its base.
-    pub fn try_blocks(
-        &mut self,
-        blocks: &[impl BlockChanges],
-        header: TrustedHeader,
-    ) -> Result<Written> {
-        assert!(self.has_base(), "there is a root to go back to");
+    /// Has the next opening take back all writes since the base, and any that follow, unless a header is
+    /// declared first. The store must [have its base](Self::has_base).
+    pub fn take_back(&mut self) -> Result<()> {
         // Whole files can be removed even from a full disk.
         self.writer.start_file()?;
-        self.begin_trial()?;
-        let written = self.replay(blocks, header.clone())?;
-        self.declare(header)?;
-        Ok(written)
-    }
-
-    /// Replays the block of `header` over a store that has lost its base to a heal. It stays provisional
-    /// if there is room, until the next such block. An earlier one that it does not follow must be
-    /// [taken back](Self::take_back) first.
-    pub fn replay_unchecked(
-        &mut self,
-        blocks: &[impl BlockChanges],
-        header: TrustedHeader,
-    ) -> Result<Written> {
-        if self.has_unchecked_block() {
-            self.make_final()?;
-        }
-        // A full disk makes a small block no more final than a small heal.
-        self.make_room_to_heal()?;
-        let Some(bytes) = self.make_room_to_take_back(blocks)? else {
-            return self.replay(blocks, header);
-        };
-        // There may be any number of such blocks, and every file is kept open. So they share files, unless
-        // the disk could then lack the room to copy what comes before this one.
-        let log = &self.writer.shared().log;
-        let copy_bytes = u64::from(log.end().offset) + self.writer.options().file_bytes;
-        if !log.folder().has_room(bytes + copy_bytes)? {
-            self.writer.start_file()?;
-        }
-        // No crash may leave a part of it, which the next block would make final.
-        self.begin_trial()?;
-        let written = self.replay(blocks, header)?;
-        let meta = Meta { on_trial: false, ..self.writer.meta().clone() };
-        self.writer.apply(Changes::default(), meta, Durability::Now)?;
-        Ok(written)
-    }
-
-    /// Whether it has [such a block](Self::replay_unchecked) that can still be taken back.
-    pub fn has_unchecked_block(&self) -> bool {
-        self.writer.meta().provisional && !self.has_base()
-    }
-
-    /// Has the next opening take back the provisional writes, and any that follow them. The store must
-    /// [have its base](Self::has_base), or an [unchecked block](Self::has_unchecked_block).
-    pub fn take_back(&mut self) -> Result<()> {
-        assert!(self.has_base() || self.has_unchecked_block(), "there is a state to go back to");
-        // If this failed on a full disk, the cleaning after it would make the block final.
-        if self.has_unchecked_block() {
-            self.maintenance.release_reserve(&self.writer)?;
-        }
-        self.writer.start_file()?;
-        self.begin_trial()
-    }
-
-    fn begin_trial(&mut self) -> Result<()> {
-        let meta = Meta { on_trial: true, ..self.writer.meta().clone() };
-        self.write_unchecked(Changes::default(), meta, Durability::Now, true).map(drop)
+        self.provisional = self.provisional();
+        let meta = self.writer.meta().clone().after(Step::TakeBack);
+        self.writer.apply(Changes::default(), meta, Durability::Now).map(drop)
     }
 
     /// Whether it has writes that only an opening can take back.
     pub fn must_reopen(&self) -> bool {
-        self.writer.meta().on_trial
+        self.position().is_returning()
     }
+}
+
+/// The blocks of `run`, and the header of the last. A signed block that does not decode is left out, which
+/// then shows in the root.
+pub(super) fn decode(run: &[(TrustedHeader, Bytes)]) -> (Vec<BlockBody>, &TrustedHeader) {
+    let (header, _) = run.last().expect("there is a block to apply");
+    let blocks = run.iter().filter_map(|(header, block)| decode_block(header.signed(), block));
+    (blocks.collect(), header)
 }

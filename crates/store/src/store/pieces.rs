@@ -2,7 +2,7 @@
 //!
 //! Pieces of blocks are provisional, so nothing that they replace is cleaned until the last. If the disk
 //! cannot hold both, they take the place of a base that [may go](super::heal_room), and the store cleans between
-//! them. Pieces on trial never do that.
+//! them. A validator's never do that.
 
 use std::collections::BTreeSet;
 
@@ -10,12 +10,50 @@ use larkspur_chain::TrustedHeader;
 
 use super::{Store, Written};
 use crate::meta::Meta;
+use crate::position::{NextBlock, Progress, Step};
 use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
 
 /// A write that is too large is cut into this many, and those again if need be. Each
 /// attempt that fails has cost as much as the largest write.
 const PIECES: usize = 4;
+
+/// Where a write is to take the store.
+#[derive(Clone, Copy)]
+pub(super) enum Goal<'a> {
+    /// Nearer to the root with this number.
+    Toward(u64),
+    /// A download, up to this block.
+    Before(NextBlock),
+    /// A heal, up to and with this header's block.
+    Past(&'a TrustedHeader),
+    /// To all of this header's root, which its last piece declares.
+    Complete(&'a TrustedHeader),
+}
+
+impl Goal<'_> {
+    fn number(self) -> u64 {
+        match self {
+            Self::Toward(number) => number,
+            Self::Before(next_block) => next_block.number.saturating_sub(1),
+            Self::Past(header) | Self::Complete(header) => header.number,
+        }
+    }
+
+    /// That of a part of the write which is not the last.
+    pub(super) fn partly(self) -> Self {
+        Self::Toward(self.number())
+    }
+
+    fn progress(self) -> Progress {
+        let progress = Progress::toward(self.number());
+        match self {
+            Self::Before(next_block) => Progress { next_block: Some(next_block), ..progress },
+            Self::Past(header) => Progress { written_to: Some(header.clone()), ..progress },
+            Self::Toward(_) | Self::Complete(_) => progress,
+        }
+    }
+}
 
 /// The part of a write set that is to be written next.
 struct Piece {
@@ -53,14 +91,14 @@ impl Piece {
 }
 
 impl Store {
-    /// Writes `set`, in pieces if need be, and has `finish` change the state after the last. Blocks are
+    /// Writes `set`, in pieces if need be. Blocks are
     /// durable at once, and can be applied again after a crash. Each proven span is true by itself.
     /// `is_large` is as in [`Self::write_of_blocks`].
     pub(super) fn write_in_pieces(
         &mut self,
         set: &WriteSet<'_>,
         is_large: bool,
-        finish: impl Fn(&mut Meta),
+        goal: Goal<'_>,
     ) -> Result<Written> {
         let is_proven = set.roots == StorageRoots::Named;
         let mut piece = Piece::whole(set);
@@ -69,10 +107,10 @@ impl Store {
             self.make_room_to_heal()?;
         }
         loop {
-            let (changes, mut meta) = self.plan_next(set, &mut piece)?;
+            let (changes, meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
             if !self.fits(bytes) && !self.must_reopen() {
-                if self.writer.meta().provisional {
+                if self.position().is_provisional() {
                     self.ensure_base_may_go(bytes)?;
                     self.make_final()?;
                     continue;
@@ -84,13 +122,14 @@ impl Store {
                     continue;
                 }
             }
-            if piece.is_last() {
-                finish(&mut meta);
-            }
-            let mut written = if is_proven {
-                self.write_proven(changes, meta)?
-            } else {
-                self.write_of_blocks(changes, meta, is_large)?
+            let mut written = match if piece.is_last() { goal } else { goal.partly() } {
+                Goal::Complete(header)
+                    if meta.root == header.root && self.leaves_no_debt(&changes) =>
+                {
+                    self.write_complete(changes, meta, header.clone())?
+                }
+                goal if is_proven => self.write_proven(changes, meta, goal.progress())?,
+                goal => self.write_of_blocks(changes, meta, goal.progress(), is_large)?,
             };
             debts.append(&mut written.debts);
             if piece.is_last() {
@@ -114,31 +153,37 @@ impl Store {
         }
     }
 
-    fn write_proven(&mut self, changes: Changes, mut meta: Meta) -> Result<Written> {
-        let is_doubted = |tip: &&TrustedHeader| self.doubted_tip == Some(tip.hash());
-        if meta.replayed.as_ref().filter(is_doubted).is_some_and(|tip| tip.root == meta.root)
-            && self.leaves_no_debt(&changes)
-        {
-            meta.replayed = None;
-        }
+    fn write_proven(
+        &mut self,
+        changes: Changes,
+        meta: Meta,
+        progress: Progress,
+    ) -> Result<Written> {
         let is_bulk = changes.records.len() >= self.writer.options().bulk_bytes();
         let durability = if is_bulk { Durability::LaterInBulk } else { Durability::Later };
         self.heal_bytes += changes.bytes();
-        self.write_unchecked(changes, meta, durability, false)
+        self.write_unchecked(changes, meta, progress, durability, false)
     }
 
     fn leaves_no_debt(&self, changes: &Changes) -> bool {
         let changed = BTreeSet::from_iter(changes.debts.iter().map(|it| &it.account));
         changes.debts.iter().all(|it| it.debt.is_none())
             && self.debts().all(|(account, _)| changed.contains(account))
+            && self.writer.meta().unlisted.is_empty()
     }
 
     /// With `is_large` it stands for blocks that one checked write would have applied, had it fitted. It
     /// takes no more of the disk than that, so only its memory costs held roots, and it keeps the base.
-    fn write_of_blocks(&mut self, changes: Changes, meta: Meta, is_large: bool) -> Result<Written> {
+    fn write_of_blocks(
+        &mut self,
+        changes: Changes,
+        meta: Meta,
+        progress: Progress,
+        is_large: bool,
+    ) -> Result<Written> {
         self.heal_bytes += if is_large { changes.reverts.len() } else { changes.bytes() };
         let keeps_base = is_large && self.has_base();
-        self.write_unchecked(changes, meta, Durability::Now, keeps_base)
+        self.write_unchecked(changes, meta, progress, Durability::Now, keeps_base)
     }
 
     /// Whether `bytes` may be written after the provisional writes. A usual write is always tried: if that
@@ -151,7 +196,7 @@ impl Store {
     /// Makes the provisional writes final, so that what they have replaced can be cleaned.
     pub(super) fn make_final(&mut self) -> Result<()> {
         self.reader.drop_held_roots();
-        let meta = Meta { provisional: false, ..self.writer.meta().clone() };
+        let meta = self.writer.meta().clone().after(Step::GiveUpBase);
         self.writer.apply(Changes::default(), meta, Durability::Now)?;
         self.maintain().map(drop)
     }

@@ -24,7 +24,7 @@ struct Cost {
 
 impl Store {
     /// Prepares blocks that are to be committed, so that they keep the folder within its size limit.
-    pub fn prepare_with_room(&mut self, blocks: &[impl BlockChanges]) -> Result<Prepared> {
+    pub(super) fn prepare_with_room(&mut self, blocks: &[impl BlockChanges]) -> Result<Prepared> {
         self.layout = Layout::Usual;
         let prepared = self.prepare(blocks)?;
         let bytes = prepared.changes.records.len() as u64;
@@ -37,9 +37,9 @@ impl Store {
         self.prepare(blocks)
     }
 
-    /// Whether the disk has room to [try](Self::try_blocks) these blocks, after cleaning if need be.
+    /// Whether the disk has room for the pieces of these blocks beside the base, after cleaning if need be.
     /// They then keep the folder within its size limit too. That changes nothing of the state.
-    pub fn make_room_to_try(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
+    pub(super) fn make_room_to_try(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
         self.layout = Layout::Usual;
         // Only a block that may not fit is worth planning twice.
         let mut most_bytes = 0;
@@ -57,26 +57,9 @@ impl Store {
         Ok(self.fits(bytes))
     }
 
-    /// Cleans until `blocks` fit beside the pages that they replace, on the disk and under the size limit.
-    /// Returns about what they write, if they do. This is for a store without its base, which could not
-    /// repack what a sparing layout leaves.
-    pub(super) fn make_room_to_take_back(
-        &mut self,
-        blocks: &[impl BlockChanges],
-    ) -> Result<Option<u64>> {
-        self.layout = Layout::Usual;
-        let bytes = self.cost_of(blocks)?.bytes;
-        self.clean_for(bytes)?;
-        if !self.fits(bytes) {
-            self.maintenance.make_room(&mut self.writer, bytes)?;
-        }
-        let passes_limit = self.may_pass_limit(bytes) && self.writer.options().can_keep_limit();
-        Ok((self.fits(bytes) && !passes_limit).then_some(with_margin(bytes)))
-    }
-
     /// Whether submitted `blocks`, of `bytes`, can be kept beside the leaves that they bring, after cleaning if
     /// need be. The usual slack always has room for the largest. A smaller one may not.
-    pub fn make_room_to_keep(
+    pub(super) fn make_room_to_keep(
         &mut self,
         blocks: &[impl BlockChanges],
         bytes: usize,

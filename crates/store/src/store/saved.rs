@@ -5,7 +5,7 @@
 
 use std::ops::RangeBounds;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Header, TrustedHeader};
 
 use super::Store;
@@ -48,15 +48,25 @@ impl Store {
     pub fn save_unchecked(&self, blocks: &[(TrustedHeader, Bytes)]) -> Result<()> {
         let saved = |(header, block): &(TrustedHeader, Bytes)| SavedBlock {
             signed: header.signed().clone(),
-            block: block.clone(),
+            // The hash of a root source's header cannot be worked out again.
+            block: if block.is_empty() {
+                Bytes::new()
+            } else {
+                [&header.hash()[..], block].concat().into()
+            },
         };
         self.block_log().save_unchecked(&Vec::from_iter(blocks.iter().map(saved)))
     }
 
     /// Those blocks, as far as they can be read. They are not for peers.
     pub fn unchecked_blocks(&self) -> Result<Vec<(TrustedHeader, Bytes)>> {
-        let saved = self.block_log().unchecked()?.into_iter();
-        Ok(saved.map(|it| (TrustedHeader::of_own_disk(it.signed), it.block)).collect())
+        let restored = |SavedBlock { signed, block }| match block.first_chunk() {
+            Some(hash) => {
+                (TrustedHeader::of_own_disk(signed, B256::new(*hash)), block.slice(hash.len()..))
+            }
+            None => (TrustedHeader::of_own_disk(signed.clone(), signed.header.hash()), block),
+        };
+        Ok(self.block_log().unchecked()?.into_iter().map(restored).collect())
     }
 
     /// The other saved blocks with these `numbers`, ascending. Any may be of a chain that was given up.

@@ -7,6 +7,8 @@
 //!    has nothing yet, there is a shorter way (`fresh`). This changes nothing, and yields [`Changes`].
 //! 3. `writer`: the changes are appended to the log under one commit record, and become the next
 //!    version of the index.
+//!
+//! Blocks that need several plans have their root worked out beforehand (`root`).
 
 mod accounts;
 mod changes;
@@ -19,6 +21,7 @@ mod loss;
 mod plan;
 mod planner;
 mod portions;
+mod root;
 mod set;
 mod space;
 mod top;
@@ -30,6 +33,7 @@ pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::loss::plan_loss;
 pub(crate) use self::plan::{plan, plan_piece, plan_repacking};
 pub(crate) use self::portions::Portions;
+pub(crate) use self::root::root_after;
 pub(crate) use self::set::{Batch, Layout, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};
 pub(crate) use self::writer::{Durability, Writer};

@@ -6,6 +6,9 @@
 //! An account goes with each portion that has any of its slots, and its code goes with it, since code
 //! that nothing names may be collected at any time.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{AccountEdit, AccountUpdate, BlockChanges};
 use larkspur_trie::{Proven, Span, Tree};
@@ -59,6 +62,27 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         self.next_change == self.changes.len() && self.next_code == self.codes.len()
     }
 
+    /// How many changes of accounts there are in all.
+    pub(super) fn count(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// The account of the change at this index. The accounts ascend.
+    pub(super) fn key(&self, at: usize) -> &B256 {
+        key(self.blocks, self.changes[at])
+    }
+
+    /// What the changes `at` these indexes come to for each of their accounts.
+    pub(super) fn merged(&self, at: Range<usize>) -> impl Iterator<Item = (B256, AccountEdit<'a>)> {
+        let blocks = self.blocks;
+        let accounts = self.changes[at].chunk_by(move |a, b| key(blocks, *a) == key(blocks, *b));
+        accounts.map(move |changes| (*key(blocks, changes[0]), merge(blocks, changes)))
+    }
+
+    pub(super) fn has_code(&self, hash: &B256) -> bool {
+        self.codes.binary_search_by_key(hash, |(hash, _)| *hash).is_ok()
+    }
+
     /// The next portion. Changes are left out where they fall into `gaps`, or into the gaps of the
     /// storage that `debts` owe.
     pub(crate) fn take(&mut self, gaps: &Gaps, debts: Option<&Debts>) -> Batch {
@@ -70,11 +94,9 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
             let account = key(blocks, rest[0]);
             let count = rest.iter().take_while(|it| key(blocks, **it) == account).count();
             if !gaps.contains(account) {
-                let change =
-                    |&(block, at): &(u32, u32)| blocks[block as usize].account(at as usize);
-                let changes = Vec::from_iter(rest[..count].iter().map(change));
+                let change = merge(blocks, &rest[..count]);
                 let debt = debts.and_then(|debts| debts.get(account));
-                self.add_account(*account, &changes, debt.map(|debt| &debt.gaps), &mut batch);
+                self.add_account(*account, &change, debt.map(|debt| &debt.gaps), &mut batch);
             }
             if self.next_slot.is_none() {
                 self.next_change += count;
@@ -98,25 +120,25 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         self.room = self.room.saturating_sub(1);
     }
 
-    /// Adds what `changes`, oldest first, do to one account, with as many slots as there is room for.
+    /// Adds the change to one account, with as many slots as there is room for.
     fn add_account(
         &mut self,
         key: B256,
-        changes: &[AccountEdit<'_>],
+        change: &AccountEdit<'_>,
         gaps: Option<&Gaps>,
         batch: &mut Batch,
     ) {
-        let update = changes.iter().map(|change| change.update).reduce(AccountUpdate::then);
+        let AccountEdit { update, wipe, .. } = *change;
         let first_slot = self.next_slot.take();
         batch.open_span(Tree::Accounts, Span::only(key));
         self.room -= 1;
         let code_hash = match update {
-            None | Some(AccountUpdate::Delete) => return,
-            Some(AccountUpdate::Set(state)) => {
+            AccountUpdate::Delete => return,
+            AccountUpdate::Set(state) => {
                 batch.push_account(key, state);
                 Some(state.code_hash)
             }
-            Some(AccountUpdate::Patch(patch)) => {
+            AccountUpdate::Patch(patch) => {
                 batch.push_patch(key, patch);
                 patch.code_hash
             }
@@ -125,21 +147,13 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
             self.add_code(at, batch);
         }
 
-        let wipe = changes
-            .iter()
-            .rposition(|change| change.wipe || change.update == AccountUpdate::Delete);
-        let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
-        let all = newest_first.flat_map(|change| change.slots.iter());
-        let mut slots = Vec::from_iter(all.filter(|(key, _)| Some(**key) >= first_slot));
-        slots.sort_by_key(|(key, _)| *key);
-        slots.dedup_by_key(|(key, _)| *key);
         let tree = Tree::Storage(key);
-        let wipes = wipe.is_some() && first_slot.is_none();
+        let wipes = wipe && first_slot.is_none();
         if wipes {
             batch.open_span(tree, Span::ALL);
         }
-        for (key, value) in slots {
-            if wipe.is_none() && gaps.is_some_and(|gaps| gaps.contains(key)) {
+        for (key, value) in change.slots.iter().filter(|(key, _)| Some(**key) >= first_slot) {
+            if !wipe && gaps.is_some_and(|gaps| gaps.contains(key)) {
                 continue;
             }
             if self.room == 0 {
@@ -155,6 +169,24 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
             }
         }
     }
+}
+
+/// One change that does what these, oldest first, do to their account.
+fn merge<'a, B: BlockChanges>(blocks: &'a [B], changes: &[(u32, u32)]) -> AccountEdit<'a> {
+    let change = |&(block, at): &(u32, u32)| blocks[block as usize].account(at as usize);
+    if let [only] = changes {
+        return change(only);
+    }
+    let changes = Vec::from_iter(changes.iter().map(change));
+    let update = changes[1..].iter().fold(changes[0].update, |all, next| all.then(next.update));
+    let wipe =
+        changes.iter().rposition(|change| change.wipe || change.update == AccountUpdate::Delete);
+    let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
+    let mut slots = Vec::from_iter(newest_first.flat_map(|change| change.slots.iter()));
+    slots.sort_by_key(|(key, _)| *key);
+    slots.dedup_by_key(|(key, _)| *key);
+    let slots = slots.into_iter().map(|(key, value)| (*key, value)).collect();
+    AccountEdit { update, wipe: wipe.is_some(), slots: Cow::Owned(slots) }
 }
 
 fn key<B: BlockChanges>(blocks: &[B], (block, at): (u32, u32)) -> &B256 {

@@ -79,7 +79,7 @@ impl Writer {
         Ok(Self {
             options,
             shared,
-            meta,
+            meta: meta.compared(&debts),
             last_commit,
             debts,
             space,
@@ -210,7 +210,7 @@ impl Writer {
         };
         let mut digest = commit.put(&mut records);
         // Only a commit says which header the pages belong to, so one that moves the base has a copy.
-        if commit.meta.base != self.meta.base {
+        if commit.meta.position.base() != self.meta.position.base() {
             digest = commit.put_copy(digest, &mut records);
         }
         self.last_write_bytes = records.len() as u64;
@@ -250,7 +250,7 @@ impl Writer {
             named.extend(&changes.named_codes);
         }
         self.released_codes.extend(changes.released_codes.iter().map(|(hash, _)| hash));
-        self.meta = commit.meta;
+        self.meta = commit.meta.compared(&self.debts);
         self.versions.push_back(Arc::new(self.version() + 1));
     }
 
@@ -370,10 +370,10 @@ impl Writer {
 
 /// Brings `note` up to a commit that has `meta` and ends at `end`.
 fn note_commit(note: &mut Note, meta: &Meta, end: Position) {
-    note.on_trial = meta.on_trial;
+    note.is_returning = meta.position.is_returning();
     // A repair that is interrupted must find the same note again.
-    if !meta.provisional && !meta.repairing {
-        *note = Note::new(end, meta.base.clone());
+    if !meta.position.is_provisional() && !meta.repairing {
+        *note = Note::new(end, meta.position.base().cloned());
     }
 }
 

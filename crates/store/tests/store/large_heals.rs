@@ -263,7 +263,7 @@ fn code_that_a_long_heal_leaves_unnamed_goes_from_the_memory_and_the_last_root_k
     before.commit(&mut store, block).unwrap();
     let mut after = before.clone();
     for number in 1..300 {
-        store.replay(&[contract(&mut after, number)], after.header()).unwrap();
+        store.roll_forward(&[contract(&mut after, number)], Default::default()).unwrap();
     }
     for _ in 0..2 {
         let has = |number: &u32| store.reader().code(&keccak256(number.to_be_bytes())).unwrap();
@@ -288,7 +288,7 @@ fn blocks_of_many_portions_that_are_replayed_over_a_heal_pass_the_size_limit_onl
     let mut store = disk.open_store(options.clone()).unwrap();
     heal(&mut store, &writes[..2]);
     for _ in 0..20 {
-        store.replay(&[after.large_block(0, 200, 0)], after.header()).unwrap();
+        store.roll_forward(&[after.large_block(0, 200, 0)], Default::default()).unwrap();
         assert_within_limit_unless_keeping(&disk, &store, &before);
     }
     assert_commands_see(&disk, &before);

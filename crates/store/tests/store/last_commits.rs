@@ -61,7 +61,7 @@ fn a_flipped_bit_in_the_last_commit_of_a_heal_does_not_cost_the_root_below_it() 
     let (mut world, disk) = (World::sized(0, 30, 0), SimFs::default());
     let mut store = world.import(&disk, large_files());
     let base = world.header();
-    store.replay(&[world.block()], world.header()).unwrap();
+    store.roll_forward(&[world.block()], Default::default()).unwrap();
     drop(store);
     let last = last_file(&disk);
     disk.flip_bit(&last, disk.size(&last) - 1);
@@ -75,7 +75,7 @@ fn a_repair_that_is_interrupted_while_it_takes_back_a_heal_of_several_files_keep
     let mut store = world.import(&sound, options());
     let base = world.header();
     for _ in 0..3 {
-        store.replay(&[world.block()], world.header()).unwrap();
+        store.roll_forward(&[world.block()], Default::default()).unwrap();
         store.close().unwrap();
         store = sound.open_store(options()).unwrap();
     }
@@ -93,8 +93,7 @@ fn a_bad_sector_under_both_commits_of_the_last_block_does_not_cost_its_root() {
         let (mut world, sound) = (World::sized(0, 30, 0), SimFs::default());
         let mut store = world.import(&sound, large_files());
         if is_in_pieces {
-            store.replay(&[world.block()], world.header()).unwrap();
-            store.declare(world.header()).unwrap();
+            crate::world::apply(&mut store, &[world.block()], world.header()).unwrap();
         } else {
             world.follow(&mut store).unwrap();
         }
@@ -122,8 +121,7 @@ fn a_block_that_has_lost_pages_with_its_commits_can_be_applied_again() {
     disk.repair_store(options()).unwrap();
     let mut store = open_checked(&disk).unwrap();
     assert_eq!(store.tip(), Some(base));
-    store.replay(&[block], world.header()).unwrap();
-    store.declare(world.header()).unwrap();
+    crate::world::apply(&mut store, &[block], world.header()).unwrap();
 }
 
 /// The last final write may be a block's, or one that moved pages out of a file which is now gone.
@@ -139,7 +137,7 @@ fn the_loss_of_any_commit_does_not_cost_the_root_under_a_heal_or_a_trial() {
         if block % 2 == 0 {
             healing.take_back().unwrap();
         }
-        healing.replay(&[later.block()], later.header()).unwrap();
+        healing.roll_forward(&[later.block()], Default::default()).unwrap();
         drop(healing);
         for (path, at) in commits(&sound).into_iter().rev().take(4) {
             in_case(format_args!("block {block}, {path:?}, {at:?}"), || {

@@ -2,7 +2,7 @@
 
 use larkspur_chain::{AccountChange, AccountState, Block};
 use larkspur_simfs::{SimFs, Survives};
-use larkspur_store::Options;
+use larkspur_store::{Options, Sender};
 use larkspur_trie::{Span, Tree};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -94,12 +94,13 @@ fn the_blocks_since_its_base_make_a_half_healed_store_whole_across_restarts() {
             drop(store);
             disks[1].cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
             store = disks[1].open_store(options.clone()).unwrap();
-            assert_eq!((store.base().as_ref(), store.tip()), (Some(&base), Some(tip)));
-            store.replay(&blocks, header.clone()).unwrap();
+            assert!(store.base().as_ref() == Some(&base) || store.head().as_ref() == Some(&tip));
+            assert_eq!(store.tip(), Some(tip));
+            store.apply(&[(header.clone(), blocks[0].encode())], Sender::Peer).unwrap();
             world::assert_consistent(&store);
             tip = header;
         }
-        store.declare(tip).unwrap();
+        assert_eq!(store.head(), Some(tip));
         world.state.assert_read_by(&store.reader().latest().unwrap().1);
     }
 }

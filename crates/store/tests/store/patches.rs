@@ -87,6 +87,7 @@ fn patches_give_the_state_that_whole_accounts_do_however_many_blocks_are_merged(
         }
         // A crash may have them applied twice.
         for _ in 0..2 {
+            assert_eq!(patched.root_after(&blocks), Ok(Some(whole.root())));
             patched.roll_forward(&blocks, Default::default()).unwrap();
             assert!(patched.is_complete_at(whole.root()));
         }
@@ -110,6 +111,7 @@ fn an_account_with_only_storage_keeps_it_when_paid_and_loses_it_when_left_empty(
     let mut store = empty_store();
     commit(&mut store, [only_storage(U256::ZERO)]);
 
+    assert_eq!(store.root_after(&with_balance(U256::ONE)), Ok(Some(paid.root())));
     store.roll_forward(&with_balance(U256::ONE), Default::default()).unwrap();
     assert_eq!((store.root(), store.stored_bytes()), (paid.root(), paid.stored_bytes()));
     store.roll_forward(&with_balance(U256::ZERO), Default::default()).unwrap();

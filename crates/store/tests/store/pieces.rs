@@ -1,13 +1,15 @@
 //! Blocks that change more than one write may.
 
+use std::collections::BTreeSet;
+
 use alloy_primitives::B256;
-use larkspur_chain::Block;
+use larkspur_chain::{AccountChange, Block};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed};
-use crate::layout::with_code;
+use crate::layout::{change, commit_block, key, with_code};
 use crate::world::{self, World, options};
 
 pub(crate) fn small_writes() -> Options {
@@ -31,9 +33,8 @@ fn a_block_that_is_too_large_for_one_write_is_replayed_in_pieces_and_costs_no_he
     assert_eq!(store.prepare(&blocks).err(), Some(Error::TooLarge));
 
     let used_bytes = disk.used_bytes();
-    store.replay(&blocks, after.header()).unwrap();
+    world::apply(&mut store, &blocks, after.header()).unwrap();
     assert!(disk.used_bytes() - used_bytes > 2 * small_writes().heal_bytes as u64);
-    store.declare(after.header()).unwrap();
     for world in [before, after] {
         world.state.assert_read_by(&store.reader().at(&world.state.root()).unwrap());
     }
@@ -43,23 +44,25 @@ fn a_block_that_is_too_large_for_one_write_is_replayed_in_pieces_and_costs_no_he
 fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_replayed_again() {
     let (sound, before, after, blocks) = before_large_block();
     let counted = sound.copy();
-    counted.open_store(small_writes()).unwrap().replay(&blocks, after.header()).unwrap();
+    world::apply(&mut counted.open_store(small_writes()).unwrap(), &blocks, after.header())
+        .unwrap();
     let has_pieces = (0..counted.changes()).into_par_iter().map(|changes| {
         let disk = sound.copy();
         disk.die_after(changes);
-        let replay = |mut store: larkspur_store::Store| store.replay(&blocks, after.header());
+        let replay =
+            |mut store: larkspur_store::Store| world::apply(&mut store, &blocks, after.header());
         disk.open_store(small_writes()).and_then(replay).ok();
 
         let way = changes as usize % CRASHES.len();
         let mut store = crashed(&disk, way, 0).open_store(small_writes()).unwrap();
         world::assert_consistent(&store);
+        if store.head() == Some(after.header()) {
+            return false;
+        }
         before.state.assert_read_by(&store.reader().at(&before.state.root()).unwrap());
         assert_eq!(store.base(), Some(before.header()));
         let is_between = ![before.state.root(), after.state.root()].contains(&store.root());
-        if store.tip() != Some(after.header()) {
-            store.replay(&blocks, after.header()).unwrap();
-        }
-        store.declare(after.header()).unwrap();
+        world::apply(&mut store, &blocks, after.header()).unwrap();
         is_between
     });
     assert!(has_pieces.filter(|is_between| *is_between).count() > 0);
@@ -72,4 +75,31 @@ fn a_block_in_pieces_reports_the_debts_of_every_piece() {
     let mut store = disk.open_store(small_writes()).unwrap();
     let written = store.roll_forward(&[block], Default::default()).unwrap();
     assert!(written.debts.iter().any(|it| it.account == B256::ZERO && it.debt.is_some()));
+}
+
+#[test]
+fn the_root_after_thousands_of_changes_is_that_of_their_plan_whatever_they_leave() {
+    let mut store = SimFs::default().open_store(options()).unwrap();
+    let keys = Vec::from_iter(BTreeSet::from_iter((0..5_000).map(key)));
+    // Into nothing, into one page, into many; then only untouched pages are left, one leaf, and nothing.
+    let steps: [(_, &[u8]); 6] = [
+        (0..9, &[1]),
+        (0..5_000, &[2]),
+        (9..4_500, &[3]),
+        (40..5_000, &[]),
+        (1..40, &[]),
+        (0..1, &[]),
+    ];
+    for (at, value) in steps {
+        let account = |key: &B256| {
+            let change = change(*key, [], &[]);
+            AccountChange { state: change.state.filter(|_| !value.is_empty()), ..change }
+        };
+        let mut accounts = vec![change(B256::ZERO, keys[at.clone()].iter().copied(), value)];
+        accounts.extend(keys[at].iter().map(account));
+        let block = Block { accounts, codes: Vec::new() };
+        let root = store.root_after(std::slice::from_ref(&block)).unwrap();
+        commit_block(&mut store, block);
+        assert_eq!(root, Some(store.root()));
+    }
 }

@@ -3,13 +3,13 @@
 use alloy_primitives::{B256, U256};
 use larkspur_chain::{AccountChange, Block, TrustedHeader};
 use larkspur_simfs::{Holds, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::{Applied, Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree, verify_range};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
 use crate::layout::{change, commit, key, next_header};
-use crate::world;
+use crate::world::{self, submit};
 
 const CONTRACTS: u64 = 200;
 
@@ -69,8 +69,7 @@ fn a_block_that_writes_more_than_the_advised_disk_has_free_is_applied_with_clean
         let mut store = disk.open_store(Options { write_bytes, ..options() }).unwrap();
         let committed = store.prepare(&blocks).and_then(|it| store.commit(it, header.clone()));
         assert_eq!(committed, Err(Error::TooLarge));
-        store.replay(&blocks, header.clone()).unwrap();
-        store.declare(header).unwrap();
+        world::apply(&mut store, &blocks, header).unwrap();
         store.audit(|_| {}).unwrap();
     }
 }
@@ -81,13 +80,12 @@ fn after_a_crash_while_pieces_replace_the_base_the_block_can_be_applied_again() 
     let (blocks, header) = large_block(&store, 1);
     let capacity = Some(advised_bytes(&store));
     sound.set_capacity(capacity);
-    let (_, disks) = sound.record(|| store.replay(&blocks, header.clone()).unwrap());
+    let (_, disks) = sound.record(|| world::apply(&mut store, &blocks, header.clone()).unwrap());
     disks.par_iter().enumerate().step_by(disks.len() / 40).for_each(|(at, disk)| {
         let disk = crashed(disk, at % CRASHES.len(), at);
         disk.set_capacity(capacity);
         let mut store = disk.open_store(options()).unwrap();
-        store.replay(&blocks, header.clone()).unwrap();
-        store.declare(header.clone()).unwrap();
+        world::apply(&mut store, &blocks, header.clone()).unwrap();
         store.audit(|_| {}).unwrap();
     });
 }
@@ -96,23 +94,22 @@ fn after_a_crash_while_pieces_replace_the_base_the_block_can_be_applied_again() 
 fn a_block_that_fits_once_the_store_is_cleaned_costs_no_held_root() {
     let (disk, mut store) = before();
     let (blocks, header) = large_block(&store, 8);
-    store.replay(&blocks, header.clone()).unwrap();
+    store.roll_forward(&blocks, Default::default()).unwrap();
     store.declare(header).unwrap();
     let (blocks, header) = large_block(&store, 7);
     let base = store.base().unwrap();
     disk.set_capacity(Some(disk.used_bytes() + 400_000));
-    assert!(store.make_room_to_try(&blocks).unwrap());
-    store.try_blocks(&blocks, header).unwrap();
+    world::apply(&mut store, &blocks, header).unwrap();
     assert!(store.reader().at(&base.root).is_some());
 }
 
 #[test]
 fn a_block_that_does_not_fit_beside_the_base_is_found_out_before_it_is_tried() {
     let (disk, mut store) = before();
-    let (blocks, _) = large_block(&store, 1);
+    let (blocks, header) = large_block(&store, 1);
     let held = store.reader().held();
     disk.set_capacity(Some(disk.used_bytes() + 100_000));
-    assert!(!store.make_room_to_try(&blocks).unwrap());
+    assert!(matches!(submit(&mut store, &blocks, header), Ok(Applied::NoRoom)));
     assert_eq!(store.reader().held(), held);
     assert!(store.head().is_some() && !store.must_reopen());
 }
@@ -123,8 +120,7 @@ fn on_a_disk_of_the_advised_size_such_a_block_fits_beside_the_base() {
     let (blocks, header) = large_block(&store, 1);
     let base = store.base().unwrap();
     disk.set_capacity(Some(advised_bytes(&store)));
-    assert!(store.make_room_to_try(&blocks).unwrap());
-    store.try_blocks(&blocks, header).unwrap();
+    world::apply(&mut store, &blocks, header).unwrap();
     assert!(store.reader().at(&base.root).is_some());
     store.audit(|_| {}).unwrap();
 }
@@ -180,15 +176,7 @@ fn a_heal_past_such_a_block_is_cut_into_pieces_too() {
 
 /// Applies `blocks` as a node does, and returns the disk as it was after each call to it.
 fn apply(disk: &SimFs, store: &mut Store, blocks: &[Block], header: TrustedHeader) -> Vec<SimFs> {
-    let apply = || match store.prepare_with_room(blocks) {
-        Ok(prepared) => store.commit(prepared, header).unwrap(),
-        Err(error) => {
-            assert_eq!(error, Error::TooLarge);
-            assert!(store.make_room_to_try(blocks).unwrap());
-            store.try_blocks(blocks, header).unwrap();
-        }
-    };
-    disk.record(apply).1
+    disk.record(|| world::apply(store, blocks, header).unwrap()).1
 }
 
 /// Checks the size limit at every moment of a block, in one write and in pieces. Returns whether
@@ -399,20 +387,14 @@ fn garbage_that_has_all_but_filled_a_quota_neither_stops_a_small_heal_nor_costs_
 
 #[test]
 fn a_store_cleans_before_a_block_that_would_take_it_past_its_size_limit() {
-    for is_in_pieces in [false, true] {
+    for write_bytes in [usize::MAX, 50_000] {
         let (disk, mut store) = before();
         let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
         make_garbage(&disk, &mut store);
         let (blocks, header) = large_block(&store, 3);
-        let (_, moments) = disk.record(|| {
-            if is_in_pieces {
-                assert!(store.make_room_to_try(&blocks).unwrap());
-                store.try_blocks(&blocks, header).unwrap();
-            } else {
-                let prepared = store.prepare_with_room(&blocks).unwrap();
-                store.commit(prepared, header).unwrap();
-            }
-        });
+        drop(store);
+        let mut store = disk.open_store(Options { write_bytes, ..options() }).unwrap();
+        let moments = apply(&disk, &mut store, &blocks, header);
         assert!(moments.iter().all(|moment| moment.used_bytes() <= limit_bytes));
     }
 }
@@ -542,10 +524,10 @@ fn a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit() {
         commit(&mut roomy, adding.clone());
         let blocks = [Block { accounts: adding.to_vec(), codes: Vec::new() }];
         let bytes = slots as usize * 34;
-        if store.make_room_to_keep(&blocks, bytes).unwrap() {
+        let header = next_header(&store, roomy.root());
+        let (applied, disks) = disk.record(|| submit(&mut store, &blocks, header).unwrap());
+        if matches!(applied, Applied::Checked) {
             kept_blocks += 1;
-            let header = next_header(&store, roomy.root());
-            let (_, disks) = disk.record(|| store.try_blocks(&blocks, header).unwrap());
             let most_bytes = disks.iter().map(SimFs::used_bytes).max().unwrap();
             let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
             assert!(most_bytes + bytes as u64 <= limit_bytes, "with {slots} slots");

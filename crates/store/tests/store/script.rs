@@ -34,7 +34,9 @@ impl Step {
             Self::RollForward(block) => {
                 store.roll_forward(std::slice::from_ref(block), Default::default()).map(|_| true)
             }
-            Self::Replay(blocks, header) => store.replay(blocks, header.clone()).map(|_| true),
+            Self::Replay(blocks, header) => {
+                crate::world::apply(store, blocks, header.clone()).map(|_| true)
+            }
             Self::Checkpoint => store.reader().checkpoint().map(|()| true),
             Self::Declare(header) => store.declare(header.clone()).map(|()| true),
             Self::Commit(block, header) => {
@@ -162,7 +164,7 @@ impl Author {
         let second = self.world.set(&deleted, &[]);
         let (second, header) = self.publish(second);
         self.add([Step::Write(accounts(self)), Step::Maintain]);
-        self.add([Step::Replay(vec![first, second], header.clone()), Step::Declare(header)]);
+        self.add([Step::Replay(vec![first, second], header)]);
     }
 
     /// Follows for longer than roots are held. Returns a code that comes and goes meanwhile.

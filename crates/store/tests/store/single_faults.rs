@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
 use larkspur_simfs::{Holds, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
@@ -206,9 +205,8 @@ fn a_trial_that_is_taken_back_on_a_full_disk_that_copies_on_write_leaves_no_dama
     let (before, disk) = (World::sized(0, 5, 0), SimFs::default());
     let mut store = before.import(&disk, large_files());
     store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
-    let wrong = next_header(&store, B256::ZERO);
     let blocks = [before.clone().block()];
-    let (_, moments) = disk.record(|| store.try_blocks(&blocks, wrong).unwrap_err());
+    let (_, moments) = disk.record(|| crate::world::write_pieces(&mut store, &blocks).unwrap());
     let stops = moments.iter().chain([&disk]).enumerate();
     for (at, way, disk) in
         stops.flat_map(|(at, it)| (0..CRASHES.len()).map(move |way| (at, way, it)))

@@ -122,7 +122,7 @@ fn the_next_block_of_a_download_outlasts_a_power_cut_until_the_store_has_a_new_b
 
         let header = next_header(&store, store.root());
         if is_replayed {
-            store.replay(&[Block::default()], header).unwrap();
+            crate::world::apply(&mut store, &[Block::default()], header).unwrap();
         } else {
             store.declare(header).unwrap();
         }

@@ -1,14 +1,15 @@
-//! Provisional writes that are taken back: a block on trial, and the heal under it.
+//! Provisional writes that are taken back: the pieces of a validator's block, and a heal in its way.
 
 use larkspur_chain::{Block, Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Result, Store};
+use larkspur_store::{Applied, Error, Options, Result, Sender, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
 use crate::harms::leaves;
+use crate::layout::with_code;
 use crate::pieces::{before_large_block, small_writes};
-use crate::world::{self, World, in_case};
+use crate::world::{self, World, confirm, in_case, submit, write_pieces};
 
 /// Pieces cost the held roots here.
 fn little_memory() -> Options {
@@ -26,37 +27,55 @@ fn assert_is_at(store: &Store, world: &World) {
     store.audit(|_| {}).unwrap();
 }
 
-/// Writes a provisional block, as a heal would, then fails a trial, and then opens the store again.
+/// Writes a provisional block, as a heal would, then pieces that are to be taken back, and then opens the store again.
 fn fail_a_trial(disk: &SimFs, blocks: &[Block], after: &World) -> Result<Store> {
     let mut store = disk.open_store(small_writes())?;
-    store.replay(&[Block::default()], wrong_header(after))?;
-    match store.try_blocks(blocks, wrong_header(after)) {
-        Err(Error::Incomplete(_)) => assert!(store.must_reopen()),
-        tried => drop(tried?),
-    }
+    store.roll_forward(&[Block::default()], Default::default())?;
+    assert!(matches!(submit(&mut store, blocks, after.header())?, Applied::MustReopen));
+    write_pieces(&mut store, blocks)?;
     store.close()?;
     disk.open_store(small_writes())
 }
 
-/// A disk whose last writes are all the pieces of a block that has failed its trial.
+/// A disk whose last writes are all the pieces of a validator's block.
 fn with_pieces() -> (SimFs, World) {
-    let (disk, before, after, blocks) = before_large_block();
+    let (disk, before, _, blocks) = before_large_block();
     let mut store = disk.open_store(little_memory()).unwrap();
-    store.try_blocks(&blocks, wrong_header(&after)).unwrap_err();
+    write_pieces(&mut store, &blocks).unwrap();
     (disk.copy(), before)
+}
+
+#[test]
+fn nothing_is_written_of_a_large_block_with_a_wrong_root_or_without_its_code() {
+    let (disk, before, after, [block]) = before_large_block();
+    let mut without_code = block.clone();
+    without_code.accounts.insert(0, with_code(Default::default(), b"not in the block"));
+    let roomy = disk.copy().open_store(world::options()).unwrap();
+    let root = roomy.prepare(std::slice::from_ref(&without_code)).unwrap().root();
+    let header = TrustedHeader::vouched(Header { root, ..*after.header() }, root);
+
+    let mut store = disk.open_store(little_memory()).unwrap();
+    let changes = disk.changes();
+    for blocks in [[(wrong_header(&after), block.encode())], [(header, without_code.encode())]] {
+        for sender in [Sender::Peer, Sender::Validator] {
+            assert!(matches!(store.apply(&blocks, sender), Ok(Applied::WrongRoot)));
+        }
+    }
+    assert_eq!(disk.changes(), changes);
+    assert_is_at(&store, &before);
 }
 
 #[test]
 fn a_crash_at_any_call_of_a_trial_leaves_all_of_the_block_or_none() {
     let (sound, before, after, blocks) = before_large_block();
-    let run = || sound.open_store(little_memory())?.try_blocks(&blocks, after.header());
+    let run = || confirm(&mut sound.open_store(little_memory())?, &blocks, after.header());
     let (tried, disks) = sound.record(run);
     tried.unwrap();
     disks.par_iter().enumerate().for_each(|(at, disk)| {
         let mut store = crashed(disk, at % CRASHES.len(), at).open_store(little_memory()).unwrap();
         if store.base() != Some(after.header()) {
             assert_is_at(&store, &before);
-            store.try_blocks(&blocks, after.header()).unwrap();
+            confirm(&mut store, &blocks, after.header()).unwrap();
         }
         assert_is_at(&store, &after);
     });
@@ -73,7 +92,7 @@ fn a_crash_while_writes_are_taken_back_leaves_the_root_under_them() {
         for way in 0..CRASHES.len() {
             let mut store = crashed(disk, way, 0).open_store(small_writes()).unwrap();
             before.state.assert_read_by(&store.reader().latest().unwrap().1);
-            store.try_blocks(&blocks, after.header()).unwrap();
+            world::apply(&mut store, &blocks, after.header()).unwrap();
         }
     });
 }
@@ -135,12 +154,15 @@ fn damage_to_any_record_of_the_pieces_costs_nothing_of_the_state_before_them() {
 
 #[test]
 fn mending_never_makes_pieces_final() {
-    let (disk, before, after, blocks) = before_large_block();
+    let (disk, before, _, blocks) = before_large_block();
     let mut store = disk.open_store(little_memory()).unwrap();
-    store.try_blocks(&blocks, wrong_header(&after)).unwrap_err();
+    write_pieces(&mut store, &blocks).unwrap();
     let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
-    disk.flip_bit(&last, StoreFile::read(&disk, &last).records[0].at.end - 1);
-    store.reader().scrub(|| true).unwrap_err();
+    let is_live = StoreFile::read(&disk, &last).records.iter().any(|record| {
+        disk.flip_bit(&last, record.at.end - 1);
+        store.reader().scrub(|| true).is_err()
+    });
+    assert!(is_live);
     assert!(matches!(store.mend(), Err(Error::Damaged(_))));
     drop(store);
     disk.repair_store(little_memory()).unwrap();
@@ -149,17 +171,17 @@ fn mending_never_makes_pieces_final() {
 
 #[test]
 fn a_repair_keeps_the_complete_root_under_a_heal() {
-    let (disk, before, after, blocks) = before_large_block();
-    disk.open_store(small_writes()).unwrap().replay(&blocks, after.header()).unwrap();
+    let (disk, before, _, blocks) = before_large_block();
+    disk.open_store(small_writes()).unwrap().roll_forward(&blocks, Default::default()).unwrap();
     disk.repair_store(small_writes()).unwrap();
     assert_is_at(&disk.open_store(small_writes()).unwrap(), &before);
 }
 
 #[test]
 fn a_trial_does_not_outlast_the_mending_of_a_read_that_failed_only_once() {
-    let (disk, before, after, blocks) = before_large_block();
+    let (disk, before, _, blocks) = before_large_block();
     let mut store = disk.open_store(little_memory()).unwrap();
-    store.try_blocks(&blocks, wrong_header(&after)).unwrap_err();
+    write_pieces(&mut store, &blocks).unwrap();
     disk.fail_reads(0..1);
     assert!(matches!(leaves(&store), Err(Error::Damaged(_))));
     assert!(matches!(store.mend(), Err(Error::Io(_))));
@@ -172,8 +194,7 @@ fn healing_over_held_roots() -> (SimFs, Store, World) {
     let (mut world, disk) = (World::sized(0, 20, 60), SimFs::default());
     let mut store = world.import(&disk, world::options());
     (0..3).for_each(|_| world.follow(&mut store).unwrap());
-    let mut later = world.clone();
-    store.replay(&[later.block()], wrong_header(&later)).unwrap();
+    store.roll_forward(&[world.clone().block()], Default::default()).unwrap();
     (disk, store, world)
 }
 

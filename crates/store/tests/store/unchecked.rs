@@ -1,90 +1,99 @@
-//! Blocks over a store that has lost its base to a heal. Each can be taken back until the next is built on it.
+//! Blocks for a store that has lost its base to a heal. They wait until they give their root.
 
+use std::path::Path;
+
+use alloy_primitives::B256;
 use larkspur_chain::Block;
-use larkspur_simfs::{SimFs, StoreFile};
-use larkspur_store::{Options, Result, Store};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Applied, Options, Result, Store};
 use rayon::prelude::*;
 
-use crate::crashes::{CRASHES, ERRORS, crashed, is_log};
+use crate::crashes::{CRASHES, ERRORS, crashed};
 use crate::pieces::small_writes;
-use crate::world::{self, Summary, World, in_case};
+use crate::world::{self, World, in_case, submit};
 
 /// Blocks are written in pieces here, and a file has room for several.
 fn options() -> Options {
     Options { file_bytes: 30_000, ..small_writes() }
 }
 
-/// A store whose last writes are final and have left its base, and the state that it has.
-fn without_base(options: &Options) -> (SimFs, World) {
-    let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
-    world.large_block(2_000, 0, 0);
-    let mut store = world.import(&disk, options.clone());
-    store.replay(&[world.block()], world.header()).unwrap();
-    store.reclaim().unwrap();
-    assert!(!store.has_base() && !store.has_unchecked_block());
-    (disk, world)
-}
-
-/// A wrong block is replayed and taken back. Then the right one makes the store whole.
+/// A store whose base is lost to a heal toward the second of two blocks. It is handed a wrong first block, and
+/// then the right ones.
 struct Story {
     disk: SimFs,
-    before: Summary,
+    options: Options,
+    root: B256,
     wrong: (World, [Block; 1]),
-    right: (World, [Block; 1]),
+    right: [(World, [Block; 1]); 2],
 }
 
 impl Story {
     fn new() -> Self {
-        let (disk, world) = without_base(&options());
-        let before = Summary::of(&disk.copy().open_store(options()).unwrap());
-        let (mut wrong, mut right) = (world.clone(), world);
-        let blocks = ([wrong.large_block(100, 0, 9)], [right.large_block(0, 100, 0)]);
-        Self { disk, before, wrong: (wrong, blocks.0), right: (right, blocks.1) }
+        Self::with(options(), |world| world.large_block(100, 0, 9))
+    }
+
+    fn with(options: Options, wrong_block: impl Fn(&mut World) -> Block) -> Self {
+        let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
+        world.large_block(2_000, 0, 0);
+        let mut store = world.import(&disk, options.clone());
+        let (mut wrong, mut first) = (world.clone(), world);
+        let blocks = ([wrong_block(&mut wrong)], [first.large_block(0, 100, 0)]);
+        let mut second = first.clone();
+        let last = [second.block()];
+        lose_base(&mut store, &last);
+        let root = store.root();
+        let right = [(first, blocks.1), (second, last)];
+        Self { disk, options, root, wrong: (wrong, blocks.0), right }
     }
 
     fn run(&self, disk: &SimFs) -> Result<()> {
-        self.finish(disk, self.with_wrong_block(disk)?)
+        self.finish(self.with_wrong_block(disk)?)
     }
 
     fn with_wrong_block(&self, disk: &SimFs) -> Result<Store> {
-        let mut store = disk.open_store(options())?;
-        // This begins a file, so that the block can share one with a final write.
-        store.roll_forward(&[Block::default()], Default::default())?;
-        store.replay_unchecked(&self.wrong.1, self.wrong.0.header())?;
+        let mut store = disk.open_store(self.options.clone())?;
+        let applied = submit(&mut store, &self.wrong.1, self.wrong.0.header())?;
+        assert!(matches!(applied, Applied::Waiting(_)) && store.root() == self.root);
         Ok(store)
     }
 
-    fn finish(&self, disk: &SimFs, mut store: Store) -> Result<()> {
-        if store.has_unchecked_block() {
-            store.take_back()?;
-            store.close()?;
-            store = disk.open_store(options())?;
+    fn finish(&self, mut store: Store) -> Result<()> {
+        for (world, block) in &self.right {
+            submit(&mut store, block, world.header())?;
         }
-        store.replay_unchecked(&self.right.1, self.right.0.header())?;
-        store.declare(self.right.0.header())
+        Ok(())
     }
 
-    /// Asserts that commands find nothing of an unchecked block, and that the story can be finished.
+    /// Asserts that the wrong block has left nothing in the state, and that the story can be finished.
     fn assert_can_end(&self, disk: &SimFs) {
-        let head = Some(self.right.0.header());
-        let read = disk.open_store(Options { read_only: true, ..options() }).unwrap();
-        assert!(read.head() == head || Summary::of(&read) == self.before);
-        drop(read);
-        let store = disk.open_store(options()).unwrap();
+        let head = Some(self.right[1].0.header());
+        let store = disk.open_store(self.options.clone()).unwrap();
         world::assert_consistent(&store);
         if store.head() == head {
             drop(store);
         } else {
-            self.finish(disk, store).unwrap();
+            self.finish(store).unwrap();
         }
-        let store = disk.open_store(options()).unwrap();
-        assert_eq!(store.head(), head);
+        let store = disk.open_store(self.options.clone()).unwrap();
+        assert_eq!(store.head(), head, "the wrong block has stayed");
+        assert!(store.is_base_unchecked());
         store.audit(|_| {}).unwrap();
     }
 }
 
+fn is_block_log(path: &Path) -> bool {
+    path.file_stem().is_some_and(|stem| stem == "blocks")
+}
+
+/// Makes the changes of `later` blocks, as a heal toward them would, and makes those final.
+fn lose_base(store: &mut Store, later: &[Block]) {
+    store.roll_forward(later, Default::default()).unwrap();
+    store.reclaim().unwrap();
+    assert!(!store.has_base());
+}
+
 #[test]
-fn a_crash_at_any_call_leaves_nothing_of_a_wrong_block_that_cannot_be_taken_back() {
+fn a_crash_at_any_call_leaves_nothing_of_a_wrong_block() {
     let story = Story::new();
     let (ran, disks) = story.disk.record(|| story.run(&story.disk));
     ran.unwrap();
@@ -94,7 +103,7 @@ fn a_crash_at_any_call_leaves_nothing_of_a_wrong_block_that_cannot_be_taken_back
 }
 
 #[test]
-fn the_failure_of_any_call_leaves_nothing_of_a_wrong_block_that_cannot_be_taken_back() {
+fn the_failure_of_any_call_leaves_nothing_of_a_wrong_block() {
     let story = Story::new();
     let counted = story.disk.copy();
     story.run(&counted).unwrap();
@@ -107,7 +116,7 @@ fn the_failure_of_any_call_leaves_nothing_of_a_wrong_block_that_cannot_be_taken_
 }
 
 #[test]
-fn a_store_whose_unchecked_block_has_filled_a_quota_opens_without_more_room() {
+fn a_store_whose_unchecked_blocks_have_filled_a_quota_opens_without_more_room() {
     let story = Story::new();
     (0..150).into_par_iter().for_each(|step| {
         let disk = story.disk.copy();
@@ -123,84 +132,70 @@ fn a_store_whose_unchecked_block_has_filled_a_quota_opens_without_more_room() {
 }
 
 #[test]
-fn damage_to_an_unchecked_block_costs_nothing_of_the_state_before_it() {
+fn damage_to_a_waiting_block_costs_nothing_of_the_state() {
     let story = Story::new();
     let sound = story.disk.copy();
     drop(story.with_wrong_block(&sound).unwrap());
-    let mut records = Vec::new();
-    for path in
-        sound.files().into_iter().filter(|it| is_log(it) && !story.disk.files().contains(it))
-    {
-        let found = StoreFile::read(&sound, &path).records.into_iter();
-        records.extend(found.map(|record| (path.clone(), record.at)));
-    }
-    // The first is the commit of the final write.
-    records[1..].par_iter().step_by(3).for_each(|(path, at)| {
-        in_case(format_args!("{path:?}, {at:?}"), || {
+    let mut files = sound.files();
+    files.retain(|path| is_block_log(path));
+    assert!(!files.is_empty());
+    for path in files {
+        (0..sound.size(&path)).into_par_iter().step_by(500).for_each(|at| {
             let disk = sound.copy();
-            disk.flip_bit(path, at.end - 1);
-            disk.repair_store(options()).unwrap();
-            story.assert_can_end(&disk);
+            disk.flip_bit(&path, at);
+            in_case(format_args!("{path:?}, {at}"), || story.assert_can_end(&disk));
         });
-    });
-}
-
-#[test]
-fn a_wrong_block_is_taken_back_on_a_disk_that_is_full() {
-    let story = Story::new();
-    let disk = story.disk.copy();
-    let mut store = story.with_wrong_block(&disk).unwrap();
-    disk.set_capacity(Some(disk.used_bytes()));
-    let taken_back = store.take_back();
-    drop(store);
-    // This is what a node does after a write has found the disk full.
-    if taken_back.is_err() {
-        disk.open_store(options()).unwrap().recover_room().unwrap();
     }
-    assert_eq!(Summary::of(&disk.open_store(options()).unwrap()), story.before);
-}
-
-#[test]
-fn the_files_of_a_block_that_is_taken_back_make_room_for_the_rest_of_that_opening() {
-    let story = Story::new();
-    let disk = story.disk.copy();
-    let mut store = story.with_wrong_block(&disk).unwrap();
-    store.take_back().unwrap();
-    drop(store);
-    disk.set_capacity(Some(disk.used_bytes()));
-    assert_eq!(Summary::of(&disk.open_store(options()).unwrap()), story.before);
 }
 
 #[test]
 fn a_disk_that_something_else_has_filled_does_not_make_a_wrong_block_final() {
     let story = Story::new();
     let disk = story.disk.copy();
-    let mut store = story.with_wrong_block(&disk).unwrap();
+    let store = story.with_wrong_block(&disk).unwrap();
     disk.set_full(true);
-    store.take_back().unwrap_err();
-    drop(store);
+    story.finish(store).unwrap_err();
     // A node cleans again and again while it waits for room.
     disk.set_full(false);
     disk.open_store(options()).unwrap().recover_room().unwrap();
     story.assert_can_end(&disk);
 }
 
+#[test]
+fn a_wrong_block_that_changes_every_page_is_replaced_whether_or_not_it_would_fit() {
+    for slack_bytes in [10_000_000, 100_000] {
+        let options =
+            Options { slack_bytes, page_bytes: 8_000, write_bytes: 50_000, ..world::options() };
+        let story = Story::with(options, |world| world.large_block(0, 10_000, 0));
+        drop(story.with_wrong_block(&story.disk).unwrap());
+        story.assert_can_end(&story.disk);
+    }
+}
+
+/// Hands a store that was healed toward the last of them the blocks that add and change so many slots, and
+/// shows `check` the disk at every moment.
+fn catch_up(options: &Options, changes: &[(usize, usize)], check: impl Fn(&Store, &SimFs)) {
+    let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
+    world.large_block(2_000, 0, 0);
+    let mut store = world.import(&disk, options.clone());
+    let mut missed = Vec::new();
+    for (new, changed) in changes.iter().chain(&[(1, 0)]) {
+        missed.push(([world.large_block(*new, *changed, 0)], world.header()));
+    }
+    lose_base(&mut store, &missed[changes.len()].0);
+    for (block, header) in missed {
+        assert_eq!(store.tip().unwrap().hash(), header.parent);
+        let (_, moments) = disk.record(|| submit(&mut store, &block, header).unwrap());
+        moments.iter().for_each(|moment| check(&store, moment));
+    }
+    assert_eq!(store.head(), Some(world.header()));
+}
+
 /// A store keeps all of its files open, and a process may have only so many.
 #[test]
 fn many_small_unchecked_blocks_share_a_file() {
     let options = Options { network: 1, ..Options::default() };
-    let (disk, mut world) = without_base(&options);
-    let mut store = disk.open_store(options.clone()).unwrap();
-    for _ in 0..100 {
-        store.replay_unchecked(&[world.large_block(1, 0, 0)], world.header()).unwrap();
-    }
-    assert!(disk.files().len() < 10, "it has {} files", disk.files().len());
-
-    let before = Summary::of(&store);
-    store.replay_unchecked(&[world.block()], world.header()).unwrap();
-    store.take_back().unwrap();
-    drop(store);
-    assert_eq!(Summary::of(&disk.open_store(options).unwrap()), before);
+    catch_up(&options, &[(1, 0); 150], |_, disk| assert!(disk.files().len() < 10));
 }
 
 #[test]
@@ -211,41 +206,12 @@ fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
         write_bytes: 50_000,
         ..world::options()
     };
-    let (disk, mut world) = without_base(&options);
-    let mut store = disk.open_store(options.clone()).unwrap();
-    for (new, changed) in [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)] {
-        let block = world.large_block(new, changed, 0);
-        let (_, disks) = disk.record(|| store.replay_unchecked(&[block], world.header()).unwrap());
-        let most_bytes = disks.iter().map(SimFs::used_bytes).max().unwrap();
+    let changes = [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
+    catch_up(&options, &changes, |store, disk| {
         let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
-        assert!(most_bytes <= limit_bytes, "it takes {most_bytes} of {limit_bytes}");
-    }
-}
-
-/// Replays a wrong block that changes every page, takes it back if it can, and replays the right one.
-fn replace_a_large_wrong_block(slack_bytes: u64) {
-    let options =
-        Options { slack_bytes, page_bytes: 8_000, write_bytes: 50_000, ..world::options() };
-    let (disk, mut right) = without_base(&options);
-    let mut wrong = right.clone();
-    let mut store = disk.open_store(options.clone()).unwrap();
-    store.replay_unchecked(&[wrong.large_block(0, 10_000, 0)], wrong.header()).unwrap();
-    if store.has_unchecked_block() {
-        store.take_back().unwrap();
-    }
-    store.close().unwrap();
-    let mut store = disk.open_store(options).unwrap();
-    store.replay_unchecked(&[right.large_block(1, 0, 0)], right.header()).unwrap();
-    assert!(store.is_complete_at(right.header().root), "the wrong block has stayed");
-}
-
-#[test]
-fn a_wrong_block_that_changes_every_page_is_taken_back_if_the_size_limit_has_room_for_it() {
-    replace_a_large_wrong_block(10_000_000);
-}
-
-#[test]
-#[should_panic(expected = "the wrong block has stayed")]
-fn known_issue_a_wrong_block_that_does_not_fit_beside_the_state_before_it_is_taken_back() {
-    replace_a_large_wrong_block(100_000);
+        // These blocks are larger than the whole slack, of which no real one takes over a sixteenth.
+        let blocks = disk.files().into_iter().filter(|path| is_block_log(path));
+        let bytes = disk.used_bytes() - blocks.map(|path| disk.size(&path) as u64).sum::<u64>();
+        assert!(bytes <= limit_bytes, "{bytes} of {limit_bytes}");
+    });
 }

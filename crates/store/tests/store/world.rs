@@ -6,7 +6,7 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Debt, Gaps, Options, Store, View};
+use larkspur_store::{Applied, Debt, Gaps, Options, Sender, Store, View};
 use larkspur_trie::{
     Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeSet, Proven, Sketch, Span, Target, Tree,
     verify_range,
@@ -382,4 +382,43 @@ impl World {
             store.write(&self.range(source, Tree::Storage(key), Span::ALL, usize::MAX)).unwrap();
         }
     }
+}
+
+/// Hands `store` a validator's blocks, the last of which has `header`.
+pub(crate) fn submit(
+    store: &mut Store,
+    blocks: &[Block],
+    header: TrustedHeader,
+) -> larkspur_store::Result<Applied> {
+    store.apply(&encoded(blocks, &header), Sender::Validator)
+}
+
+/// Applies a peer's blocks, which must make `store` complete at `header`.
+pub(crate) fn apply(
+    store: &mut Store,
+    blocks: &[Block],
+    header: TrustedHeader,
+) -> larkspur_store::Result<()> {
+    store.apply(&encoded(blocks, &header), Sender::Peer)?;
+    assert_eq!(store.head(), Some(header));
+    Ok(())
+}
+
+/// Submits blocks that must be confirmed.
+pub(crate) fn confirm(
+    store: &mut Store,
+    blocks: &[Block],
+    header: TrustedHeader,
+) -> larkspur_store::Result<()> {
+    submit(store, blocks, header).map(|it| assert!(matches!(it, Applied::Checked), "{it:?}"))
+}
+
+/// Leaves `store` as a failure does that comes after the last piece of a validator's blocks.
+pub(crate) fn write_pieces(store: &mut Store, blocks: &[Block]) -> larkspur_store::Result<()> {
+    store.take_back()?;
+    store.roll_forward(blocks, Default::default()).map(drop)
+}
+
+fn encoded(blocks: &[Block], header: &TrustedHeader) -> Vec<(TrustedHeader, Bytes)> {
+    blocks.iter().map(|block| (header.clone(), block.encode())).collect()
 }

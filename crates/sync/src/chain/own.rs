@@ -17,17 +17,17 @@ impl Chain {
     pub(crate) fn on_opened(&mut self, resume: &Resume) {
         let (next_blocks, later_blocks) = resume.saved_blocks.split_at(count_next_blocks(resume));
         self.saved_blocks = later_blocks.to_vec();
-        self.resumed_blocks = Vec::from_iter(resume.held.next_block);
-        if let Some(tip) = resume.tip.as_ref().filter(|tip| tip.is_signed()) {
+        self.resumed_blocks = Vec::from_iter(resume.held.position.progress().next_block);
+        if let Some(tip) = resume.held.tip.as_ref().filter(|tip| tip.is_signed()) {
             self.resumed_blocks.push(NextBlock::after(tip));
         }
         self.known.standing.opened_at = [
             resume.held.tip.as_ref().map(|tip| tip.number),
-            resume.held.next_block.map(|next| next.number),
+            resume.held.position.progress().next_block.map(|next| next.number),
         ];
         self.known.standing.base = None;
         self.known.standing.base_since_ms = self.known.unix_ms;
-        if let Some(base) = &resume.held.base {
+        if let Some(base) = resume.held.position.base() {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
         }
         let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
@@ -215,7 +215,7 @@ fn vouched(declared: &Option<(TrustedHeader, Verdict)>) -> Option<TrustedHeader>
 /// How many of the saved blocks need not wait for any peer: those that the store had applied
 /// before it was damaged, and those that go on from there, or from its base.
 fn count_next_blocks(resume: &Resume) -> usize {
-    let Some(last) = resume.lost_base.as_ref().or(resume.held.base.as_ref()) else { return 0 };
+    let Some(last) = resume.lost_base.as_ref().or(resume.held.position.base()) else { return 0 };
     let mut count = resume.saved_blocks.partition_point(|saved| saved.number() <= last.number);
     let mut hash = last.hash();
     while let Some(next) = resume.saved_blocks.get(count)

@@ -82,7 +82,7 @@ impl Outbox {
 
     fn close(&mut self) {
         if let Some(open) = self.open.take() {
-            self.ready.push(Write(Change::Proven(open.proven)));
+            self.ready.push(Write(Change::Proven(open.proven, open.pivot.number)));
         }
     }
 }
@@ -113,7 +113,7 @@ mod tests {
         /// How many replies each write has.
         fn take(&mut self, verifying: bool, now: Duration) -> Vec<usize> {
             let replies =
-                |Write(change)| if let Change::Proven(all) = change { all.len() } else { 0 };
+                |Write(change)| if let Change::Proven(all, _) = change { all.len() } else { 0 };
             self.0.take(&self.1, verifying, now).into_iter().map(replies).collect()
         }
     }

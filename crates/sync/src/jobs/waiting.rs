@@ -66,7 +66,7 @@ impl WaitingBlocks {
         self.next = next_to_roll;
         match held.tip.as_ref().map(after) {
             Some(after_tip) if after_tip >= oldest => {
-                let base = held.base.as_ref().filter(|_| held.has_base);
+                let base = held.position.base().filter(|_| held.position.has_base());
                 self.next = after_tip;
                 self.for_tip = base.map_or(after_tip, after).max(oldest)..self.end();
             }

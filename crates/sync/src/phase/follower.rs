@@ -1,17 +1,17 @@
 //! Following the chain by blocks, and deciding when to give up on them and heal instead.
 //!
 //! Blocks are applied to the store's *tip*, which begins as the last header that it was complete at. A
-//! heal does not take the tip away. If the blocks turn up after all, they are replayed over what it has written,
-//! and the store is complete again once they reach the highest pivot that was healed to.
+//! heal does not take the tip away. If the blocks turn up after all, they wait in the store,
+//! which is complete again once they reach the highest pivot that was healed to.
 
 use std::time::Duration;
 
+use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 
 use super::Context;
 use super::overtaking::Overtaking;
-use crate::chain::{Blocks, Headers, MERGED_BYTES};
-use crate::jobs::SavedBlock;
+use crate::chain::{Blocks, MERGED_BYTES};
 use crate::peers::{Peer, Peers};
 
 /// A complete store waits this many root intervals for its next block before it heals instead. It
@@ -39,9 +39,6 @@ const SKIPPED_BYTES: usize = 1 << 20;
 pub(super) struct Follower {
     root_interval: Duration,
     tip: Option<TrustedHeader>,
-    /// The highest pivot since the store was complete. After a restart in the middle of a heal that is
-    /// not known, until peers show how far the chain has come. So it never shows that a block is wrong.
-    healed_to: Option<u64>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
     /// The least lag since the store fell more than `PATIENCE_ROOTS` behind, and when it got to that.
@@ -69,21 +66,16 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(
-        root_interval: Duration,
-        tip: Option<TrustedHeader>,
-        bad_block_after: Option<u64>,
-    ) -> Self {
+    pub(super) fn new(root_interval: Duration, tip: Option<TrustedHeader>) -> Self {
         Self {
             root_interval,
             tip,
-            healed_to: None,
             behind_since: None,
             least_lag: None,
             worst_lag: 0,
             excused_lag: None,
             overtaking: Overtaking::new(root_interval, patience(root_interval)),
-            bad_block_after,
+            bad_block_after: None,
             caught_up: false,
             served_at: None,
             left_tip: 0,
@@ -103,7 +95,6 @@ impl Follower {
     pub(super) fn review_tip(&mut self, head: Option<&TrustedHeader>, context: Context<'_>) {
         if head.is_some() {
             self.tip = head.cloned();
-            self.healed_to = Some(0);
             self.left_tip = 0;
         } else {
             self.least_lag = None;
@@ -115,22 +106,12 @@ impl Follower {
         self.overtaking.review(self.tip.as_ref().map(|tip| tip.number), head.is_some(), context);
     }
 
-    /// Notes that state may be written from the pivot with this number.
-    pub(super) fn on_pivot(&mut self, number: u64, headers: &Headers) {
-        let before = self.healed_to.or(headers.newest().map(|newest| newest.number));
-        self.healed_to = before.max(Some(number));
-    }
-
-    /// Notes that the blocks up to `header` are being replayed.
-    pub(super) fn on_replaying(&mut self, header: TrustedHeader) {
-        self.tip = Some(header);
-    }
-
-    /// Notes that a replay did not make the store complete. If it should have, only healing can help.
-    pub(super) fn on_replay_fell_short(&mut self) {
-        if let (Some(tip), Some(healed_to)) = (&self.tip, self.healed_to)
-            && tip.number >= healed_to
-        {
+    /// Notes that the blocks up to `tip` did not make the store complete. If they should have, only healing can help.
+    /// A `highest_target` of zero is not known.
+    pub(super) fn on_blocks_fell_short(&mut self, tip: TrustedHeader, highest_target: u64) {
+        let is_past_heal = (1..=tip.number).contains(&highest_target);
+        self.tip = Some(tip);
+        if is_past_heal {
             self.leave_tip();
         }
     }
@@ -147,13 +128,13 @@ impl Follower {
         self.behind_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// The blocks to apply to the tip, and the header of the last, if the next one is here. The store need
+    /// The blocks to apply to the tip, if the next one is here. The store need
     /// not hold the roots that it `may_skip`.
     pub(super) fn next_blocks(
         &self,
         blocks: &Blocks,
         may_skip: impl Fn(&TrustedHeader) -> bool,
-    ) -> Option<(Vec<SavedBlock>, TrustedHeader)> {
+    ) -> Option<Vec<(TrustedHeader, Bytes)>> {
         let head = self.tip.as_ref()?;
         if self.bad_block_after == Some(head.number) {
             return None;
@@ -163,11 +144,7 @@ impl Follower {
         if self.caught_up {
             run.truncate(run.iter().take_while(|(header, _)| may_skip(header)).count() + 1);
         }
-        let (last, _) = run.last().cloned()?;
-        let run = run
-            .into_iter()
-            .map(|(header, block)| SavedBlock { signed: header.signed().clone(), block });
-        Some((run.collect(), last))
+        Some(run).filter(|run| !run.is_empty())
     }
 
     /// Notes that a peer has sent state that verified. Blocks do not bring back what damage has cost, so
@@ -323,11 +300,6 @@ impl Follower {
         self.bad_block_after = Some(head.number);
     }
 
-    /// The number of the root whose next block did not give its header's root.
-    pub(super) fn bad_block_after(&self) -> Option<u64> {
-        self.bad_block_after
-    }
-
     /// Notes that the store is not complete.
     pub(super) fn on_syncing(&mut self) {
         self.caught_up = false;
@@ -366,7 +338,7 @@ mod tests {
 
     /// Whether a jam is waited for again after each wait, given the worst lag in that wait and its last.
     fn waits(lags: [(u64, u64); 3]) -> [bool; 3] {
-        let mut follower = Follower::new(Duration::from_secs(1), None, None);
+        let mut follower = Follower::new(Duration::from_secs(1), None);
         follower.not_gaining_for(10, Duration::ZERO);
         lags.map(|(worst, last)| {
             follower.not_gaining_for(worst, Duration::ZERO);

@@ -14,8 +14,6 @@ const OFFERED_BLOCKS: u64 = 8;
 #[derive(Debug)]
 pub struct Resume {
     pub(super) root: B256,
-    pub(super) head: Option<TrustedHeader>,
-    pub(crate) tip: Option<TrustedHeader>,
     pub(crate) held: Held,
     pub(super) gaps: Gaps,
     pub(super) debts: Vec<(B256, Debt)>,
@@ -36,8 +34,6 @@ impl Resume {
         let applied = |base| store.blocks_up_to(&base, OFFERED_BLOCKS);
         Ok(Self {
             root: store.root(),
-            head: store.head(),
-            tip: store.tip(),
             held: Held::of(store),
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),

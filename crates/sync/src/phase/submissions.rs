@@ -31,7 +31,7 @@ pub enum Rejection {
     /// The store has never been complete, or only healing can make it so again.
     #[error("this node is still syncing, and has no state to apply the block to")]
     NoState,
-    /// A heal has replaced part of the store's last complete state. The block is replayed over that,
+    /// A heal has replaced part of the store's last complete state. The block is kept durably,
     /// and the one with this number is needed next.
     #[error(
         "this node is still syncing: it was stopped in a large heal, and can confirm only a block \
@@ -144,7 +144,9 @@ pub(super) struct Target<'a> {
     /// The last header that the store was complete at, and whether it still has all of that state.
     base: &'a TrustedHeader,
     has_base: bool,
-    /// The last header whose block it has applied, checked or not.
+    /// Whether the block of that header could not be checked. To submit it again does not confirm it.
+    is_unchecked: bool,
+    /// The last header whose block it has taken, checked or not.
     tip: &'a TrustedHeader,
 }
 
@@ -155,16 +157,18 @@ impl<'a> Target<'a> {
         tip: Option<&'a TrustedHeader>,
         chain: &Chain,
     ) -> Option<Self> {
-        let base = held.base.as_ref().filter(|base| !chain.is_abandoned(base))?;
-        if held.has_base {
-            return Some(Self { base, has_base: true, tip: tip.unwrap_or(base) });
-        }
-        if held.has_lost_records {
+        let base = held.position.base().filter(|base| !chain.is_abandoned(base))?;
+        if held.position.has_lost_records() {
             return None;
         }
-        // If the blocks fell short of their root, the last may be the cause.
-        let tip = if held.has_unchecked_block { tip.unwrap_or(base) } else { tip? };
-        Some(Self { base, has_base: false, tip })
+        // If blocks have fallen short of their root, the right ones can follow the base.
+        let tip = tip.unwrap_or(base);
+        Some(Self {
+            base,
+            has_base: held.position.has_base(),
+            is_unchecked: held.is_base_unchecked,
+            tip,
+        })
     }
 
     fn is_parent_of(&self, header: &TrustedHeader) -> bool {
@@ -188,12 +192,8 @@ pub(crate) struct Submissions {
     /// Each with the time at which it came.
     waiting: Vec<(Submission, Duration)>,
     writing: Option<Submission>,
-    /// One that has the wrong root, until the store has been opened again without it.
-    taken_back: Option<Submission>,
     /// The hash of the last header whose block did not fit.
     without_room: Option<B256>,
-    /// The hash of the last header whose block could not be checked. To submit it again changes nothing.
-    unchecked: Option<B256>,
     finished: Vec<(Submission, Result<(), Rejection>)>,
 }
 
@@ -236,10 +236,7 @@ impl Submissions {
             let is_next = target.is_parent_of(&submission.header);
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
             match submission.settle(target, chain) {
-                Some(Ok(()))
-                    if self.unchecked == Some(target.base.hash())
-                        && !chain.has_confirmed(&submission.header) =>
-                {
+                Some(Ok(())) if target.is_unchecked && !chain.has_confirmed(&submission.header) => {
                     let next = target.base.number.saturating_add(1);
                     self.finished.push((submission, Err(Rejection::Unchecked(next))));
                 }
@@ -279,31 +276,17 @@ impl Submissions {
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
     pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
         let Some(submission) = self.writing.take() else { return false };
-        match outcome {
-            Err(Rejection::NoRoom) => self.without_room = Some(submission.header.hash()),
-            Err(Rejection::Unchecked(_)) => self.unchecked = Some(submission.header.hash()),
-            _ => {}
+        if outcome == Err(Rejection::NoRoom) {
+            self.without_room = Some(submission.header.hash());
         }
         self.finished.push((submission, outcome));
         true
     }
 
-    /// Notes that a write of blocks is being taken back, and returns whether it was a submitted one.
-    /// Unless that `is_wrong`, it is tried again on the complete store.
-    pub(super) fn on_taken_back(&mut self, is_wrong: bool, now: Duration) -> bool {
-        let Some(submission) = self.writing.take() else { return false };
-        if is_wrong {
-            self.taken_back = Some(submission);
-        } else {
+    /// Has the block that was being written wait until the store has been opened again.
+    pub(super) fn try_again(&mut self, now: Duration) {
+        if let Some(submission) = self.writing.take() {
             self.waiting.push((submission, now));
-        }
-        true
-    }
-
-    /// Notes that the store has been opened.
-    pub(super) fn on_opened(&mut self) {
-        if let Some(submission) = self.taken_back.take() {
-            self.finished.push((submission, Err(Rejection::WrongRoot)));
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
-use larkspur_store::NextBlock;
+use larkspur_store::{Applied, NextBlock};
 use larkspur_trie::Proven;
 use larkspur_wire::PeerId;
 
@@ -35,10 +35,9 @@ const LEAD_SECONDS: f64 = 1.0;
 ///
 /// ```text
 ///  Partial ──declare──▶ Committing ──▶ Complete ──blocks──▶ Committing
-///   ▲ │ ▲                               │  ▲                    │
-///   │ │ └──── the first healed write ───┘  │                    ▼
-///   │ └─blocks─▶ Replaying ────────────────┘                TakingBack
-///   └────────────┘    └─────────────────────────────────────────▲
+///     ▲     or blocks                   │                       │
+///     └────── the first healed write ───┘                       ▼
+///                                                           TakingBack
 /// ```
 #[derive(Debug)]
 enum Mode {
@@ -46,15 +45,13 @@ enum Mode {
     Partial,
     /// It is complete and durable at this header's root.
     Complete(TrustedHeader),
-    /// A declaration or blocks are being written, which should leave it complete at a newer root.
+    /// A declaration or blocks are being written, which may leave it complete at a newer root.
     /// Nothing else is decided meanwhile.
     Committing {
         /// Whether it was complete before.
         was_complete: bool,
     },
-    /// Blocks are being replayed over an unfinished heal. Nothing else is decided meanwhile.
-    Replaying,
-    /// Blocks did not give their root, and the store is about to be opened again without them.
+    /// A validator's block has met a heal, and the store is about to be opened again without that.
     TakingBack,
 }
 
@@ -62,7 +59,6 @@ enum Mode {
 #[derive(Debug, Default)]
 pub(crate) struct Carried {
     pub submissions: Submissions,
-    bad_block_after: Option<u64>,
 }
 
 /// The parts of the engine that a [`Syncer`] consults and does not own.
@@ -97,37 +93,31 @@ pub(crate) struct Syncer {
     readiness: Readiness,
     /// When ranges and healing last made the store complete.
     declared_at: Option<Duration>,
-    /// The hash of the last tip that the store was told to doubt.
-    doubted_tip: Option<B256>,
     outbox: Outbox,
 }
 
 impl Syncer {
     pub(crate) fn new(resume: Resume, carried: Carried, config: &Config, chain: &Chain) -> Self {
-        let Resume { root, head, tip, held, gaps, debts, stored_bytes, saved_blocks, .. } = resume;
-        let Carried { mut submissions, bad_block_after } = carried;
-        submissions.on_opened();
-        let tip = tip.filter(|tip| chain.accepts_tip(tip));
-        // Replayed blocks may have left the root as it was. Their tip is then yet to be declared.
-        let is_passed = |head: &TrustedHeader| {
-            let tip = tip.as_ref().filter(|tip| tip.number > head.number && tip.root == head.root);
-            tip.is_some_and(|tip| chain.may_read(tip))
-        };
-        let head = head.filter(|head| !is_passed(head));
+        let Resume { root, held, gaps, debts, stored_bytes, saved_blocks, .. } = resume;
+        let tip = held.tip.clone().filter(|tip| chain.accepts_tip(tip));
         let rolls = config.roll_forward == RollForward::Always;
         let mut pivot = PivotSelector::new(&config.network, Freshness(config.max_age()));
-        if held.base.is_none() && stored_bytes > 0 {
+        if held.position.base().is_none() && stored_bytes > 0 {
             pivot.wait_for_a_recent_head();
         }
         Self {
-            mode: head.map_or(Mode::Partial, Mode::Complete),
+            mode: held.position.head().cloned().map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config.max_debts),
             pivot,
-            roller: Roller::resume(&config.network, held.next_block.map(|it| it.number), rolls),
+            roller: Roller::resume(
+                &config.network,
+                held.position.progress().next_block.map(|it| it.number),
+                rolls,
+            ),
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
-            submissions,
-            follower: Follower::new(config.network.root_interval, tip, bad_block_after),
+            submissions: carried.submissions,
+            follower: Follower::new(config.network.root_interval, tip),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             waiting_blocks: WaitingBlocks::new(
                 chain.blocks().clone(),
@@ -137,7 +127,6 @@ impl Syncer {
             held,
             healed_since: None,
             declared_at: None,
-            doubted_tip: None,
             freshness: Freshness(config.max_age()),
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
@@ -149,7 +138,7 @@ impl Syncer {
         if !matches!(self.mode, Mode::TakingBack) {
             return Carried::default();
         }
-        Carried { submissions: self.submissions, bad_block_after: self.follower.bad_block_after() }
+        Carried { submissions: self.submissions }
     }
 
     pub(crate) fn snap(&self) -> &SnapSync {
@@ -188,9 +177,9 @@ impl Syncer {
         Some(Ready::new(freshness, chain.reader().clone()))
     }
 
-    /// Whether the store is complete at a root, or is taking the last step to one.
+    /// Whether the store is complete at a root, or is going from one to the next.
     pub(crate) fn is_complete(&self) -> bool {
-        matches!(self.mode, Mode::Complete(_) | Mode::Committing { .. })
+        matches!(self.mode, Mode::Complete(_) | Mode::Committing { was_complete: true })
     }
 
     /// Whether blocks are being applied to a complete store.
@@ -216,7 +205,7 @@ impl Syncer {
 
     /// The last header that the store was complete at.
     pub(crate) fn base(&self) -> Option<&TrustedHeader> {
-        self.held.base.as_ref()
+        self.held.position.base()
     }
 
     /// How much of the checkpoint limit is taken by data that has been verified.
@@ -258,7 +247,7 @@ impl Syncer {
     fn next_to_roll(&self) -> u64 {
         let after_pivot =
             self.snap.pivot().map_or(u64::MAX, |pivot| pivot.number.saturating_add(1));
-        self.held.next_block.map_or(after_pivot, |next| next.number)
+        self.held.position.progress().next_block.map_or(after_pivot, |next| next.number)
     }
 
     pub(crate) fn on_checkpointed(&mut self) {
@@ -299,9 +288,9 @@ impl Syncer {
         proven: Proven,
         now: Duration,
     ) -> bool {
-        self.follower.on_served(self.held.has_lost_records, now);
+        self.follower.on_served(self.held.position.has_lost_records(), now);
         // The write that is under way may make the store complete, and nothing may follow that.
-        if matches!(self.mode, Mode::Replaying | Mode::TakingBack) {
+        if matches!(self.mode, Mode::Committing { .. } | Mode::TakingBack) {
             return false;
         }
         // Leaves from before the tip would undo blocks that are never replayed again.
@@ -328,7 +317,7 @@ impl Syncer {
         now: Duration,
     ) -> BTreeSet<PeerId> {
         if !reply.proven.is_empty() {
-            self.follower.on_served(self.held.has_lost_records, now);
+            self.follower.on_served(self.held.position.has_lost_records(), now);
         }
         if self.snap.unwritten_bytes() == 0 {
             self.healed_since = Some(now);
@@ -381,77 +370,68 @@ impl Syncer {
         self.held = held;
         match outcome {
             Outcome::Stored(stored) => self.on_stored(stored),
-            Outcome::Replayed { stored, declared: None } => {
-                self.on_stored(stored);
-                let next = self.held.tip.as_ref().map_or(0, |tip| tip.number.saturating_add(1));
-                self.submissions.on_written(Err(Rejection::Unchecked(next)));
-                self.follower.on_replay_fell_short();
-                self.mode = Mode::Partial;
-            }
-            Outcome::Replayed { stored, declared: Some(header) } => {
-                self.on_stored(stored);
-                self.on_advanced(header, now);
-            }
-            Outcome::Unchecked { stored, declared } => {
-                self.on_stored(stored);
-                let next = declared.number.saturating_add(1);
-                self.submissions.on_written(Err(Rejection::Unchecked(next)));
-                self.on_advanced(declared, now);
-            }
             Outcome::Saved => {
                 self.backlog.end_write(false);
                 self.submissions.on_written(Ok(()));
-                if let (Mode::Committing { .. }, Some(base)) = (&self.mode, self.held.base.clone())
-                {
-                    self.on_complete(base, now);
+                if self.is_applying_blocks() {
+                    self.on_complete(now);
                 }
             }
-            Outcome::Complete(header) => {
+            Outcome::Declared => {
                 self.backlog.end_write(true);
-                self.on_advanced(header, now);
+                self.on_advanced(now);
             }
-            Outcome::WrongRoot(base) => {
+            Outcome::Applied(applied) => self.on_applied(applied, now),
+        }
+    }
+
+    fn on_applied(&mut self, applied: Applied, now: Duration) {
+        let tip = self.held.tip.clone().expect("blocks go only to a store that has a base");
+        let unchecked = Err(Rejection::Unchecked(tip.number.saturating_add(1)));
+        match applied {
+            Applied::Checked => {
+                self.backlog.end_write(true);
+                self.submissions.on_written(Ok(()));
+                self.on_advanced(now);
+            }
+            Applied::Unchecked(stored) => {
+                self.on_stored(stored);
+                self.submissions.on_written(unchecked);
+                self.on_advanced(now);
+            }
+            Applied::Waiting(stored) => {
+                self.on_stored(stored);
+                self.submissions.on_written(unchecked);
+                self.follower
+                    .on_blocks_fell_short(tip, self.held.position.progress().highest_target);
+                self.mode = Mode::Partial;
+            }
+            Applied::WrongRoot => {
                 self.backlog.end_write(true);
                 if !self.submissions.on_written(Err(Rejection::WrongRoot)) {
-                    self.on_bad_block(&base, true);
+                    tracing::warn!(
+                        "a signed block does not give its header's root; healing instead"
+                    );
+                    self.follower.on_bad_block(&tip);
                 }
-                self.on_complete(base, now);
+                self.on_complete(now);
             }
-            Outcome::NoRoom(base) => {
+            Applied::NoRoom => {
                 self.backlog.end_write(true);
-                if !self.submissions.on_written(Err(Rejection::NoRoom)) {
-                    self.on_bad_block(&base, false);
-                }
-                self.on_complete(base, now);
+                self.submissions.on_written(Err(Rejection::NoRoom));
+                self.on_complete(now);
             }
-            Outcome::TakenBack { base, is_wrong } => {
+            Applied::MustReopen => {
                 self.backlog.end_write(true);
-                if !self.submissions.on_taken_back(is_wrong, now) {
-                    self.on_bad_block(&base, is_wrong);
-                }
-                self.mode = Mode::TakingBack;
-            }
-            Outcome::Replaced => {
-                self.backlog.end_write(true);
-                self.submissions.on_taken_back(false, now);
+                self.submissions.try_again(now);
                 self.mode = Mode::TakingBack;
             }
         }
     }
 
-    fn on_bad_block(&mut self, base: &TrustedHeader, is_wrong: bool) {
-        if is_wrong {
-            tracing::warn!("a signed block does not give its header's root; healing instead");
-        } else {
-            tracing::warn!("the disk has no room to check that block; healing instead");
-        }
-        self.follower.on_bad_block(base);
-    }
-
-    fn on_advanced(&mut self, header: TrustedHeader, now: Duration) {
-        self.submissions.on_written(Ok(()));
+    fn on_advanced(&mut self, now: Duration) {
         self.follower.on_advanced(now);
-        self.on_complete(header, now);
+        self.on_complete(now);
     }
 
     fn on_stored(&mut self, stored: larkspur_store::Written) {
@@ -459,7 +439,8 @@ impl Syncer {
         self.snap.on_written(stored, write, pivot);
     }
 
-    fn on_complete(&mut self, header: TrustedHeader, now: Duration) {
+    fn on_complete(&mut self, now: Duration) {
+        let header = self.base().expect("a complete store has a base").clone();
         assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
         self.snap.cancel();
         self.snap.on_complete(header.root, self.held.stored_bytes);
@@ -473,7 +454,7 @@ impl Syncer {
     pub(crate) fn advance(&mut self, context: Context<'_>) {
         let Context { chain, now, .. } = context;
         let head = match &self.mode {
-            Mode::Committing { .. } | Mode::Replaying | Mode::TakingBack => return,
+            Mode::Committing { .. } | Mode::TakingBack => return,
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
         };
@@ -501,7 +482,7 @@ impl Syncer {
             Some((change @ Change::Confirmed(..), _)) => {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
-            Some((change, last)) => self.replay(change, last, now),
+            Some((change, _)) => self.apply_over_heal(change, now),
             None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
             None => match reached {
                 Some(header) => self.declare(header, context),
@@ -513,23 +494,23 @@ impl Syncer {
     /// The number after the base's, if the store can still go on from there and the header that is known for that
     /// number has another root. Otherwise zero. An unfinished heal is no reason to change to that rival.
     fn past_rival(&self, chain: &Chain) -> u64 {
-        let is_base = |tip: &&TrustedHeader| self.held.has_base && self.base() == Some(tip);
+        let is_base =
+            |tip: &&TrustedHeader| self.held.position.has_base() && self.base() == Some(tip);
         let Some(base) = self.follower.tip().filter(is_base) else { return 0 };
         let has_rival = chain.headers().get(base.number).is_some_and(|it| it.root != base.root);
         if has_rival { base.number.saturating_add(1) } else { 0 }
     }
 
     /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
-    /// may be a tip that blocks were replayed to, and that is older than the window.
+    /// may be the base, even if it is older than the window.
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
         let root = self.snap.settled_root(&self.backlog)?;
         // Blocks can leave a root as it was. Under an earlier header they would be fetched again.
         let has_tip = self.follower.tip().is_some();
         let lowest = if has_tip { lowest } else { lowest.max(self.roller.applied_to()) };
-        // A tip from the disk may be of a chain that was given up, and the base is then still needed.
-        let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
-        // Only the base comes before its twin. A later tip's block has not been checked, and may be wrong.
         let base = self.base().filter(|base| chain.may_read(base));
+        // The block of a later tip has not been checked, and may only claim the root that a heal has brought.
+        let tip = base.filter(|base| self.follower.tip() == Some(base));
         let known = chain.headers().with_root(root);
         let known = known
             .map(|it| base.filter(|base| chain.headers().is_mere_twin(it, base)).unwrap_or(it));
@@ -562,22 +543,19 @@ impl Syncer {
             return Some(submitted);
         }
         let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
-        let (blocks, last) = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
-        match self.mode {
-            Mode::Complete(_) => Some((Change::Blocks(blocks, last.clone()), last)),
-            _ => Some((Change::Replay(blocks, last.clone()), last)),
-        }
+        let blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
+        let (last, _) = blocks.last()?.clone();
+        Some((Change::Blocks(blocks), last))
     }
 
-    /// Ends the heal pass, and applies the blocks up to `last` over what it has written.
-    fn replay(&mut self, change: Change, last: TrustedHeader, now: Duration) {
+    /// Ends the heal pass, and applies blocks over what it has written.
+    fn apply_over_heal(&mut self, change: Change, now: Duration) {
         if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
             self.write(write, now);
         }
         self.roller.reset();
-        self.follower.on_replaying(last);
         self.write(NewWrite { change, bytes: 0, pivot: None }, now);
-        self.mode = Mode::Replaying;
+        self.mode = Mode::Committing { was_complete: false };
     }
 
     /// Goes on by ranges and healing, toward a pivot whose number is at least `lowest`.
@@ -602,13 +580,9 @@ impl Syncer {
             unix_ms: context.unix_ms,
         };
         let pivot = self.follower.overtaking().pivot().or_else(|| self.pivot.select(inputs));
-        if let Some(pivot) = pivot {
-            self.follower.on_pivot(pivot.number, chain.headers());
-        }
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
         }
-        self.doubt_tip(chain, now);
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
         let heal_lead = rolling.is_none().then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
@@ -624,21 +598,6 @@ impl Syncer {
                 (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
                 (tip, _) => self.fetcher.want_after(tip, chain),
             }
-        }
-    }
-
-    /// Tells the store if another header's heal is about to bring the root that its unchecked tip claims.
-    fn doubt_tip(&mut self, chain: &Chain, now: Duration) {
-        let is_unchecked = |tip: &&TrustedHeader| !self.held.has_base && self.base() != Some(tip);
-        // The store keeps a tip that the follower has given up, and a restart would find it there.
-        let Some(tip) = self.held.tip.as_ref().filter(is_unchecked) else { return };
-        let hash = Some(tip.hash());
-        if self.snap.pivot().is_some_and(|pivot| pivot.root == tip.root)
-            && chain.headers().get(tip.number).map(TrustedHeader::hash) != hash
-            && self.doubted_tip != hash
-        {
-            self.doubted_tip = hash;
-            self.write(NewWrite { change: Change::DoubtTip, bytes: 0, pivot: None }, now);
         }
     }
 
@@ -687,7 +646,7 @@ impl Syncer {
             },
             blocks_are_coming: &|| requests.expects(&|it| matches!(it.task, Task::Blocks(_))),
             heal_waits: self.snap.is_download_ending(lead_bytes),
-            has_base: self.held.base.is_some(),
+            has_base: self.held.position.base().is_some(),
             now,
         });
         match roll {

@@ -325,6 +325,8 @@ fn the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed()
     for _ in 0..2 {
         assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
         assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
+        joiner.crash();
     }
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }

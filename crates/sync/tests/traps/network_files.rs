@@ -125,7 +125,7 @@ fn a_network_can_be_restarted_from_a_node_that_was_killed_before_it_declared_a_p
     joiner.restart(|disk| {
         let mut store = disk.open_store(options()).unwrap();
         let block = Block::decode(&chain.blocks[1]).unwrap();
-        store.replay(&[block], chain.headers[1].clone()).unwrap();
+        store.roll_forward(&[block], Default::default()).unwrap();
         store
     });
     let network = restarted_at(&chain, 0);

@@ -418,8 +418,6 @@ impl Joiner {
     fn after_disk_work(&mut self, env: &mut Env<'_>) -> Verdict {
         if let Some(process) = self.process.as_mut().filter(|process| process.is_taking_back()) {
             env.time.count("writes taken back", 1);
-            let is_unchecked = process.store().is_some_and(Store::has_unchecked_block);
-            env.time.count("unchecked blocks taken back", is_unchecked.into());
             process.close(env.time.now());
             self.active_faults.on_store_closed(env.time.now());
             self.refetch.on_store_closed(env.time.now());

@@ -77,7 +77,7 @@ impl Error {
             Self::EvmPanicked(_) => "failed",
             Self::UnknownFork(_) => "unsupported",
             Self::Submit(SubmitError::Refused(_)) => "refused",
-            Self::Submit(SubmitError::Undecided(_)) => "failed",
+            Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
             Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
         }
@@ -113,7 +113,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::Syncing(_) => -32002,
             Error::Submit(SubmitError::Refused(_)) => -32003,
             // That list has no code for this.
-            Error::Submit(SubmitError::Undecided(_)) => -32020,
+            Error::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => -32020,
             Error::Store(_) | Error::RootSource(_) | Error::EvmPanicked(_) | Error::Interrupted => {
                 INTERNAL_ERROR_CODE
             }

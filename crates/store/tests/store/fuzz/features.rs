@@ -80,8 +80,6 @@ pub(super) struct Features {
     pub workload: Workload,
     pub steps: usize,
     pub readers: usize,
-    /// Whether room is made for blocks that are replayed or tried, which also chooses their layout.
-    pub makes_room: bool,
 
     // At each step.
     pub heal: Chance,
@@ -143,7 +141,6 @@ impl Features {
             workload: Workload::draw(rng),
             steps: pick(rng, &[60, 200, 400]),
             readers: pick(rng, &[0, 0, 1, 2]),
-            makes_room: false,
             heal: Chance::draw(rng, ANY),
             roll_forward: Chance::draw(rng, ANY),
             replay: Chance::draw(rng, ANY),
@@ -216,7 +213,7 @@ impl Features {
         let mut features = pick(rng, &draws)(seed);
         features.options.slack_bytes = features.options.page_bytes as u64 * pick(rng, &[0, 1, 4]);
         features.workload.prune = Some(Chance(pick(rng, &[0.1, 0.3])));
-        Self { makes_room: true, steps: 100, ..features }
+        Self { steps: 100, ..features }
     }
 }
 

@@ -14,7 +14,7 @@ use super::checks::read_along;
 use super::features::{Features, PAGE_SIZES, pick};
 use super::steps::Session;
 use crate::snapshots;
-use crate::world::{self, Summary};
+use crate::world::{self};
 
 pub(super) struct Life {
     pub features: Features,
@@ -32,8 +32,6 @@ pub(super) struct Life {
     pub is_harmed: bool,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
-    /// What it was before its last unchecked block, and whether it was replayable then, if that is known.
-    pub before_unchecked: Option<(Summary, bool)>,
     /// The folder of the last backup that was finished.
     pub backup: Option<String>,
 }
@@ -52,7 +50,6 @@ pub(super) fn live(seed: u64, features: Features) {
         held: None,
         is_harmed: false,
         is_replayable: false,
-        before_unchecked: None,
         backup: None,
     };
     // It follows from the empty state, or has something to join.
@@ -105,12 +102,13 @@ impl Life {
         let [base, tip] = [store.base(), store.tip()].map(|it| it.map(|header| header.number));
         let may_have_lost = self.is_harmed && (has_warned || is_repaired || tip.is_none());
         if may_have_lost {
-            (self.is_replayable, self.before_unchecked) = (false, None);
+            self.is_replayable = false;
         } else {
             // A repair takes back blocks that were replayed provisionally, for the complete root under them.
             let is_taken_back = is_repaired
                 && (store.head().is_some() || self.features.unchecked.is_some() && tip >= base);
-            let is_kept = tip >= self.confirmed || is_taken_back;
+            // Blocks that only wait are fetched again if they rot, and that is not reported.
+            let is_kept = tip >= self.confirmed || is_taken_back || self.is_harmed;
             assert!(is_kept, "it is back at {tip:?} from {:?}", self.confirmed);
             assert!(base >= self.declared, "its base is back at {base:?} from {:?}", self.declared);
             let held = store.reader().latest().map(|(header, _)| header.number);
@@ -121,14 +119,17 @@ impl Life {
                 self.held
             );
         }
-        if store.tip().is_some_and(|base| base != self.chain.header(base.number)) {
+        if store
+            .tip()
+            .is_some_and(|tip| !tip.root.is_zero() && tip != self.chain.header(tip.number))
+        {
             // It has lost all that came after a twin's file, and is on another chain.
             assert!(may_have_lost, "it has silently become its twin");
             (self.disk, self.confirmed, self.declared, self.held) = Default::default();
             return self.open(false);
         }
         assert!(!store.must_reopen(), "a trial has outlasted an opening");
-        self.confirmed = tip;
+        self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
@@ -169,11 +170,8 @@ impl Life {
         let mut errors = self.beside_readers(&mut store);
         while errors.is_empty() && store.must_reopen() && self.rng.random_ratio(3, 4) {
             self.declared = store.base().map(|base| base.number);
-            let has_base = store.has_base();
-            let frozen = (has_base && !self.has_bad_sector()).then(|| self.freeze(&store));
-            let reopened =
-                if has_base { self.take_back(store) } else { self.take_back_unchecked(store) };
-            store = match reopened {
+            let frozen = (!self.has_bad_sector()).then(|| self.freeze(&store));
+            store = match self.take_back(store) {
                 Ok(store) => store,
                 Err(error) => return self.end(&[error], is_faulty),
             };

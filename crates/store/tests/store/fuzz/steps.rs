@@ -7,7 +7,7 @@ use std::thread;
 
 use alloy_primitives::B256;
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Options, Result, Store, View};
+use larkspur_store::{Error, Options, Result, Sender, Store, View};
 use larkspur_trie::{Leaves, Proven, Span, Tree};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -17,6 +17,7 @@ use super::checks::{check_a_held_root, contents, scan};
 use super::features::pick;
 use super::life::Life;
 use super::state::State;
+use crate::world;
 
 /// No maintenance of so small a store takes this many steps, nor any heal.
 const ENDLESS: usize = 20_000;
@@ -80,10 +81,10 @@ impl<'a> Session<'a> {
         let lacks_base = !has_base && self.store.base().is_some() && !self.store.has_lost_records();
         match self.store.head() {
             _ if has_base && features.trial.is_some_and(|trial| trial.hits(rng)) => {
-                self.life.try_blocks(self.store)?;
+                self.life.submit(self.store)?;
             }
             _ if lacks_base && features.unchecked.is_some_and(|chance| chance.hits(rng)) => {
-                self.life.replay_unchecked(self.store)?;
+                self.life.submit_unchecked(self.store)?;
             }
             Some(_) if features.heal.hits(rng) => {
                 (0..rng.random_range(1..4)).for_each(|_| chain.grow());
@@ -117,32 +118,19 @@ impl<'a> Session<'a> {
         let (blocks, header) = (chain.blocks(head, last), chain.header(last));
         // Blocks that were replayed may have come back to the head's root. These take their place.
         self.life.confirmed = self.life.confirmed.min(Some(last));
-        let prepared = match self.store.prepare_with_room(&blocks) {
-            Err(Error::TooLarge) => {
-                if features.makes_room {
-                    self.store.make_room_to_try(&blocks)?;
-                }
-                self.store.replay(&blocks, header.clone())?;
-                assert!(self.store.is_complete_at(header.root), "block {last}, in pieces");
-                (self.life.confirmed, self.life.is_replayable) = (Some(last), true);
-                return self.store.declare(header);
+        assert_eq!(self.store.root_after(&blocks)?, Some(header.root), "the root of block {last}");
+        if features.maintain_before_commit.hits(rng) {
+            // Maintenance may move the pages, which then need new bases.
+            let committed = self.store.prepare(&blocks).and_then(|prepared| {
+                self.store.maintain()?;
+                self.store.commit(prepared, header.clone())
+            });
+            if !matches!(committed, Err(Error::Incomplete(_) | Error::TooLarge)) {
+                committed?;
             }
-            prepared => prepared?,
-        };
-        assert_eq!(prepared.root(), header.root, "the root of block {last}");
-        let is_maintained = features.maintain_before_commit.hits(rng);
-        if is_maintained {
-            self.store.maintain()?;
         }
-        match self.store.commit(prepared, header.clone()) {
-            Err(Error::Incomplete(_)) if is_maintained => {
-                match self.store.prepare(&blocks) {
-                    // Maintenance has moved the pages, and they now need new bases.
-                    Err(Error::TooLarge) => return Ok(()),
-                    prepared => self.store.commit(prepared?, header)?,
-                }
-            }
-            committed => committed?,
+        if self.store.head() != Some(header.clone()) {
+            world::apply(self.store, &blocks, header)?;
         }
         (self.life.confirmed, self.life.is_replayable) = (Some(last), true);
         Ok(())
@@ -150,8 +138,9 @@ impl<'a> Session<'a> {
 
     /// Takes one step of a join or a heal.
     fn heal(&mut self) -> Result<()> {
+        let base = self.store.base().map(|_| self.life.right_tip(self.store));
         let Life { rng, chain, .. } = self.life;
-        let (tip, base) = (chain.tip(), self.store.tip().map(|base| base.number));
+        let tip = chain.tip();
         if self.store.is_complete_at(chain.state(tip).root) {
             self.store.declare(chain.header(tip))?;
             (self.life.confirmed, self.life.is_replayable) = (Some(tip), true);
@@ -173,14 +162,13 @@ impl<'a> Session<'a> {
         let Life { rng, chain, features, .. } = self.life;
         let tip = chain.tip();
         let pivot = rng.random_range(base.unwrap_or(0).max(tip.saturating_sub(5)).max(1)..=tip);
-        if let Some(base) = base.filter(|_| features.replay.hits(rng)) {
-            let blocks = chain.blocks(base, tip);
-            if features.makes_room {
-                self.store.make_room_to_try(&blocks)?;
-            }
-            let written = self.store.replay(&blocks, chain.header(tip))?;
-            let is_whole = self.store.is_complete_at(chain.state(tip).root);
-            assert!(written.durable && (is_whole || !self.life.is_replayable), "replay to {tip}");
+        if let Some(base) = base.filter(|base| *base < tip && features.replay.hits(rng)) {
+            let headers = (base + 1..).map(|number| chain.header(number));
+            let blocks = chain.blocks(base, tip).into_iter().zip(headers);
+            let blocks = Vec::from_iter(blocks.map(|(block, header)| (header, block.encode())));
+            self.store.apply(&blocks, Sender::Peer)?;
+            let is_whole = self.store.head() == Some(chain.header(tip));
+            assert!(is_whole || !self.life.is_replayable, "replay to {tip}");
             self.life.confirmed = Some(tip);
             return Ok(());
         }

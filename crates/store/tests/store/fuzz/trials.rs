@@ -1,49 +1,46 @@
-//! Blocks on trial and heals that are taken back, beside another process that reads the files.
+//! Validators' blocks and heals that are taken back, beside another process that reads the files.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Options, Result, Store};
+use larkspur_store::{Applied, Options, Result, Store};
 use rand::Rng;
 
 use super::chain::header;
 use super::checks::check_a_held_root;
 use super::life::Life;
+use crate::world::{submit, write_pieces};
 
 const BACKUP: &str = "/backup-of-a-reader";
 
 impl Life {
-    /// Takes back a store's heal, or tries right or wrong blocks on it.
-    pub(super) fn try_blocks(&mut self, store: &mut Store) -> Result<()> {
-        let (base, tip) = (store.base().unwrap().number, store.tip().unwrap().number);
-        // Replays are taken back too.
+    /// Takes back a store's heal, or hands it right or wrong blocks of a validator.
+    pub(super) fn submit(&mut self, store: &mut Store) -> Result<()> {
+        let base = store.base().unwrap().number;
+        // The blocks that wait for the heal go with it.
         self.confirmed = Some(base);
-        if self.rng.random_ratio(1, 5) {
-            return store.take_back();
-        }
-        let parent = if self.rng.random() { base } else { tip };
-        let last = parent + self.rng.random_range(1..4);
+        let last = base + self.rng.random_range(1..4);
         while self.chain.tip() < last {
             self.chain.grow();
         }
+        let blocks = self.chain.blocks(base, last);
+        if self.rng.random_ratio(1, 3) {
+            return write_pieces(store, &blocks);
+        }
         let is_right = self.rng.random();
         let claimed = if is_right { self.chain.header(last) } else { header(last, B256::ZERO) };
-        let was_complete = store.head().is_some();
-        let blocks = self.chain.blocks(parent, last);
-        if self.features.makes_room {
-            store.make_room_to_try(&blocks)?;
-        }
-        match store.try_blocks(&blocks, claimed.clone()) {
-            Ok(_) => {
+        let before = store.head();
+        match submit(store, &blocks, claimed.clone())? {
+            Applied::Checked => {
                 assert!(is_right && store.head() == Some(claimed) && !store.must_reopen());
                 (self.confirmed, self.is_replayable) = (Some(last), true);
             }
-            Err(Error::Incomplete(_)) => {
-                assert!(store.must_reopen() && !(is_right && was_complete), "block {last}");
-            }
-            Err(error) => return Err(error),
+            Applied::WrongRoot => assert!(!is_right && before.is_some() && store.head() == before),
+            Applied::NoRoom => assert!(before.is_some() && store.head() == before),
+            Applied::MustReopen => assert!(store.must_reopen() && before.is_none(), "block {last}"),
+            applied => panic!("a store that has its base says {applied:?}"),
         }
         Ok(())
     }
@@ -60,13 +57,7 @@ impl Life {
         let store = self.disk.open_store(self.features.options.clone())?;
         let numbers =
             [&base, &store.head(), &store.tip()].map(|it| it.as_ref().map(|it| it.number));
-        // Blocks that change nothing may have been replayed for good, and never declared.
-        let is_tip_at_base = store.tip().zip(base.as_ref()).is_some_and(|(tip, base)| {
-            tip.root == base.root
-                && tip.number >= base.number
-                && tip == self.chain.header(tip.number)
-        });
-        assert!(store.head() == base && is_tip_at_base, "base, head and tip are {numbers:?}");
+        assert!(store.head() == base && store.tip() == base, "base, head and tip are {numbers:?}");
         self.is_replayable = true;
         Ok(store)
     }

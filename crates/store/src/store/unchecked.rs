@@ -1,0 +1,113 @@
+//! Blocks that wait because the store is in a heal, and they do not give their root yet.
+//!
+//! A heal changes only leaves that later blocks change too, and blocks overwrite them. So the blocks after the
+//! base make the store complete once they reach the highest root that it was healed toward. Until then nothing
+//! shows whether they are right, and validators may yet replace the last. They wait in the block log.
+//!
+//! A heal can span more blocks than the memory or the size limit allows. All but the last are then written
+//! unchecked, as they are to a download. The validators have signed a child of each.
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::TrustedHeader;
+
+use super::blocks::decode;
+use super::pieces::Goal;
+use super::{Sender, Store, Written};
+use crate::Result;
+use crate::write::StorageRoots;
+
+/// Each new block has the root of all that wait worked out again, so there must not be thousands.
+const MOST_WAITING: usize = 128;
+
+/// The blocks that have been taken and not checked, ascending.
+#[derive(Default)]
+pub(super) struct Unchecked {
+    /// The last may be a header alone. A validator's block was about to be written for it, over a heal.
+    pub blocks: Vec<(TrustedHeader, Bytes)>,
+    /// The hash of the last header that peers have brought in this opening.
+    last_fetched: Option<B256>,
+}
+
+impl Store {
+    /// The header whose next block is to be applied: that of the last block since the base, or the base.
+    pub fn tip(&self) -> Option<TrustedHeader> {
+        let waiting = self.waiting_blocks().last().map(|(header, _)| header.clone());
+        waiting.or_else(|| self.position().progress().written_to).or_else(|| self.base())
+    }
+
+    /// Whether a validator's block has made the store complete at its base, and was
+    /// [not checked](super::Applied::Unchecked) against its parent.
+    pub fn is_base_unchecked(&self) -> bool {
+        let last = self.unchecked.blocks.last().zip(self.base());
+        last.is_some_and(|((last, block), base)| block.is_empty() && **last == *base)
+    }
+
+    /// Those of the unchecked blocks that go on from what is in the log.
+    fn waiting_blocks(&self) -> &[(TrustedHeader, Bytes)] {
+        let all = &self.unchecked.blocks;
+        let blocks = &all[..all.partition_point(|(_, block)| !block.is_empty())];
+        // After two headers for one number, peers' blocks may name the other as their parent.
+        let after = |parent: &TrustedHeader| {
+            blocks
+                .iter()
+                .position(|(header, _)| header.number.checked_sub(1) == Some(parent.number))
+        };
+        let written_to = self.position().progress().written_to;
+        match self.position().base().into_iter().chain(&written_to).find_map(after) {
+            Some(first) if self.head().is_none() => &blocks[first..],
+            _ => &[],
+        }
+    }
+
+    /// `blocks`, after the waiting ones that lead to them. Nothing if they show that the validators have
+    /// replaced the last of those. That one is dropped, and the right one has to come first.
+    pub(super) fn after_waiting_blocks(
+        &mut self,
+        blocks: &[(TrustedHeader, Bytes)],
+        sender: Sender,
+    ) -> Result<Option<Vec<(TrustedHeader, Bytes)>>> {
+        let (first, _) = &blocks[0];
+        let mut run = self.waiting_blocks().to_vec();
+        run.retain(|(header, _)| header.number < first.number);
+        // To drop a peer's block would only have the same one fetched again.
+        let stays = |hash| hash == first.parent || Some(hash) == self.unchecked.last_fetched;
+        if run.pop_if(|(header, _)| !stays(header.hash())).is_some() {
+            return self.set_unchecked(run).map(|()| None);
+        }
+        run.extend_from_slice(blocks);
+        if sender == Sender::Peer {
+            self.unchecked.last_fetched = blocks.last().map(|(header, _)| header.hash());
+        }
+        Ok(Some(run))
+    }
+
+    /// Durably makes `run` the blocks that wait.
+    pub(super) fn let_wait(&mut self, mut run: Vec<(TrustedHeader, Bytes)>) -> Result<Written> {
+        let bytes: usize = run.iter().map(|(_, block)| block.len()).sum();
+        let fits = run.len() <= MOST_WAITING && bytes <= self.writer.options().saved_blocks_bytes();
+        let written = if fits || run.len() == 1 {
+            // Without the heal's writes, a crash would leave a complete store, for which nothing waits.
+            self.reader.checkpoint()?;
+            self.written(Vec::new(), true)
+        } else {
+            let earlier = Vec::from_iter(run.drain(..run.len() - 1));
+            let (blocks, header) = decode(&earlier);
+            self.write_blocks(&blocks, StorageRoots::Computed, Goal::Past(header))?
+        };
+        self.set_unchecked(run)?;
+        Ok(written)
+    }
+
+    /// Forgets the unchecked blocks of a store that has become complete, but for the header of its base.
+    pub(super) fn forget_unchecked(&mut self) -> Result<()> {
+        let mut kept = self.unchecked.blocks.clone();
+        kept.retain(|(_, block)| block.is_empty() && self.is_base_unchecked());
+        if kept == self.unchecked.blocks { Ok(()) } else { self.set_unchecked(kept) }
+    }
+
+    pub(super) fn set_unchecked(&mut self, run: Vec<(TrustedHeader, Bytes)>) -> Result<()> {
+        self.save_unchecked(&run)?;
+        self.unchecked.blocks = run;
+        Ok(())
+    }
+}
