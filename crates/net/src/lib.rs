@@ -4,7 +4,8 @@
 //!
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
 //! - `connection` drives that over one socket, and `handle` is the part of it that other threads see;
-//! - [`limits`] charges each connection for the memory, processor time and bandwidth that it takes;
+//! - [`limits`] charges each connection for the memory, processor time and downlink that it takes;
+//! - `uplink` writes to every socket, in the order and at the rate of the one sending queue;
 //! - [`discv5`] is the protocol by which nodes find each other, without I/O, and `discovery` drives it;
 //! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
 //! - `listener` and `dialler` start connections, and `hub` holds what all these tasks share.
@@ -33,6 +34,7 @@ mod node_url;
 mod order;
 pub mod peer_manager;
 pub mod rlpx;
+mod uplink;
 
 pub use close_reasons::CloseReason;
 pub use config::{Config, Error};

@@ -66,7 +66,7 @@ impl NetworkHandle {
         let discovery = Discovery::start(&hub, udp, exchanges)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
-        tokio::spawn(hub.clone().share_uplink());
+        tokio::spawn(hub.uplink.clone().run());
         Ok(Self { hub, discovery, threads })
     }
 
@@ -86,7 +86,8 @@ impl NetworkHandle {
     }
 
     /// [Sends](Self::send) `response` to the `request` that came under `id` and in `encoding`. A server
-    /// should answer so, or a peer that asks for very small codes is read as slowly as a flood.
+    /// should answer so, or new blocks do not go before state, and a peer that asks for very small codes is read
+    /// as slowly as a flood.
     pub fn answer(
         &self,
         peer: PeerId,
@@ -98,7 +99,8 @@ impl NetworkHandle {
         if let Some(handle) = self.hub.handle(peer) {
             let bonus_bytes = self.hub.code_bonus.take(peer, request, response);
             handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
-            handle.send(response.encode(id, encoding));
+            let class = self.hub.uplink.queue().classify(peer, response);
+            handle.send_as(class, response.encode(id, encoding));
         }
     }
 
@@ -114,9 +116,11 @@ impl NetworkHandle {
         self.hub.handle(peer).is_none_or(|handle| handle.outbox.has_room(has_spare_memory, waker))
     }
 
-    /// How large the answer to a request should be at most. It shrinks as messages fill the memory.
-    pub fn max_answer_bytes(&self) -> u64 {
-        self.hub.budgets.max_answer_bytes(self.hub.config.max_peers) as u64
+    /// How large an answer to `peer` should be at most. It shrinks as messages fill the memory, and on a
+    /// slow uplink.
+    pub fn max_answer_bytes(&self, peer: PeerId) -> u64 {
+        let by_memory = self.hub.budgets.max_answer_bytes(self.hub.config.max_peers) as u64;
+        by_memory.min(self.hub.uplink.queue().max_reply_bytes(peer))
     }
 
     /// The bytes read from `peer` so far, with those of a message that is still arriving.
@@ -136,16 +140,19 @@ impl NetworkHandle {
     }
 
     /// Says how many verified bytes each peer has delivered in all. They add to what it may send
-    /// unasked, and while we need peers the fastest half keep their slots.
+    /// unasked, and it is sent to first. While we need peers the fastest half keep their slots.
     pub fn report_delivered(&self, totals: impl IntoIterator<Item = (PeerId, u64)>) {
-        self.hub.note(|manager, now| {
-            totals.into_iter().for_each(|(peer, bytes)| manager.report_delivered(now, peer, bytes));
-        });
+        for (peer, bytes) in totals {
+            self.hub.note(|manager, now| manager.report_delivered(now, peer, bytes));
+            self.hub.uplink.report_delivered(peer, bytes);
+        }
     }
 
-    /// Says which header is the newest and how large it is, so that peers may announce it.
+    /// Says which header is the newest and how large it is, so that peers may announce it. The blocks just
+    /// before it count as new.
     pub fn report_head(&self, number: u64, header_bytes: usize) {
         self.hub.note(|manager, now| manager.report_head(now, number, header_bytes));
+        self.hub.uplink.queue().handle_head(number);
     }
 
     /// A node that needs peers, because it is syncing or has fallen behind, fills all its slots and

@@ -6,6 +6,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use larkspur_queue::Class;
 use larkspur_wire::{Gossip, Host, Protocol, Raw, eth};
 use secp256k1::PublicKey;
 use tokio::net::TcpStream;
@@ -135,12 +136,13 @@ impl<'a> Handshake<'a> {
         ));
         match self.take_slot(&handle).await {
             Ok(admission) => {
+                self.writer.sink.on_admitted(admission.peer, !self.inbound);
                 Ok(Established { handle, admission, reader: self.reader, writer: self.writer })
             }
             Err(end) => {
                 let reason =
                     Frame { id: DISCONNECT, payload: end.disconnect_reason().encode().into() };
-                let _ = self.writer.send(vec![reason]).await;
+                let _ = self.writer.send(Class::Control, vec![reason]).await;
                 Err(end)
             }
         }
@@ -154,7 +156,9 @@ impl<'a> Handshake<'a> {
         offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
         offered.extend(self.eth.map(|_| Protocol::Eth));
         let ours = Hello::new(self.hub.config.key.public_key(), &offered);
-        self.writer.send(vec![Frame { id: HELLO, payload: ours.encode().into() }]).await?;
+        self.writer
+            .send(Class::Control, vec![Frame { id: HELLO, payload: ours.encode().into() }])
+            .await?;
 
         let (frame, _memory) = self.reader.frame().await?;
         let theirs = Hello::decode(&frame.payload)?;
@@ -193,7 +197,7 @@ impl<'a> Handshake<'a> {
         let ours: Vec<_> =
             eth.into_iter().chain([lark]).filter_map(|raw| handle.frame(raw)).collect();
         let mut awaited: Vec<u8> = ours.iter().map(|frame| frame.id).collect();
-        self.writer.send(ours).await?;
+        self.writer.send(Class::Control, ours).await?;
 
         while !awaited.is_empty() {
             if handle.traffic.received() > MAX_BYTES {

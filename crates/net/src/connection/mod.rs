@@ -216,8 +216,8 @@ fn answer_eth(raw: &Raw, handle: &ConnectionHandle) -> Result<(), Breach> {
 async fn write(mut writer: Writer, outbox: &Outbox) -> io::Result<()> {
     loop {
         match outbox.next().await {
-            Next::Frames(frames, charges) => {
-                writer.send(frames).await?;
+            Next::Frames(class, frames, charges) => {
+                writer.send(class, frames).await?;
                 outbox.written(charges);
             }
             Next::Final(final_bytes) => return writer.finish(final_bytes).await,

@@ -7,11 +7,12 @@
 use std::io;
 use std::sync::Arc;
 
+use larkspur_queue::Class;
 use larkspur_wire::Host;
 use secp256k1::PublicKey;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::tcp::OwnedReadHalf;
 
 use super::end::ConnectionError;
 use crate::bind;
@@ -22,6 +23,7 @@ use crate::limits::{Charge, Meter, PeerBudget};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
 };
+use crate::uplink::Sink;
 
 /// How much is read and thrown away after we have closed a connection: the few messages that an
 /// honest peer had under way. Reading on would let a flood use our downlink.
@@ -48,7 +50,7 @@ pub(super) async fn dial(
     let stream = bind::connect(hub.config.listen, contact.addr).await?;
     let (mut source, mut sink) = split(hub, budget.host(), stream, traffic)?;
     let initiator = Initiator::new(&hub.config.key, &contact.key);
-    sink.write(initiator.auth()).await?;
+    sink.write(Class::Control, initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;
     Ok((Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
 }
@@ -64,7 +66,7 @@ pub(super) async fn accept(
     let auth = source.packet().await?;
     budget.pay_for_handshake().await;
     let rlpx::Accepted { remote, ack, sealer, opener } = rlpx::accept(&hub.config.key, &auth)?;
-    sink.write(&ack).await?;
+    sink.write(Class::Control, &ack).await?;
     Ok((remote, Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
 }
 
@@ -87,10 +89,7 @@ fn split(
         traffic: traffic.clone(),
         unfinished_bytes: 0,
     };
-    Ok((
-        source,
-        Sink { half: write, hub: hub.clone(), meter: hub.upload.meter(host), host, traffic },
-    ))
+    Ok((source, Sink::new(hub.uplink.clone(), write, host, traffic)))
 }
 
 /// The frames that arrive.
@@ -153,13 +152,13 @@ impl Reader {
 
 /// The frames that leave.
 pub(super) struct Writer {
-    sink: Sink,
+    pub(super) sink: Sink,
     pub(super) sealer: Sealer,
 }
 
 impl Writer {
     /// Frees the frames before it waits, so that a peer that does not read holds only one copy.
-    pub(super) async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
+    pub(super) async fn send(&mut self, class: Class, frames: Vec<Frame>) -> io::Result<()> {
         let mut bytes = Vec::new();
         for frame in frames {
             if bytes.is_empty() {
@@ -168,12 +167,12 @@ impl Writer {
                 self.sealer.seal(frame.id, &frame.payload, &mut bytes);
             }
         }
-        self.sink.write(&bytes).await
+        self.sink.write(class, &bytes).await
     }
 
     /// Writes the last bytes. Dropping the half then tells the other side that no more will come.
     pub(super) async fn finish(mut self, final_bytes: FinalBytes) -> io::Result<()> {
-        self.sink.write(&final_bytes(&mut self.sealer)).await
+        self.sink.write(Class::Control, &final_bytes(&mut self.sealer)).await
     }
 }
 
@@ -216,38 +215,5 @@ impl Source {
         let rest = rlpx::packet_bytes([packet[0], packet[1]])? - PREFIX_BYTES;
         packet.extend(self.read(rest).await?);
         Ok(packet)
-    }
-}
-
-/// Bytes out, counted and within the upload cap and the peer's share of the uplink.
-struct Sink {
-    half: OwnedWriteHalf,
-    hub: Arc<Hub>,
-    meter: Meter,
-    host: Host,
-    traffic: Arc<Traffic>,
-}
-
-impl Sink {
-    async fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            let share = self.hub.uplink.cap(self.host);
-            let mut turn = bytes.len().min(self.meter.turn_bytes());
-            if let Some(share) = &share {
-                turn = turn.min(share.turn_bytes());
-            }
-            let written = self.half.write(&bytes[..turn]).await?;
-            if written == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            bytes = &bytes[written..];
-            self.traffic.count_sent(written);
-            self.hub.uplink.count_sent(self.host, written);
-            if let Some(share) = share {
-                share.pay(written).await;
-            }
-            self.meter.pay(written).await;
-        }
-        Ok(())
     }
 }

@@ -6,9 +6,9 @@ mod traffic;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use larkspur_wire::{Class, Raw, Request};
+use larkspur_queue::Class;
+use larkspur_wire::{Raw, Request};
 
-use self::outbox::Priority;
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
 pub(crate) use self::traffic::Traffic;
 use crate::event::PeerInfo;
@@ -41,22 +41,23 @@ impl ConnectionHandle {
 
     /// Queues `raw`, unless the peer does not speak its protocol.
     pub(crate) fn send(&self, raw: Raw) {
-        let class = raw.class();
-        let mut is_bulk = matches!(class, Ok(Class::Response { .. }));
-        if class == Ok(Class::Request) && self.layout.id(&raw).is_some() {
+        self.send_as(Class::of(&raw), raw);
+    }
+
+    /// The same, for a message whose class is known.
+    pub(crate) fn send_as(&self, class: Class, raw: Raw) {
+        if raw.class() == Ok(larkspur_wire::Class::Request) && self.layout.id(&raw).is_some() {
             let request = Request::decode(&raw);
-            // A probe must not overtake the block that it follows.
-            is_bulk = request.as_ref().is_ok_and(|(_, _, it)| *it == Request::PROBE);
             let allowed = request.map(|(_, encoding, it)| it.max_accepted_bytes(encoding));
             self.budget.expect_reply(allowed.unwrap_or(0));
         }
         let Some(frame) = self.frame(raw) else { return };
-        self.outbox.push(if is_bulk { Priority::Bulk } else { Priority::Urgent }, frame);
+        self.outbox.push(class, frame);
     }
 
     /// Queues a message of the base protocol.
     pub(crate) fn send_frame(&self, frame: Frame) {
-        self.outbox.push(Priority::Urgent, frame);
+        self.outbox.push(Class::Control, frame);
     }
 
     /// The frame that carries `raw` on this connection, if the peer speaks its protocol.

@@ -1,5 +1,5 @@
-//! The messages that wait to be written to one peer. Their memory is charged to the peer, and urgent
-//! ones overtake replies.
+//! The messages that wait to be written to one peer. Their memory is charged to the peer, and those of a
+//! more urgent class go first.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::task::Waker;
 
 use alloy_rlp::EMPTY_LIST_CODE;
 use bytes::Bytes;
+use larkspur_queue::Class;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -25,17 +26,10 @@ const BATCH_BYTES: usize = 16 << 10;
 /// Makes the last bytes that a connection sends: normally a Disconnect.
 pub(crate) type FinalBytes = Box<dyn FnOnce(&mut Sealer) -> Vec<u8> + Send>;
 
-/// Messages of one priority keep their order.
-#[derive(Clone, Copy)]
-pub(super) enum Priority {
-    Urgent,
-    Bulk,
-}
-
 /// What to write next.
 pub(crate) enum Next {
     /// The charges go back to [`Outbox::written`] once the socket has taken the frames.
-    Frames(Vec<Frame>, Vec<Charge>),
+    Frames(Class, Vec<Frame>, Vec<Charge>),
     Final(FinalBytes),
 }
 
@@ -48,8 +42,8 @@ pub(crate) struct Outbox {
 
 #[derive(Default)]
 struct State {
-    /// By [`Priority`].
-    queues: [VecDeque<(Frame, Charge)>; 2],
+    /// By [`Class`].
+    queues: [VecDeque<(Frame, Charge)>; 3],
     /// What is charged for the queues, and for the batch that is being written.
     queued_bytes: usize,
     writing_bytes: usize,
@@ -64,7 +58,7 @@ impl Outbox {
         Self { budget, state: Mutex::default(), filled: Notify::new(), closing: Notify::new() }
     }
 
-    pub(super) fn push(&self, priority: Priority, frame: Frame) {
+    pub(super) fn push(&self, class: Class, frame: Frame) {
         let mut state = self.state.lock();
         if state.queued_bytes > MAX_QUEUED_BYTES {
             drop(state);
@@ -72,7 +66,7 @@ impl Outbox {
         } else if !state.closed {
             let charge = self.budget.charge_memory(frame.payload.len());
             state.queued_bytes += charge.bytes();
-            state.queues[priority as usize].push_back((frame, charge));
+            state.queues[class as usize].push_back((frame, charge));
             drop(state);
             self.filled.notify_one();
         }
@@ -80,7 +74,7 @@ impl Outbox {
 
     /// Queues a message of the base protocol that has no fields: a Ping or a Pong.
     pub(crate) fn push_empty(&self, id: u8) {
-        self.push(Priority::Urgent, Frame { id, payload: Bytes::from_static(&[EMPTY_LIST_CODE]) });
+        self.push(Class::Control, Frame { id, payload: Bytes::from_static(&[EMPTY_LIST_CODE]) });
     }
 
     /// Closes it with a Disconnect.
@@ -147,9 +141,11 @@ impl Outbox {
         if let Some(final_bytes) = state.final_bytes.take() {
             return Some(Next::Final(final_bytes));
         }
+        let mut classes = [Class::Control, Class::Block, Class::State].into_iter();
+        let class = classes.find(|class| !state.queues[*class as usize].is_empty())?;
         let (mut frames, mut charges, mut bytes) = (Vec::new(), Vec::new(), 0);
         while bytes < BATCH_BYTES
-            && let Some((frame, charge)) = state.queues.iter_mut().find_map(VecDeque::pop_front)
+            && let Some((frame, charge)) = state.queues[class as usize].pop_front()
         {
             bytes += charge.bytes();
             frames.push(frame);
@@ -161,7 +157,7 @@ impl Outbox {
         }
         (state.queued_bytes, state.writing_bytes) = (state.queued_bytes - bytes, bytes);
         wake_if_drained(state);
-        (!frames.is_empty()).then_some(Next::Frames(frames, charges))
+        Some(Next::Frames(class, frames, charges))
     }
 }
 
@@ -203,19 +199,19 @@ mod tests {
     }
 
     fn next_ids(outbox: &Outbox) -> Vec<u8> {
-        let Some(Next::Frames(frames, charges)) = outbox.take() else { panic!("no frames") };
+        let Some(Next::Frames(_, frames, charges)) = outbox.take() else { panic!("no frames") };
         outbox.written(charges);
         frames.iter().map(|frame| frame.id).collect()
     }
 
     #[test]
-    fn a_pong_overtakes_queued_replies_which_keep_their_order() {
+    fn a_pong_and_then_a_new_block_overtake_queued_replies_which_keep_their_order() {
         let outbox = outbox();
-        (20..23).for_each(|id| outbox.push(Priority::Bulk, reply(id)));
+        (20..23).for_each(|id| outbox.push(Class::State, reply(id)));
         assert_eq!(next_ids(&outbox), [20]);
+        outbox.push(Class::Block, reply(30));
         outbox.push_empty(PONG);
-        assert_eq!(next_ids(&outbox), [PONG, 21]);
-        assert_eq!(next_ids(&outbox), [22]);
+        assert_eq!([(); 4].map(|()| next_ids(&outbox)), [[PONG], [30], [21], [22]]);
         assert_eq!(outbox.unsent_bytes(), 0);
     }
 
@@ -223,11 +219,11 @@ mod tests {
     fn whoever_found_no_room_is_woken_as_the_last_reply_is_taken_and_when_it_is_written() {
         let (outbox, woken) = (outbox(), Arc::<Flag>::default());
         let waker = Waker::from(woken.clone());
-        (20..22).for_each(|id| outbox.push(Priority::Bulk, reply(id)));
+        (20..22).for_each(|id| outbox.push(Class::State, reply(id)));
         assert!(!outbox.has_room(true, &waker));
         next_ids(&outbox);
         assert!(!woken.0.load(Relaxed));
-        let Some(Next::Frames(_, charges)) = outbox.take() else { panic!("no frames") };
+        let Some(Next::Frames(_, _, charges)) = outbox.take() else { panic!("no frames") };
         assert!(woken.0.swap(false, Relaxed) && outbox.has_room(true, &waker));
         assert!(!outbox.has_room(false, &waker));
         outbox.written(charges);
@@ -237,7 +233,7 @@ mod tests {
     #[test]
     fn two_who_found_no_room_are_both_woken_and_asking_again_takes_no_memory() {
         let (outbox, flags) = (outbox(), [(); 2].map(|()| Arc::<Flag>::default()));
-        outbox.push(Priority::Bulk, reply(20));
+        outbox.push(Class::State, reply(20));
         for flag in flags.iter().cycle().take(10) {
             assert!(!outbox.has_room(true, &Waker::from(flag.clone())));
         }

@@ -1,4 +1,4 @@
-//! A cap on bytes a second that all connections share, by subnet and within a subnet by host.
+//! A cap on the bytes a second that are read, which all connections share, by subnet and within a subnet by host.
 //!
 //! Those that have to wait take turns, and a subnet has one place in that line however many
 //! connections it has. So nobody can take more than an equal share from others who want theirs.

@@ -1,4 +1,4 @@
-//! What peers may cost us: memory, processor time and bandwidth.
+//! What peers may cost us: memory, processor time and our downlink.
 //!
 //! Each connection has a [`PeerBudget`], through which it is charged. The budgets behind it
 //! belong to the whole node and are shared out by subnet and host, so reconnecting under a new
@@ -11,7 +11,6 @@ mod cpu;
 mod memory;
 mod requests;
 mod throttle;
-pub(crate) mod uplink;
 
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
 pub(crate) use self::cap::{Cap, Meter};

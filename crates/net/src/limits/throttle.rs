@@ -1,6 +1,5 @@
-//! A cap on the bytes a second that one or several connections move in one direction.
+//! A cap on the bytes a second that several connections read.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,24 +15,19 @@ const MIN_TURN_BYTES: usize = 1024;
 const BURST: Duration = Duration::from_millis(50);
 
 pub(crate) struct Throttle {
-    /// Zero if there is no cap.
-    rate: AtomicU64,
+    rate: Option<u64>,
     /// When all bytes so far will have been paid for. They may run [`BURST`] ahead of that.
     paid_until: Mutex<Instant>,
 }
 
 impl Throttle {
     pub(crate) fn new(rate: Option<u64>) -> Self {
-        let rate = rate.map_or(0, |rate| rate.max(1)).into();
+        let rate = rate.map(|rate| rate.max(1));
         Self { rate, paid_until: Mutex::new(Instant::now()) }
     }
 
     pub(super) fn rate(&self) -> Option<u64> {
-        Some(self.rate.load(Relaxed)).filter(|&rate| rate > 0)
-    }
-
-    pub(super) fn set_rate(&self, rate: u64) {
-        self.rate.store(rate.max(1), Relaxed);
+        self.rate
     }
 
     /// The most bytes to move before paying.

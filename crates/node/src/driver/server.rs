@@ -144,7 +144,7 @@ impl Server {
             let (peer, mut charge) = (turn.peer(), 0);
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
-                    request.limit(net.max_answer_bytes());
+                    request.limit(net.max_answer_bytes(peer));
                     let began = Instant::now();
                     let response = self.answer(peer, &request, encoding);
                     charge = cost(&request, &response, began.elapsed());
