@@ -12,6 +12,9 @@ const MAX_SLICES: usize = 512;
 /// TCP does not say when the last bytes of a burst are read. After this long without any, they have been.
 const READ_TIME: Duration = Duration::from_secs(1);
 
+/// A receiver's window opens in steps of up to this, and just after one it shows too little as unread.
+const WINDOW_STEP_BYTES: f64 = (32 << 10) as f64;
+
 /// What TCP knows of a connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ack {
@@ -27,12 +30,20 @@ pub struct Ack {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Delivery {
     pub bytes: u64,
+    pub granted_bytes: u64,
+    /// Whether its socket was ever full.
+    pub was_blocked: bool,
     pub min_rtt: Duration,
     /// The sum of the seconds for which each byte queued.
     byte_seconds: f64,
 }
 
 impl Delivery {
+    /// Counts its bytes as having queued for at least `delay`.
+    pub(crate) fn raise_delay(&mut self, delay: Duration) {
+        self.byte_seconds = self.byte_seconds.max(self.bytes as f64 * delay.as_secs_f64());
+    }
+
     /// For how long its bytes queued, on average.
     pub(crate) fn delay(&self) -> Duration {
         Duration::from_secs_f64(self.byte_seconds / self.bytes.max(1) as f64)
@@ -54,10 +65,20 @@ pub(crate) struct Flight {
     read: u64,
     slices: VecDeque<Slice>,
     polled_at: Duration,
+    /// How long bytes have lately waited to be read.
+    unread_for: Duration,
     pub delivery: Delivery,
 }
 
 impl Flight {
+    pub(crate) fn granted(&self) -> u64 {
+        self.granted
+    }
+
+    pub(crate) fn read(&self) -> u64 {
+        self.read
+    }
+
     pub(crate) fn has_unacked(&self) -> bool {
         self.acked < self.granted
     }
@@ -67,8 +88,10 @@ impl Flight {
         if is_stale && !self.has_unacked() {
             self.read = self.acked;
             self.slices.clear();
+            self.unread_for = Duration::ZERO;
         }
         self.granted += bytes as u64;
+        self.delivery.granted_bytes += bytes as u64;
         let is_full = self.slices.len() >= MAX_SLICES;
         match self.slices.back_mut() {
             Some(last) if is_full || last.granted_at == now => last.end = self.granted,
@@ -79,6 +102,8 @@ impl Flight {
     /// Takes back the last `bytes` that were granted.
     pub(crate) fn on_unused(&mut self, bytes: usize) {
         self.granted = self.granted.saturating_sub(bytes as u64).max(self.acked);
+        self.delivery.granted_bytes = self.delivery.granted_bytes.saturating_sub(bytes as u64);
+        self.delivery.was_blocked = true;
         let whole = self.slices.partition_point(|slice| slice.end < self.granted);
         self.slices.truncate(whole + 1);
         if let Some(last) = self.slices.back_mut() {
@@ -99,10 +124,12 @@ impl Flight {
         let newest = self.granted_at(acked);
         let on_the_way = acked_at.saturating_sub(newest + ack.min_rtt);
         let unread_for = newest.saturating_sub(self.granted_at(acked.min(read + 1)));
+        let kept_share = (1.0 - (acked - self.acked) as f64 / WINDOW_STEP_BYTES).max(0.0);
+        self.unread_for = unread_for.max(self.unread_for.mul_f64(kept_share));
 
         let bytes = read - self.read;
         self.delivery.bytes += bytes;
-        self.delivery.byte_seconds += bytes as f64 * (on_the_way + unread_for).as_secs_f64();
+        self.delivery.byte_seconds += bytes as f64 * (on_the_way + self.unread_for).as_secs_f64();
         self.delivery.min_rtt = ack.min_rtt;
         self.acked = acked;
         self.read = read;

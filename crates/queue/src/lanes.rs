@@ -57,6 +57,10 @@ impl Lanes {
         self.queues.iter().flatten().all(FairQueue::is_empty)
     }
 
+    pub(crate) fn has_waiting(&self, class: Class) -> bool {
+        !self.queues[class as usize].iter().all(FairQueue::is_empty)
+    }
+
     pub(crate) fn push(&mut self, lane: Lane, peer: PeerId, host: Host) {
         let queue = &mut self.queues[lane.class as usize][lane.rank as usize];
         if !queue.contains(peer) {

@@ -9,6 +9,7 @@
 //! judges from those times whether the uplink is full.
 
 mod class;
+mod crowd;
 mod fair;
 mod flight;
 mod lanes;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// A slice takes this long, which is all that a more urgent message waits for.
-const SLICE_TIME: Duration = Duration::from_millis(4);
+/// A slice takes this long, which is all that a more urgent message waits for. Each costs a wake-up.
+const SLICE_TIME: Duration = Duration::from_millis(10);
 
 /// Two full segments. A receiver delays its acknowledgement of fewer.
 pub(crate) const MIN_SLICE_BYTES: usize = 2 * 1448;

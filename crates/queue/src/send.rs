@@ -11,17 +11,18 @@ use std::time::Duration;
 use larkspur_wire::{Host, PeerId, Response};
 
 use crate::class::{Class, SentBlocks};
+use crate::crowd::is_crowded_out;
 use crate::flight::{Ack, Flight};
 use crate::lanes::{CLASS_WEIGHTS, Lane, Lanes, Rank};
 use crate::pacer::Pacer;
-use crate::rate::{RateFinder, Round};
+use crate::rate::{Demand, MIN_ROUND, RateFinder, Round};
 
 /// What a limit saves up while it is not used. A burst at the found rate must not look like a queue.
 const CAP_BURST: Duration = Duration::from_millis(50);
 const FOUND_BURST: Duration = Duration::from_millis(10);
 
 /// How often acknowledgements are read while bytes move, and at least while any are outstanding.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After a pause of this length a round starts afresh.
@@ -32,12 +33,15 @@ const IDLE_TIME: Duration = Duration::from_millis(100);
 const GIVER_TIME: Duration = Duration::from_secs(120);
 
 /// A connection is exempt from the found rate if it has seen the link carry this many times as much.
-const EXEMPT_FACTOR: f64 = 1.5;
+const EXEMPT_FACTOR: f64 = 1.25;
 
-/// An answer should hold up its connection for no longer than this...
-const REPLY_TIME: Duration = Duration::from_millis(500);
+/// Blocks are reserved no more of the link than this at a time.
+const MAX_RESERVED_TIME: Duration = Duration::from_secs(2);
 
-/// ...but a shorter one than this would be too much proof and too few leaves.
+/// An answer has at most what the link carries in this time. Shorter ones cost more processor time for each byte.
+const REPLY_TIME: Duration = Duration::from_secs(1);
+
+/// A shorter answer than this would be too much proof and too few leaves.
 const MIN_REPLY_BYTES: u64 = 64 << 10;
 
 /// Leave for a connection to write the next `bytes` of its message.
@@ -64,8 +68,8 @@ pub struct SendQueue {
     cap: Pacer,
     found: Pacer,
     finder: RateFinder,
-    /// Bytes of blocks that went beyond the found rate in this round, and that state has yet to make room for.
-    owed_bytes: usize,
+    /// The bytes of blocks that have been begun, and not yet paid for at the found rate.
+    reserved_bytes: usize,
     /// Whether the found rate has kept anyone waiting in this round.
     was_limited: bool,
     round_began: Duration,
@@ -81,11 +85,15 @@ struct Connection {
     dialled: bool,
     gave_at: Option<Duration>,
     blocks: SentBlocks,
+    /// The offset in `flight` at which its latest new block ends.
+    block_end: u64,
     /// The lane of its latest message, and how much of that has yet to be granted.
     lane: Lane,
     wanted_bytes: usize,
     /// Whether its latest grant was paid for at the found rate.
     was_paced: bool,
+    /// Whether its socket is full.
+    is_blocked: bool,
     flight: Flight,
     /// The link's capacity as this connection has seen it.
     seen_capacity: Option<f64>,
@@ -116,7 +124,7 @@ impl SendQueue {
             cap: Pacer::new(cap.map(|cap| cap.max(1) as f64), CAP_BURST),
             found: Pacer::new(None, FOUND_BURST),
             finder: RateFinder::new(),
-            owed_bytes: 0,
+            reserved_bytes: 0,
             was_limited: false,
             round_began: Duration::ZERO,
             next_poll: Duration::ZERO,
@@ -132,9 +140,11 @@ impl SendQueue {
             dialled,
             gave_at: None,
             blocks: SentBlocks::default(),
+            block_end: 0,
             lane: Lane { class: Class::Control, rank: Rank::Other },
             wanted_bytes: 0,
             was_paced: false,
+            is_blocked: false,
             flight: Flight::default(),
             seen_capacity: None,
         };
@@ -189,9 +199,16 @@ impl SendQueue {
         };
         connection.lane = Lane { class, rank };
         connection.wanted_bytes = bytes;
+        connection.is_blocked = false;
         self.lanes.push(connection.lane, peer, connection.host);
         if connection.is_exempt(self.finder.capacity()) {
             self.exempt.insert(peer);
+        }
+        if class == Class::Block {
+            let start = connection.flight.granted();
+            let end = start + bytes as u64;
+            self.reserved_bytes += end.saturating_sub(start.max(connection.block_end)) as usize;
+            connection.block_end = end;
         }
         if class == Class::Control {
             return;
@@ -208,13 +225,15 @@ impl SendQueue {
     pub fn handle_blocked(&mut self, peer: PeerId, unused_bytes: usize) {
         let Some(connection) = self.connections.get_mut(&peer) else { return };
         connection.wanted_bytes = 0;
+        connection.is_blocked = true;
         connection.flight.on_unused(unused_bytes);
         self.exempt.remove(&peer);
         self.cap.refund(unused_bytes);
         if connection.was_paced {
             self.found.refund(unused_bytes);
-        } else if connection.lane.class == Class::Block {
-            self.owed_bytes = self.owed_bytes.saturating_sub(unused_bytes);
+            if connection.lane.class == Class::Block {
+                self.reserved_bytes += unused_bytes;
+            }
         }
         let was_charged = connection.was_paced || self.cap.rate().is_some();
         let refund = if was_charged { unused_bytes as u64 } else { 0 };
@@ -238,11 +257,8 @@ impl SendQueue {
         self.next_poll = now + (quiet_for / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
 
         let time = now.saturating_sub(self.round_began);
-        let deliveries = self.connections.values().map(|it| (it.flight.delivery, it.has_more()));
-        if let Some(round) = Round::complete(time, deliveries) {
-            self.finder.on_round(&round, self.was_limited, now);
-            self.note_who_saw_the_capacity(time);
-            self.begin_round(now);
+        if time >= MIN_ROUND {
+            self.try_to_end_round(time, now);
         }
     }
 
@@ -288,7 +304,9 @@ impl SendQueue {
             return next_poll;
         }
         let found_at = if self.exempt.is_empty() { self.found.ready_at() } else { Duration::ZERO };
-        Some(found_at.max(self.cap.ready_at()).min(next_poll.unwrap_or(Duration::MAX)))
+        // If a slice is due soon after, one wake-up serves both.
+        let latest_poll = next_poll.map_or(Duration::MAX, |at| at + MIN_POLL_INTERVAL);
+        Some(found_at.max(self.cap.ready_at()).min(latest_poll))
     }
 
     /// The bytes a second that the uplink was found to carry, if it has been full lately.
@@ -301,35 +319,60 @@ impl SendQueue {
         let capacity = self.finder.capacity();
         let is_bound = self.connections.get(&peer).is_some_and(|it| it.is_bound_by(capacity));
         let rates = capacity.filter(|_| is_bound).into_iter().chain(self.cap.rate());
-        let share = rates.fold(f64::INFINITY, f64::min) / self.busy.len().max(1) as f64;
-        ((share * REPLY_TIME.as_secs_f64()) as u64).max(MIN_REPLY_BYTES)
+        let rate = rates.fold(f64::INFINITY, f64::min);
+        ((rate * REPLY_TIME.as_secs_f64()) as u64).max(MIN_REPLY_BYTES)
     }
 
-    /// State makes room for exempt blocks by paying for them, as far as its own share allows.
+    /// A block that is exempt, or whose socket is full, uses the link without taking its turns. If state had
+    /// those turns, the block would be left with one connection's share. So state pays for them and leaves them.
+    /// Each block is paid for once, so a peer that does not read it costs no more than one that does.
     fn pay(&mut self, class: Class, bytes: usize, is_due: bool, now: Duration) {
         self.cap.pay(bytes, now);
-        match (class, is_due) {
-            (Class::State, true) => {
-                let [_, blocks, state] = CLASS_WEIGHTS;
-                let repaid = self.owed_bytes.min(bytes * (blocks / state) as usize);
-                self.owed_bytes -= repaid;
-                self.found.pay(bytes + repaid, now);
+        if !is_due {
+            return;
+        }
+        let [_, blocks, state] = CLASS_WEIGHTS;
+        let (own_bytes, block_bytes) = match class {
+            Class::Block => (0, bytes),
+            Class::State if !self.lanes.has_waiting(Class::Block) => {
+                (bytes, bytes * (blocks / state) as usize)
             }
-            (_, true) => self.found.pay(bytes, now),
-            (Class::Block, false) => self.owed_bytes += bytes,
-            (_, false) => {}
+            Class::State | Class::Control => (bytes, 0),
+        };
+        let block_bytes = block_bytes.min(self.reserved_bytes);
+        self.reserved_bytes -= block_bytes;
+        self.found.pay(own_bytes + block_bytes, now);
+    }
+
+    fn try_to_end_round(&mut self, time: Duration, now: Duration) {
+        let busy = self.busy.iter().map(|peer| &self.connections[peer]);
+        let demand = Demand {
+            was_limited: self.was_limited,
+            has_reserved: self.reserved_bytes > 0 && !self.lanes.has_waiting(Class::Block),
+            is_crowded_out: is_crowded_out(busy.map(|it| (it.host, it.flight.delivery))),
+        };
+        // A fast link can be full with hardly any delay. That needs no limit, unless a crowd is taking it.
+        if demand.is_crowded_out {
+            for connection in self.connections.values_mut().filter(|it| it.is_blocked) {
+                connection.flight.delivery.raise_delay(2 * self.finder.target());
+            }
+        }
+        let deliveries = self.connections.values().map(|it| (it.flight.delivery, it.has_more()));
+        if let Some(round) = Round::complete(time, deliveries) {
+            self.finder.on_round(&round, demand, now);
+            self.note_who_saw_the_capacity(time);
+            self.begin_round(now);
         }
     }
 
-    /// A connection has seen the capacity if its own bytes queued, or made up most of it. Any other can
-    /// only have seen that the link carries more than it knew.
+    /// A connection has seen the capacity if its own bytes queued. Any other can only have seen that the link
+    /// carries more than it knew. Each knows that it carries what that connection alone has just had.
     fn note_who_saw_the_capacity(&mut self, time: Duration) {
         let Some(capacity) = self.finder.capacity() else { return };
         for connection in self.connections.values_mut() {
             let delivery = connection.flight.delivery;
-            let took_most = delivery.bytes as f64 > capacity * time.as_secs_f64() / 2.0;
-            let was_free = !connection.is_bound_by(Some(capacity)) && !connection.was_paced;
-            if delivery.delay() > self.finder.target() || (took_most && was_free) {
+            let capacity = capacity.max(delivery.bytes as f64 / time.as_secs_f64());
+            if delivery.delay() > self.finder.target() {
                 connection.seen_capacity = Some(capacity);
             } else if delivery.bytes > 0 {
                 connection.seen_capacity = connection.seen_capacity.map(|seen| seen.max(capacity));
@@ -341,7 +384,10 @@ impl SendQueue {
         self.found.set_rate(self.finder.limit());
         self.round_began = now;
         self.was_limited = false;
-        self.owed_bytes = 0;
+        let unread = |it: &Connection| it.block_end.saturating_sub(it.flight.read()) as usize;
+        let unread_bytes = self.connections.values().map(unread).sum();
+        let most_bytes = self.finder.capacity().unwrap_or(0.0) * MAX_RESERVED_TIME.as_secs_f64();
+        self.reserved_bytes = self.reserved_bytes.min(unread_bytes).min(most_bytes as usize);
         self.exempt.clear();
         for (peer, connection) in &mut self.connections {
             connection.flight.delivery = Default::default();

@@ -61,6 +61,33 @@ fn a_joiner_gets_half_beside_thirty_leeches_of_another_subnet_or_host() {
 }
 
 #[test]
+fn a_joiner_gets_its_share_of_a_fast_link_on_which_nothing_queues_for_long() {
+    let near = |subnet| Peer { rtt: Duration::from_millis(1), ..peer(subnet) };
+    let mut link = Link::new(60 * RATE, None, [0, 1, 1, 1, 1, 1, 1, 1, 1].map(near));
+    let outcome = link.run(10);
+    assert!(outcome.shares[0] > 35.0 && outcome.used() > 90.0, "{outcome:?}");
+}
+
+#[test]
+fn a_peer_that_never_reads_costs_a_crowd_under_a_fifth() {
+    let mut peers = vec![Peer { read_rate: 0, ..peer(0) }];
+    peers.extend(vec![peer(1); 30]);
+    assert!(Link::new(RATE, None, peers).run(60).used() > 80.0);
+}
+
+#[test]
+fn a_block_to_a_peer_that_is_not_paced_yet_has_state_make_room() {
+    let mut link = Link::new(RATE, None, (0..9).map(peer));
+    link.run(10);
+    link.queue.handle_connected(99, Host::of([10, 0, 99, 1].into()), false);
+    link.queue.handle_ready(99, Class::Block, RATE * 3 / 4, link.now);
+    let grant = link.queue.poll_grant(link.now).unwrap();
+    link.queue.handle_blocked(99, grant.bytes);
+    let [during, after] = [1, 2].map(|seconds| link.run(seconds).used());
+    assert!(during < 50.0 && after > 90.0, "state had {during}% and then {after}%");
+}
+
+#[test]
 fn a_control_message_is_granted_at_once_on_a_full_link() {
     let mut link = Link::new(RATE, None, (0..9).map(peer));
     link.run(10);
@@ -96,7 +123,7 @@ fn replies_are_short_only_on_a_slow_link() {
         link.run(10);
         link.queue.max_reply_bytes(0)
     };
-    assert!((200_000..300_000).contains(&max_reply_bytes(RATE)));
+    assert!((1_700_000..2_300_000).contains(&max_reply_bytes(RATE)));
     assert_eq!(max_reply_bytes(100 * RATE), u64::MAX);
 }
 

@@ -81,6 +81,16 @@ fn peers_that_were_slow_while_they_were_alone_do_not_slow_the_next() {
 }
 
 #[test]
+fn a_crowd_is_not_held_to_the_trickle_that_idle_connections_took_before_it_came() {
+    let idlers = [1, 1, 1, 1, 2].map(|n| Peer { read_rate: 1000, ..peer(n) });
+    let mut link = Link::new(RATE, None, idlers);
+    link.run(8);
+    (0..4).for_each(|_| link.add(peer(3)));
+    let outcome = link.run(10);
+    assert!(outcome.used() > 90.0, "{outcome:?}");
+}
+
+#[test]
 fn a_slow_peer_with_the_largest_share_does_not_talk_the_rate_down() {
     for pretender in pretenders(9) {
         let mut link = Link::new(RATE, None, (0..4).map(peer));

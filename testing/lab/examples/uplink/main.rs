@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use larkspur_lab::link::{Addresses, Links, Machines, Shape};
+use larkspur_lab::link::{Addresses, Links, Machines, Public, Shape};
 use larkspur_net::{Config, Contact};
 use socket2::{Domain, Socket, Type};
 
@@ -23,6 +23,9 @@ use crate::nodes::Peer;
 
 const PORT: u16 = 30303;
 const FOLLOWERS: usize = 4;
+
+/// The server and the peers that time something come first.
+const FIRST_JOINER: usize = 2 + FOLLOWERS;
 
 /// The round trip of the peers that time something. The joiners have each of the others in turn.
 const RTT: Duration = Duration::from_millis(50);
@@ -49,6 +52,9 @@ struct Case {
     /// So many of the joiners read only a quarter of an equal share.
     #[arg(long, default_value_t = 0)]
     slow: usize,
+    /// Put all joiners but the first in one subnet.
+    #[arg(long, conflicts_with = "cross")]
+    crowd: bool,
     /// Halve the rate for the middle third of the measured time.
     #[arg(long, conflicts_with = "relay")]
     halve: bool,
@@ -78,10 +84,12 @@ impl Case {
         rtts.extend([RTT; 1 + FOLLOWERS]);
         rtts.extend(JOINER_RTTS_MS.map(Duration::from_millis).iter().cycle().take(self.joiners));
         let nodes = 0..rtts.len();
+        let subnet = |node: usize| if self.crowd { node.min(FIRST_JOINER + 1) } else { node };
         if self.relay {
             let shape = |&rtt| Shape { rtt, ..Shape::default() };
             let (mut shapes, addresses) =
                 (Vec::from_iter(rtts.iter().map(shape)), Addresses::new(0));
+            let addresses = addresses.with_public(nodes.clone().map(subnet).map(Public::Of));
             shapes[0].uplink = Some((self.rate() * PAYLOAD_SHARE) as u64);
             let links = Links::start(addresses.clone(), &shapes, Machines::default())?;
             let listens = nodes.map(|node| addresses.listen(node)).collect();
@@ -93,7 +101,7 @@ impl Case {
         let (buffer, loss_share) =
             (Duration::from_millis(self.buffer_ms), self.loss_percent / 100.0);
         Modem { rate: Box::new(rate), buffer, loss_share, rtts }.start(&self.tcp)?;
-        let listens = nodes.map(|node| (own_ip(node), PORT).into()).collect();
+        let listens = nodes.map(|node| (own_ip(subnet(node), node), PORT).into()).collect();
         Ok((listens, (public_ip(0), PORT).into(), None))
     }
 }
@@ -118,8 +126,13 @@ fn main() -> Result<()> {
     let all =
         Vec::from_iter(peers.iter().chain(&joiners).map(|it| (it.network.clone(), it.server)));
     let received = || all.iter().map(|(network, server)| network.received(*server)).sum::<u64>();
+    let of_rival = || match all.get(FIRST_JOINER - 1) {
+        Some((network, server)) if case.crowd => network.received(*server),
+        _ => CROSS_BYTES.load(Relaxed),
+    };
     // Together they keep half a second of the link asked for.
-    let requests = (case.rate() / 2.0 / case.joiners as f64) as u64 / nodes::RANGE_BYTES;
+    let sharers = if case.crowd { 2 } else { case.joiners };
+    let requests = (case.rate() / 2.0 / sharers as f64) as u64 / nodes::RANGE_BYTES;
     for joiner in joiners {
         thread::spawn(move || joiner.download(requests.clamp(4, 60) as usize));
     }
@@ -128,7 +141,7 @@ fn main() -> Result<()> {
     }
     thread::sleep(case.warm_up);
 
-    let (began, before, cross_before) = (Instant::now(), received(), CROSS_BYTES.load(Relaxed));
+    let (began, before, rival_before) = (Instant::now(), received(), of_rival());
     let (gossiper, until) = (peers.remove(0), began + case.time);
     let block_bytes = ((case.rate() * BLOCK_SECONDS) as u64).min(nodes::MAX_BLOCK_BYTES);
     let gossip = sample(until, Duration::from_millis(30), move |_| gossiper.time_gossip());
@@ -141,10 +154,10 @@ fn main() -> Result<()> {
     };
     let time = if case.halve { case.time * 5 / 6 } else { case.time };
     let used = percent(received() - before, time);
-    let cross = percent(CROSS_BYTES.load(Relaxed) - cross_before, time);
+    let rival = percent(of_rival() - rival_before, time);
     let [gossip, blocks] = [gossip, blocks].map(|it| it.join().expect("timing does not panic"));
     let at_first = percent(before, case.warm_up);
-    println!("{at_first:.0} | {used:.0} | {cross:.0} | {gossip} | {blocks}");
+    println!("{at_first:.0} | {used:.0} | {rival:.0} | {gossip} | {blocks}");
     Ok(())
 }
 
@@ -166,9 +179,9 @@ fn sample(
 }
 
 fn start_cross_traffic() -> Result<()> {
-    let listener = TcpListener::bind((own_ip(1), PORT + 1))?;
+    let listener = TcpListener::bind((own_ip(1, 1), PORT + 1))?;
     let mut sender = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    sender.bind(&SocketAddr::new(own_ip(0), 0).into())?;
+    sender.bind(&SocketAddr::new(own_ip(0, 0), 0).into())?;
     sender.connect(&SocketAddr::new(public_ip(1), PORT + 1).into())?;
     let (mut receiver, _) = listener.accept()?;
     thread::spawn(move || io::copy(&mut io::repeat(0), &mut sender));

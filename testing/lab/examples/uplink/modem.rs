@@ -1,6 +1,6 @@
 //! A link that carries IP packets, so that the kernel's TCP meets a real queue, delay and loss.
 //!
-//! Node `n` has the address 10.1.n.1, and the others know it as 10.129.n.1, which is routed into a tun device.
+//! Node `n` has the address 10.1.s.n in subnet `s`, and is known as 10.129.s.n, which is routed into a tun device.
 //! Each packet is handed back with the two forms swapped, which leaves its checksums as they are. All that
 //! node 0 sends passes one first-in, first-out buffer.
 
@@ -34,12 +34,13 @@ pub(crate) struct Modem {
     pub rtts: Vec<Duration>,
 }
 
-pub(crate) fn own_ip(node: usize) -> IpAddr {
-    [10, 1, node as u8, 1].into()
+pub(crate) fn own_ip(subnet: usize, node: usize) -> IpAddr {
+    [10, 1, subnet as u8 + 1, node as u8].into()
 }
 
+/// Of a node that has a subnet to itself.
 pub(crate) fn public_ip(node: usize) -> IpAddr {
-    [10, 129, node as u8, 1].into()
+    [10, 129, node as u8 + 1, node as u8].into()
 }
 
 /// Moves this process into a new network namespace, which no packet can leave. It must have no other thread yet.
@@ -89,7 +90,7 @@ impl Modem {
             if let Ok(bytes) = read
                 && is_ipv4
             {
-                let (from, to) = (buffer[SOURCE + 2], buffer[DESTINATION + 2]);
+                let (from, to) = (buffer[SOURCE + 3], buffer[DESTINATION + 3]);
                 let delay = self.rtts[usize::from(from.max(to))] / 2;
                 buffer.swap(SOURCE + 1, DESTINATION + 1);
                 if from != 0 {
