@@ -12,6 +12,10 @@ const CROWD_FACTOR: usize = 4;
 /// An address that gets this share of what a crowd gets has had enough.
 const ENOUGH_SHARE: f64 = 0.75;
 
+/// TCP gives even a far peer one part in this many of what it gives a connection of the crowd. One that gets
+/// less is slow for reasons of its own.
+const SLOW_DIVISOR: u64 = 16;
+
 /// What the connections of one address did in a round.
 #[derive(Default)]
 struct Group {
@@ -29,6 +33,7 @@ pub(crate) fn is_crowded_out(connections: impl Iterator<Item = (Host, Delivery)>
     groups.iter().any(|group| {
         group.was_blocked
             && crowd.count >= CROWD_FACTOR * group.count
+            && group.bytes * SLOW_DIVISOR >= crowd.bytes / crowd.count as u64
             && (group.bytes as f64) < ENOUGH_SHARE * crowd.bytes as f64
     })
 }

@@ -16,6 +16,8 @@ pub(crate) struct Peer {
     pub class: Class,
     pub ip: [u8; 4],
     pub dialled: bool,
+    /// Whether it is on our side of the modem.
+    pub is_local: bool,
     pub rtt: Duration,
     /// By how much it delays its acknowledgements.
     pub ack_delay: Duration,
@@ -31,6 +33,7 @@ pub(crate) fn peer(subnet: u8) -> Peer {
         class: Class::State,
         ip: [10, 0, subnet, 1],
         dialled: false,
+        is_local: false,
         rtt: Duration::from_millis(20 + 30 * u64::from(subnet % 5)),
         ack_delay: Duration::ZERO,
         read_rate: usize::MAX,
@@ -146,7 +149,11 @@ impl Link {
         let taken = bytes.min(socket.peer.window_bytes - socket.unacked_bytes);
         socket.wanted_bytes -= bytes;
         socket.unacked_bytes += taken;
-        socket.unsent_bytes += taken;
+        if socket.peer.is_local {
+            socket.acks.push_back((self.now + socket.peer.rtt, taken));
+        } else {
+            socket.unsent_bytes += taken;
+        }
         if taken < bytes {
             socket.wanted_bytes = 0;
             self.queue.handle_blocked(peer, bytes - taken);

@@ -69,10 +69,10 @@ fn a_joiner_gets_its_share_of_a_fast_link_on_which_nothing_queues_for_long() {
 }
 
 #[test]
-fn a_peer_that_never_reads_costs_a_crowd_under_a_fifth() {
+fn a_crowd_has_the_whole_link_beside_a_peer_that_never_reads() {
     let mut peers = vec![Peer { read_rate: 0, ..peer(0) }];
     peers.extend(vec![peer(1); 30]);
-    assert!(Link::new(RATE, None, peers).run(60).used() > 80.0);
+    assert!(Link::new(RATE, None, peers).run(60).used() > 93.0);
 }
 
 #[test]

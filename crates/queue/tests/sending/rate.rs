@@ -100,3 +100,14 @@ fn a_slow_peer_with_the_largest_share_does_not_talk_the_rate_down() {
         assert!(outcome.used() > 90.0, "{outcome:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the modem is full")]
+fn known_issue_a_busy_peer_on_our_side_of_the_modem_does_not_hide_a_full_uplink() {
+    let local = Peer { is_local: true, ..peer(0) };
+    let mut link = Link::new(RATE, None, (1..5).map(peer).chain([local]));
+    link.run(10);
+    let outcome = link.run(10);
+    assert!(outcome.used() > 99.0 && outcome.delay.as_millis() < 800, "{outcome:?}");
+    assert!(outcome.delay.as_millis() < 60, "the modem is full");
+}

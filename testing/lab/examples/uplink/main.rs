@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use larkspur_lab::link::{Addresses, Links, Machines, Public, Shape};
+use larkspur_lab::link::{Addresses, Layout, Links, Public, Shape};
 use larkspur_net::{Config, Contact};
 use socket2::{Domain, Socket, Type};
 
@@ -88,10 +88,11 @@ impl Case {
         if self.relay {
             let shape = |&rtt| Shape { rtt, ..Shape::default() };
             let (mut shapes, addresses) =
-                (Vec::from_iter(rtts.iter().map(shape)), Addresses::new(0));
+                (Vec::from_iter(rtts.iter().map(shape)), Addresses::new(rand::random()));
             let addresses = addresses.with_public(nodes.clone().map(subnet).map(Public::Of));
             shapes[0].uplink = Some((self.rate() * PAYLOAD_SHARE) as u64);
-            let links = Links::start(addresses.clone(), &shapes, Machines::default())?;
+            let links =
+                Links::start(Layout { addresses: addresses.clone(), ..Layout::of(&shapes) })?;
             let listens = nodes.map(|node| addresses.listen(node)).collect();
             return Ok((listens, addresses.door(0), Some(links)));
         }

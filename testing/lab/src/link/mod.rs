@@ -121,7 +121,7 @@ impl Links {
     }
 
     /// As [`Self::open`], but this process carries the connections too.
-    fn start(layout: Layout) -> io::Result<Self> {
+    pub fn start(layout: Layout) -> io::Result<Self> {
         let links = Self::open(layout)?;
         links.runtime.block_on(async { streams::start(&links.routes, 0, 1) })?;
         Ok(links)
