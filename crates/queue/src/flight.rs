@@ -24,8 +24,6 @@ pub struct Ack {
     pub unread_bytes: u64,
     /// The round trip when nothing is queued.
     pub min_rtt: Duration,
-    /// TCP's smoothed round trip.
-    pub rtt: Duration,
 }
 
 /// What one connection has delivered in a round.
@@ -33,8 +31,6 @@ pub struct Ack {
 pub(crate) struct Delivery {
     pub bytes: u64,
     pub granted_bytes: u64,
-    /// By how much TCP's round trip has risen.
-    pub rtt_rise: Duration,
     /// Whether its socket was ever full.
     pub was_blocked: bool,
     pub min_rtt: Duration,
@@ -134,7 +130,6 @@ impl Flight {
         let bytes = read - self.read;
         self.delivery.bytes += bytes;
         self.delivery.byte_seconds += bytes as f64 * (on_the_way + self.unread_for).as_secs_f64();
-        self.delivery.rtt_rise = ack.rtt.saturating_sub(ack.min_rtt);
         self.delivery.min_rtt = ack.min_rtt;
         self.acked = acked;
         self.read = read;

@@ -18,10 +18,6 @@ const TARGET_DELAY: Duration = Duration::from_millis(20);
 /// A limit is first set only for a longer queue than this, since TCP has a short one whenever it gains speed.
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 
-/// Whether the rate follows TCP's own round trips instead. That is simpler, but is off since it sees no queue in a
-/// proxy and yields to any other upload (journal/sending-queue.md). Turn it on only to compare the two.
-const BY_ROUND_TRIPS: bool = false;
-
 /// A round lasts a round trip, within these bounds. The upper one is also how long it waits for its bytes.
 pub(crate) const MIN_ROUND: Duration = Duration::from_millis(100);
 const MAX_ROUND: Duration = Duration::from_millis(400);
@@ -67,8 +63,6 @@ pub(crate) struct Round {
     /// Bytes a second that were delivered, and that were granted.
     rate: f64,
     granted_rate: f64,
-    /// The rise in TCP's round trip that two thirds of the connections have seen.
-    rtt_rise: Duration,
     /// The least delay among the busiest connections.
     delay: Duration,
     /// The least among all that have more to send.
@@ -92,11 +86,7 @@ impl Round {
             return None;
         }
         let granted_bytes: u64 = deliveries.clone().map(|(it, _)| it.granted_bytes).sum();
-        let active = deliveries.clone().filter(|(it, _)| it.bytes > 0);
-        let mut rises = Vec::from_iter(active.map(|(it, _)| it.rtt_rise));
-        rises.sort_unstable();
         Some(Self {
-            rtt_rise: rises.get(rises.len() / 3).copied().unwrap_or_default(),
             time,
             rate: bytes as f64 / time.as_secs_f64(),
             granted_rate: granted_bytes as f64 / time.as_secs_f64(),
@@ -182,9 +172,6 @@ impl RateFinder {
     }
 
     pub(crate) fn on_round(&mut self, round: &Round, demand: Demand, now: Duration) {
-        if BY_ROUND_TRIPS {
-            return self.follow_round_trips(round, demand);
-        }
         let last = std::mem::replace(&mut self.last, *round);
         let has_queued = round.delay > self.target();
         let is_full = has_queued && round.is_backlogged;
@@ -222,15 +209,6 @@ impl RateFinder {
                     self.drain(round, since, longest.max(round.delay));
                 }
             }
-        }
-    }
-
-    /// Cuts the rate when round trips have risen, and otherwise raises it by a twentieth.
-    fn follow_round_trips(&mut self, round: &Round, demand: Demand) {
-        if round.rtt_rise > self.target() && round.is_backlogged {
-            self.capacity = Some((0.85 * round.rate).max(MIN_CAPACITY));
-        } else if demand.was_limited {
-            self.capacity = self.capacity.map(|capacity| 1.05 * capacity);
         }
     }
 

@@ -12,7 +12,6 @@ struct Info {
     sacked_bytes: u64,
     window_bytes: u32,
     min_rtt: Duration,
-    rtt: Duration,
 }
 
 /// Reads the acknowledgements of one socket.
@@ -39,7 +38,6 @@ impl AckReader {
             unacked_bytes: granted_bytes.saturating_sub(arrived_bytes),
             unread_bytes: (self.widest_window_bytes - info.window_bytes).into(),
             min_rtt: info.min_rtt,
-            rtt: info.rtt,
         }
     }
 }
@@ -60,7 +58,6 @@ fn info(stream: &TcpStream) -> Option<Info> {
     (result == 0).then(|| Info {
         acked_bytes: info.tcpi_bytes_acked,
         sacked_bytes: u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
-        rtt: Duration::from_micros(info.tcpi_rtt.into()),
         window_bytes: info.tcpi_snd_wnd,
         min_rtt: Duration::from_micros(info.tcpi_min_rtt.into()),
     })
