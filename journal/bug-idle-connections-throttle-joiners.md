@@ -21,4 +21,4 @@ Leeches that come while others are capped have a second or two more before they 
 
 ## Test
 
-`a_crowd_is_not_held_to_the_trickle_that_idle_connections_took_before_it_came`, in `crates/net/src/limits/uplink.rs`.
+`a_crowd_is_not_held_to_the_trickle_that_idle_connections_took_before_it_came`, in `crates/queue/tests/sending/rate.rs`.

@@ -1,6 +1,6 @@
 # The uplink is measured, and crowded subnets are capped
 
-**Status: stands.**
+**Status: overturned** by [one sending queue](sending-queue.md).
 
 **Problem.** With the request queue fair by subnet, thirty leeches on one address still starved a joiner: a join whose plain copy
 takes 8 s was not done after 82 s. The queue decides who gets the processor. The bottleneck was the uplink, which TCP shares by

@@ -32,7 +32,7 @@ const MIN_DRAIN_SHARE: f64 = 0.5;
 /// The first step above the capacity, as a share of it. Each round without a queue doubles the step.
 const FIRST_STEP_SHARE: f64 = 1.0 / 64.0;
 
-/// It stays as it is if less than this share of what was granted is delivered.
+/// It is halved instead if less than this share of what was granted is delivered.
 const KEEPING_UP_SHARE: f64 = 0.95;
 
 /// The capacity is averaged over about this long.
