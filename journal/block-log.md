@@ -20,12 +20,32 @@ No test had seen them, since a current peer was always near and healed the node 
 | Put blocks in the log of pages | Not built, for the same reason. It would save one sync. |
 | **A second log** | Chosen. One append rule, one budget and one reader. [The store](../docs/design/store.md#the-block-log) describes it. |
 
+## Cost
+
+Counted with `strace` on a validator's node and on a follower, over 40 blocks, or 12 of the largest. Syncs are those of the files of blocks plus all syncs of the folder, of which the log of pages causes some.
+Bytes are those written to the files of blocks. Each figure is for one block. No time was measured.
+
+| block | node | syncs before | after | bytes before | after |
+|--:|---|--:|--:|--:|--:|
+| 42 B | validator's | 2 + 1.18 | 1 + 0 | 702 | 10,650 |
+| | follower | 1 + 0.20 | 1 + 0 | 329 | 10,650 |
+| 181 kB | validator's | 2 + 1.23 | 1 + 0.07 | 362,082 | 217,088 |
+| | follower | 1 + 0.25 | 1 + 0.07 | 181,019 | 217,088 |
+| 3.0 MB | validator's | 2 + 3.00 | 1 + 1.92 | 6,023,232 | 3,047,424 |
+| | follower | 1 + 2.00 | 1 + 1.92 | 3,011,594 | 3,047,424 |
+
+The extra bytes are padding, and the 32 KiB of zeros that are set aside after an append. A root that is reached by healing, as under a root source, costs one sync that it did not.
+A follower's blocks take up to 16 MiB of the size limit, where they took 8. The most for all kinds together was 40 MiB, and is 24.
+
 ## What was wrong at first
 
 - **Records packed end to end.** Three small blocks shared a sector, so one bad sector cost all three, where separate files had lost one. The existing test of damage to a kept block failed. Each append now fills its last sector.
 - **Only the last file was synced at an opening.** A failed sync makes the log begin another file. The next opening then read a floor from the cache of the file before, which a power cut took back. The sweep that fails every call found it.
 - **An opening took any "disk full" for a refused write.** If a read failed with that error, the store opened with an empty block log, and wrote a floor without the confirmed block. The same sweep found it.
 - **Recovering handovers from blocks is not enough.** A node that heals past a handover has no block of it. So `validators.rlp` is also saved before the next write to the store.
+- **Only damage at the very end was cured.** With real processes, each of the last three 4 KiB sectors of a lone node's log was zeroed in turn, after blocks of 1, 4 or 31 changes. In 4 of those 9 cases the last commit survived, so the base stayed
+  and some pages went back. The node had no root, and no block *after* its base to apply. An opening now tries the blocks *up to* the base as well, and all 9 get their root back. A page that is lost whole still needs a peer.
+- **Mending threw away what those blocks needed.** It drops the sound page under a bad delta. A node that has lately confirmed a block now takes the slower repair, which keeps that page. A follower still mends, and fetches the page.
 
 ## Small decisions
 
@@ -36,3 +56,5 @@ No test had seen them, since a current peer was always near and healed the node 
 ## Tests
 
 `crates/store/tests/store/block_log.rs` and `crates/sync/tests/traps/lost_blocks.rs`. `crates/store/tests/store/released.rs` cuts the power at every step of the import.
+
+Reproducers outside the project that deleted or damaged the three removed files were run from copies that do the same to the block log.

@@ -127,7 +127,11 @@ impl Store {
 
     /// Writes blocks that are known to give the root of `header`, and declares that. It is left undeclared
     /// only if they name code that they do not bring, and that has been collected meanwhile.
-    fn write_to_root(&mut self, blocks: &[BlockBody], header: &TrustedHeader) -> Result<Written> {
+    pub(super) fn write_to_root(
+        &mut self,
+        blocks: &[BlockBody],
+        header: &TrustedHeader,
+    ) -> Result<Written> {
         let written = self.write_blocks(blocks, StorageRoots::Computed, Goal::Complete(header))?;
         if written.root != header.root {
             return Err(Error::Damaged("its pages have given two roots for one block".into()));

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_chain::{SecretKey, SignedHeader, TrustedHeader, ValidatorHistory, address_of};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{Record, SimFs, StoreFile, Survives};
 use larkspur_wire::{Encoding, Request, Response};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::blocks::submit_real;
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
-use crate::joiner::Joiner;
+use crate::joiner::{Joiner, options};
 use crate::losses::{log_files, lose_the_block_log, repair_after};
 
 /// How a node gets to each root.
@@ -42,6 +44,10 @@ fn alone_at(last: usize, by: By) -> (Joiner, Chain, Vec<usize>) {
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
     (0..2).for_each(|peer| joiner.disconnect(peer));
     (joiner, chain, ends)
+}
+
+fn is_delta(record: &Record) -> bool {
+    record.payload[0] == 2
 }
 
 fn zero_the_log_from(disk: &SimFs, start: usize) {
@@ -85,6 +91,50 @@ fn either_the_mark_or_the_block_log_keeps_a_node_from_going_back_however_it_got_
             meet_peer_at(&mut joiner, &mut chain, 3);
             assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()), "{by:?}");
         }
+    }
+}
+
+#[test]
+fn the_loss_of_a_recent_delta_or_of_all_that_one_block_wrote_is_made_good_without_any_peer() {
+    let (mut joiner, mut chain, mut ends) = alone_at(1, By::Submission);
+    for number in 2..=4 {
+        chain.change_every(100 + 17 * number);
+        submit_real(&mut joiner, &chain, number).unwrap();
+        ends.push(joiner.disk.size(log_files(&joiner.disk).last().unwrap()));
+    }
+    let (sound, path) = (joiner.disk.copy(), &log_files(&joiner.disk).pop().unwrap());
+    let is_recent_delta = |it: &Record| it.at.start >= ends[0] && is_delta(it);
+    let deltas = StoreFile::read(&sound, path).records.into_iter().filter(is_recent_delta);
+    for lost in deltas.map(|it| it.at).step_by(5).chain([ends[1]..ends[2], ends[2]..ends[3]]) {
+        repair_after(&mut joiner, |disk| {
+            disk.restore(&sound);
+            let mut bytes = disk.read(path);
+            bytes[lost.clone()].fill(0);
+            disk.replace(path, Some(bytes));
+        });
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()), "without {lost:?}");
+        joiner.store().audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn a_delta_that_rots_in_a_validators_open_store_is_made_good_whenever_the_power_fails_meanwhile() {
+    let (joiner, chain, _) = alone_at(3, By::Submission);
+    let (disk, path) = (joiner.disk.copy(), log_files(&joiner.disk).pop().unwrap());
+    let mut store = disk.open_store(options()).unwrap();
+    let delta = StoreFile::read(&disk, &path).records.into_iter().rfind(is_delta).unwrap();
+    disk.flip_bit(&path, delta.at.end - 1);
+    assert!(store.reader().scrub(|| true).is_err());
+    assert!(matches!(store.mend(), Err(larkspur_store::Error::Damaged(_))));
+    drop(store);
+    disk.repair_store(options()).unwrap();
+    let (store, moments) = disk.record(|| disk.open_store(options()).unwrap());
+    assert_eq!(store.head().as_ref(), Some(chain.head()));
+
+    for (seed, moment) in (0..).zip(moments) {
+        moment.cut_power(Survives::Some, &mut StdRng::seed_from_u64(seed));
+        let audit = moment.open_store(options()).unwrap().audit(|_| {});
+        assert_eq!(audit.unwrap().header, *chain.head(), "at change {seed}");
     }
 }
 
