@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -88,6 +89,35 @@ func TestWeReturnToAccessListsAfterEachReorganisation(tt *testing.T) {
 		t.followsByLists(chain, 1, node)
 	}
 	t.equal("the number of lies", t.await(node, larkspur.Open).Peers[0].Lies, 0)
+}
+
+// geth keeps every root of so short a chain, so nothing but rolling forward moves the pivot.
+func TestAJoinIsRolledForwardByAccessListsThroughAReorganisation(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(geth.Size{Accounts: 500, Contracts: 100, GiantSlots: 150_000}, 0)
+	t.mineVaried(chain, 1)
+	config := t.followerOf(chain, chain.URL())
+	slow := config
+	slow.Flags = slices.Concat(config.Flags, []string{"--download-rate", "200KB"})
+	node := t.startNode(slow)
+	blockTime := time.Tick(time.Second)
+	t.await(node, func(status larkspur.Status) bool {
+		if larkspur.Open(status) {
+			t.Fatal("the join ended at its first pivot")
+		}
+		select {
+		case <-blockTime:
+			t.mineVaried(chain, 1)
+		default:
+		}
+		return status.Pivots > 1
+	})
+	t.check(chain.Rewind(chain.Head().Number.Uint64() - 2))
+	t.mineVaried(chain, 4)
+	node.Kill()
+	head := t.mineVaried(chain, 2)
+	node = t.startNode(config)
+	t.sameAnswers(node, chain, head)
 }
 
 func TestANodeThatWasKilledCatchesUpByAccessLists(tt *testing.T) {

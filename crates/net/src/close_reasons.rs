@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::{fmt, io};
 
+use larkspur_wire::eth;
+
 use crate::identity::NodeId;
-use crate::rlpx::DisconnectReason;
+use crate::rlpx::{DisconnectReason, MissingEth};
 
 /// Enough to tell a pattern from one odd peer, and few enough to be replaced soon when all is lost.
 const NODES_REMEMBERED: usize = 16;
@@ -26,6 +28,10 @@ pub enum CloseReason {
     OtherNetwork,
     /// It does not offer snap/1.
     NoSnap,
+    /// It left a connection on which eth was not spoken.
+    NoEth(MissingEth),
+    /// Its eth Status has other fields than Ethereum's, as on BNB Smart Chain.
+    OtherEthStatus,
     /// It was caught lying, or broke the protocol.
     Lied,
     /// We closed the connection for another cause, such as to try a better peer.
@@ -43,6 +49,15 @@ impl fmt::Display for CloseReason {
             Self::Left(reason) => write!(f, "disconnected with the reason \"{reason}\""),
             Self::OtherNetwork => f.write_str("named another network"),
             Self::NoSnap => f.write_str("did not offer snap/1"),
+            Self::NoEth(MissingEth::NotOffered) => f.write_str(
+                "wanted an eth handshake, which needs an [eth] table in the network file, or a root \
+                 source that gives eth_config and block 0",
+            ),
+            Self::NoEth(MissingEth::OtherVersions) => {
+                let [oldest, .., newest] = eth::VERSIONS;
+                write!(f, "offered none of eth/{oldest} to eth/{newest}")
+            }
+            Self::OtherEthStatus => f.write_str("sent another eth handshake than Ethereum's"),
             Self::Lied => f.write_str("sent something invalid"),
             Self::Dropped => f.write_str("got dropped by us"),
         }

@@ -4,13 +4,13 @@
 //! `SSL_CERT_FILE` names.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, Error as _};
 use serde_json::{Value, json};
 use ureq::Agent;
-use ureq::http::{HeaderMap, Uri, header};
+use ureq::http::{HeaderMap, StatusCode, Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
 /// A header takes milliseconds to look up, so an endpoint that needs this long is down.
@@ -18,6 +18,10 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node passes on answers of up to 17 MiB, and the endpoint may write them with more spaces.
 const MAX_REPLY_BYTES: u64 = 20 << 20;
+
+/// How long an endpoint is left alone after HTTP 429, whatever it asks for. A daily quota may be raised at any time.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// Why a call has no result. Each message continues a sentence whose subject is the endpoint.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +53,8 @@ pub struct RpcClient {
     agent: Agent,
     url: Uri,
     clock_lead: Arc<Mutex<Duration>>,
+    /// Until when the endpoint wants no more calls.
+    paused_until: Arc<Mutex<Option<Instant>>>,
 }
 
 impl RpcClient {
@@ -69,8 +75,14 @@ impl RpcClient {
             // A redirect must not take a call from HTTPS to plain HTTP.
             .https_only(url.scheme_str() == Some("https"))
             .timeout_global(Some(timeout))
+            .http_status_as_error(false)
             .proxy(None);
-        Self { agent: config.build().into(), url, clock_lead: Arc::default() }
+        Self {
+            agent: config.build().into(),
+            url,
+            clock_lead: Arc::default(),
+            paused_until: Arc::default(),
+        }
     }
 
     pub(crate) fn host(&self) -> &str {
@@ -89,17 +101,10 @@ impl RpcClient {
         params: Value,
     ) -> Result<T, CallError> {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let sent = SystemTime::now();
-        let response = self.agent.post(&self.url).send_json(call);
-        if let Ok(response) = &response {
-            *self.clock_lead.lock() = clock_lead(sent, response.headers()).unwrap_or_default();
-        }
-        let body = response
-            .and_then(|mut it| it.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec())
-            .map_err(|error| match error {
-                ureq::Error::BodyExceedsLimit(_) => CallError::TooLarge(method),
-                error => CallError::Unreachable(error),
-            })?;
+        let body = self.post(&call).map_err(|error| match error {
+            ureq::Error::BodyExceedsLimit(_) => CallError::TooLarge(method),
+            error => CallError::Unreachable(error),
+        })?;
         let malformed = |why| CallError::Malformed(method, why);
         let mut reply: Value = serde_json::from_slice(&body).map_err(malformed)?;
         let error = &reply["error"];
@@ -112,6 +117,34 @@ impl RpcClient {
             return Err(malformed(serde_json::Error::missing_field("result")));
         };
         T::deserialize(result.take()).map_err(malformed)
+    }
+
+    /// The body of the reply to `call`. While the endpoint wants no more calls, its refusal is repeated instead.
+    fn post(&self, call: &Value) -> Result<Vec<u8>, ureq::Error> {
+        if Some(Instant::now()) < *self.paused_until.lock() {
+            return Err(ureq::Error::StatusCode(StatusCode::TOO_MANY_REQUESTS.into()));
+        }
+        let sent = SystemTime::now();
+        let mut response = self.agent.post(&self.url).send_json(call)?;
+        let status = response.status();
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            let pause = retry_after(response.headers()).unwrap_or_default();
+            *self.paused_until.lock() = Some(Instant::now() + pause.clamp(MIN_PAUSE, MAX_PAUSE));
+        }
+        if status.is_client_error() || status.is_server_error() {
+            return Err(ureq::Error::StatusCode(status.into()));
+        }
+        *self.clock_lead.lock() = clock_lead(sent, response.headers()).unwrap_or_default();
+        response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()
+    }
+}
+
+/// The pause that a `reply` asks for, in seconds or by a date.
+fn retry_after(reply: &HeaderMap) -> Option<Duration> {
+    let value = reply.get(header::RETRY_AFTER)?.to_str().ok()?;
+    match value.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => httpdate::parse_http_date(value).ok()?.duration_since(SystemTime::now()).ok(),
     }
 }
 

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -64,7 +65,7 @@ func compare() error {
 	if err := network.Write(config.Network); err != nil {
 		return err
 	}
-	fmt.Println("| build | list, kB | received once heard of, kB | ratio | with gossip, kB | ratio | median, ms | slowest, ms |\n|---|--:|--:|--:|--:|--:|--:|--:|")
+	fmt.Println("| build | join, s | healed in it, kB | list, kB | received once heard of, kB | ratio | with gossip, kB | ratio | median, ms | slowest, ms |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|")
 	for range *rounds {
 		for _, larkspur.Binary = range strings.Split(*builds, ",") {
 			if err := run(chain, config); err != nil {
@@ -98,14 +99,33 @@ func run(chain *geth.Chain, config larkspur.Config) error {
 		return err
 	}
 	defer node.Stop()
-	if _, err := node.Await(ctx, larkspur.SyncedAt(chain.Head().Root)); err != nil {
+	started, tick := time.Now(), time.Tick(*interval)
+	var failure error
+	_, err = node.Await(ctx, func(status larkspur.Status) bool {
+		select {
+		case <-tick:
+			_, failure = chain.MineBusy(*payments, *writes)
+		default:
+		}
+		return failure != nil || status.State == "synced"
+	})
+	if err := errors.Join(failure, err); err != nil {
 		return err
 	}
+	status, err := node.Await(ctx, larkspur.SyncedAt(chain.Head().Root))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("| %s | %.1f | %d ", larkspur.Binary, time.Since(started).Seconds(), status.HealBytes/1000)
+	return follow(ctx, node, source, tick)
+}
 
+// follow makes blocks for a node that is at the head, and prints the rest of its row.
+func follow(ctx context.Context, node *larkspur.Node, source *source, tick <-chan time.Time) error {
+	chain, link := source.chain, source.link
 	var times []int64
 	var listBytes, fetchedBytes int64
 	joined := link.received.Load()
-	tick := time.Tick(*interval)
 	for range *blocks {
 		<-tick
 		head, err := chain.MineBusy(*payments, *writes)
@@ -127,8 +147,8 @@ func run(chain *geth.Chain, config larkspur.Config) error {
 	kB := func(bytes int64) float64 { return float64(bytes) / float64(*blocks) / 1e3 }
 	// geth gossips a block's transactions before it makes the block.
 	list, fetched, all := kB(listBytes), kB(fetchedBytes), kB(link.received.Load()-joined)
-	fmt.Printf("| %s | %.1f | %.1f | %.2f | %.1f | %.2f | %d | %d |\n",
-		larkspur.Binary, list, fetched, fetched/list, all, all/list, times[len(times)/2], slices.Max(times))
+	fmt.Printf("| %.1f | %.1f | %.2f | %.1f | %.2f | %d | %d |\n",
+		list, fetched, fetched/list, all, all/list, times[len(times)/2], slices.Max(times))
 	return nil
 }
 

@@ -81,6 +81,7 @@ type Status struct {
 	State, Reason, Enode, ENR string
 
 	Number    *uint64
+	Pivots    uint64
 	Root      *common.Hash
 	HealBytes uint64 `json:"heal_bytes"`
 	Peers     []struct {

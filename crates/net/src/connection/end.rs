@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::close_reasons::CloseReason;
-use crate::rlpx::{Breach, DisconnectReason};
+use crate::rlpx::{Breach, DisconnectReason, Layout};
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ConnectionError {
@@ -19,6 +19,8 @@ pub(super) enum ConnectionError {
     OtherNetwork,
     #[error("the peer does not offer snap/1")]
     NoSnap,
+    #[error("the peer's eth Status is not Ethereum's")]
+    OtherEthStatus,
     #[error("the peer timed out")]
     Timeout,
     #[error("messages took too much memory, and the peer's address held the most")]
@@ -31,13 +33,21 @@ pub(super) enum ConnectionError {
 
 impl ConnectionError {
     /// What an operator is told of an established connection.
-    pub(super) fn close_reason(&self) -> CloseReason {
+    pub(super) fn close_reason_under(&self, layout: &Layout) -> CloseReason {
+        match (self, layout.missing_eth()) {
+            (Self::Socket(_) | Self::Left(_), Some(why)) => CloseReason::NoEth(why),
+            _ => self.close_reason(),
+        }
+    }
+
+    fn close_reason(&self) -> CloseReason {
         match self {
             Self::Socket(_) => CloseReason::HungUp,
             Self::Breach(_) => CloseReason::Lied,
             Self::Left(reason) => CloseReason::Left(*reason),
             Self::OtherNetwork => CloseReason::OtherNetwork,
             Self::NoSnap => CloseReason::NoSnap,
+            Self::OtherEthStatus => CloseReason::OtherEthStatus,
             Self::Timeout => CloseReason::TimedOut,
             Self::Refused(_) | Self::Evicted | Self::Overdrawn | Self::Closed => {
                 CloseReason::Dropped
@@ -62,7 +72,9 @@ impl ConnectionError {
         match self {
             Self::Breach(_) => DisconnectReason::PROTOCOL_BREACH,
             Self::Refused(reason) => *reason,
-            Self::OtherNetwork | Self::NoSnap | Self::Overdrawn => DisconnectReason::USELESS_PEER,
+            Self::OtherNetwork | Self::NoSnap | Self::OtherEthStatus | Self::Overdrawn => {
+                DisconnectReason::USELESS_PEER
+            }
             Self::Timeout => DisconnectReason::TIMEOUT,
             Self::Evicted => DisconnectReason::TOO_MANY_PEERS,
             Self::Socket(_) | Self::Left(_) | Self::Closed => DisconnectReason::REQUESTED,

@@ -216,13 +216,17 @@ impl<'a> Handshake<'a> {
     }
 
     /// The fork id is not compared: we execute no blocks, and only trust signed roots.
-    fn is_our_network(&self, status: &Raw) -> Result<bool, Breach> {
+    fn is_our_network(&self, status: &Raw) -> Result<bool, ConnectionError> {
         Ok(match self.eth {
             Some(ours) if status.protocol == Protocol::Eth => {
-                let theirs = eth::Status::decode(status)?;
+                let theirs =
+                    eth::Status::decode(status).map_err(|_| ConnectionError::OtherEthStatus)?;
                 (theirs.network, theirs.genesis) == (ours.network, ours.genesis)
             }
-            _ => Gossip::decode(status)? == Gossip::Status { network: self.hub.config.network },
+            _ => {
+                Gossip::decode(status).map_err(Breach::from)?
+                    == Gossip::Status { network: self.hub.config.network }
+            }
         })
     }
 }

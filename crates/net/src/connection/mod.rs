@@ -88,9 +88,10 @@ async fn run(hub: Arc<Hub>, established: Established) {
     if has_lied || matches!(end, ConnectionError::Overdrawn) {
         handle.budget.charge_offence();
     }
-    hub.close_reasons
-        .lock()
-        .record(handle.info.node, if has_lied { CloseReason::Lied } else { end.close_reason() });
+    hub.close_reasons.lock().record(
+        handle.info.node,
+        if has_lied { CloseReason::Lied } else { end.close_reason_under(&handle.layout) },
+    );
     drop(admission);
     hub.emit(Event::Disconnected { peer });
 

@@ -21,4 +21,4 @@ pub use breach::Breach;
 pub use frame::{Opener, Sealer};
 pub use handshake::{Accepted, Initiator, PREFIX_BYTES, accept, packet, packet_bytes};
 pub use message::{DISCONNECT, Frame, Framing, HELLO, PING, PONG, RECORDS};
-pub use p2p::{Capability, DisconnectReason, Hello, Layout};
+pub use p2p::{Capability, DisconnectReason, Hello, Layout, MissingEth};

@@ -144,6 +144,16 @@ impl fmt::Display for DisconnectReason {
 pub struct Layout {
     shared: Vec<Shared>,
     framing: Framing,
+    missing_eth: Option<MissingEth>,
+}
+
+/// Why eth is not spoken with an Ethereum client, which will then drop us.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissingEth {
+    /// We did not offer it, since we have no Status to send.
+    NotOffered,
+    /// It has none of our versions.
+    OtherVersions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -174,7 +184,17 @@ impl Layout {
         } else {
             Framing::Plain
         };
-        Self { shared, framing }
+        let offers_eth =
+            |hello: &Hello| hello.capabilities.iter().any(|it| it.name == Protocol::Eth.name());
+        let is_missing =
+            offers_eth(theirs) && shared.iter().all(|it| it.protocol == Protocol::Snap);
+        let why = if offers_eth(ours) { MissingEth::OtherVersions } else { MissingEth::NotOffered };
+        Self { shared, framing, missing_eth: is_missing.then_some(why) }
+    }
+
+    /// Why only snap is spoken with a peer that offers eth, if that is so.
+    pub fn missing_eth(&self) -> Option<MissingEth> {
+        self.missing_eth
     }
 
     /// The name and version of each protocol that is spoken, such as `snap/1`.
@@ -287,5 +307,18 @@ mod tests {
         let frame = |id| Frame { id, payload: Default::default() };
         assert_eq!(with(&[("snap", 1)]).raw(frame(0x17)).unwrap().unwrap().code, 7);
         assert_eq!(with(&[("snap", 1)]).raw(frame(0x18)), Err(Breach::Unexpected));
+    }
+
+    #[test]
+    fn eth_is_missing_if_only_the_peer_offers_it_or_no_version_is_shared() {
+        let offering = |protocols: &[Protocol]| Hello::new(random_key().public_key(), protocols);
+        let (only_snap, both) =
+            (offering(&[Protocol::Snap]), offering(&[Protocol::Snap, Protocol::Eth]));
+        let mut old = only_snap.clone();
+        old.capabilities.push(Capability { name: "eth".into(), version: 68 });
+        let missing = |ours, theirs| Layout::agree(ours, theirs).missing_eth();
+        assert_eq!(missing(&both, &old), Some(MissingEth::OtherVersions));
+        assert_eq!(missing(&only_snap, &both), Some(MissingEth::NotOffered));
+        assert_eq!([missing(&both, &both), missing(&both, &only_snap)], [None; 2]);
     }
 }

@@ -81,12 +81,21 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     Config {
         checkpoint_bytes: settings.checkpoint_bytes.min(share(settings, BACKLOG_DIVISOR)) as usize,
         block_cache_bytes: share(settings, BLOCKS_DIVISOR) as usize,
-        fresh_intervals: settings.fresh_intervals,
+        fresh_intervals: fresh_intervals(network, settings),
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
         roll_forward: settings.roll_forward,
         ..Config::new(network.clone())
     }
+}
+
+/// A root source's timestamps are whole seconds, so its newest block may seem a second old. On a chain with
+/// many blocks a second, its roots are therefore fresh for two seconds.
+fn fresh_intervals(network: &Network, settings: &Settings) -> u32 {
+    if settings.root_source.is_none() || network.root_interval.as_secs() > 0 {
+        return settings.fresh_intervals;
+    }
+    settings.fresh_intervals.max((2.0 / network.root_interval.as_secs_f64()).ceil() as u32)
 }
 
 pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> larkspur_net::Config {

@@ -72,7 +72,10 @@ pub(super) fn keep_current(
 
 fn ask_chain(source: &SourceClient) -> Result<EthChain, SourceError> {
     let forks: Forks = source.call_unchecked("eth_config", json!([]))?;
-    let genesis: Genesis = source.call("eth_getBlockByNumber", json!(["0x0", false]))?;
+    // A client that has pruned its old blocks still has their headers.
+    let genesis: Genesis = source
+        .call("eth_getBlockByNumber", json!(["0x0", false]))
+        .or_else(|_| source.call("eth_getHeaderByNumber", json!(["0x0"])))?;
     Ok(EthChain {
         network_id: None,
         genesis: genesis.hash,

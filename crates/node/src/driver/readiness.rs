@@ -101,9 +101,16 @@ fn without_peers(
 ) -> Reason {
     match (close_reasons.first().map(|(close_reason, _)| *close_reason), rejected_header) {
         (Some(CloseReason::Lied), Some(why)) => Reason::HeadersRejected(why),
-        (Some(CloseReason::Lied | CloseReason::OtherNetwork | CloseReason::NoSnap), _) => {
-            Reason::UnsuitablePeers(close_reasons)
-        }
+        (
+            Some(
+                CloseReason::Lied
+                | CloseReason::OtherNetwork
+                | CloseReason::NoSnap
+                | CloseReason::NoEth(_)
+                | CloseReason::OtherEthStatus,
+            ),
+            _,
+        ) => Reason::UnsuitablePeers(close_reasons),
         (Some(CloseReason::Left(_) | CloseReason::HungUp | CloseReason::HungUpInHandshake), _) => {
             Reason::DroppedByPeers(close_reasons)
         }

@@ -33,6 +33,10 @@ use crate::source_client::{SourceClient, SourceError};
 /// A new root is then noticed within a tenth of the time that it has until the next.
 const POLLS_PER_INTERVAL: u32 = 10;
 
+/// A load balancer's late backend names an ancestor of the head. So many such answers in a row are passed
+/// over, which is under a root interval. After that the chain may really have gone back, and reads stop.
+const LATE_POLLS: u32 = 8;
+
 /// Keeps a very short root interval from flooding the endpoint.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -53,6 +57,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
         window: network.retained_roots as usize,
         interval,
         is_on_other_chain: false,
+        late_polls: 0,
     };
     let watch = move || {
         while !shared.is_stopping() {
@@ -89,6 +94,8 @@ struct Watcher {
     /// The time between polls.
     interval: Duration,
     is_on_other_chain: bool,
+    /// How many answers in a row have named an ancestor of the head.
+    late_polls: u32,
 }
 
 impl Watcher {
@@ -101,6 +108,11 @@ impl Watcher {
         }
         let head = header(&self.source, "eth_getBlockByNumber", json!("latest"))?;
         let last = self.told.back().map(TrustedHeader::hash);
+        let is_late = last != Some(head.hash()) && self.is_told(head.hash());
+        self.late_polls = if is_late { self.late_polls.saturating_add(1) } else { 0 };
+        if is_late && self.late_polls <= LATE_POLLS {
+            return Ok(false);
+        }
         let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
         let awaited = if is_next { None } else { Some(head.hash()) };
         let awaited_before = std::mem::replace(&mut *self.shared.awaited_head.lock(), awaited);
@@ -127,6 +139,10 @@ impl Watcher {
         Ok(true)
     }
 
+    fn is_told(&self, hash: B256) -> bool {
+        self.told.iter().any(|header| header.hash() == hash)
+    }
+
     /// Fails if `head` is below the last one, and nothing shows that it is on another branch.
     fn ensure_is_not_behind(&self, head: &TrustedHeader) -> Result<(), SourceError> {
         if let Some(last) = self.told.back()
@@ -150,11 +166,10 @@ impl Watcher {
             None => head.number,
         };
         let first_new = self.told.back().map_or(0, |newest| newest.number.saturating_add(1));
-        let is_told = |hash| self.told.iter().any(|header| header.hash() == hash);
         let (mut branch, mut fetched) = (vec![head], Vec::<TrustedHeader>::new());
         while let Some(child) = branch.last()
             && child.number > lowest
-            && !is_told(child.parent)
+            && !self.is_told(child.parent)
         {
             if parent_among(&fetched, child).is_none() {
                 fetched = self.fetch_before(child, lowest.max(first_new));

@@ -145,6 +145,18 @@ fn a_source_that_lags_costs_neither_the_head_nor_reads_of_a_root_that_it_has() {
 }
 
 #[test]
+fn roots_of_a_source_stay_fresh_for_longer_than_its_timestamps_are_rounded() {
+    let (place, source) = (Place::new(), Source::start());
+    place.write("network.toml", &NETWORK.replace("'1s'", "'100ms'"));
+    for (flags, seconds) in [(format!(" --root-source {}", source.url), 2.0), (String::new(), 0.8)]
+    {
+        let node = place.start(&format!("{RUN}{flags}"));
+        assert_eq!(node.wait_until("its status", |_| true)["root_max_age_seconds"], seconds);
+        node.stop();
+    }
+}
+
+#[test]
 fn a_head_from_the_future_does_not_make_all_lower_ones_seem_to_lag() {
     let it = Sourced::start();
     let mut stray = block((0xf9, 0xf8, it.root));

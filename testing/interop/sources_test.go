@@ -1,0 +1,93 @@
+package interop
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larkspur/interop/geth"
+	"larkspur/interop/larkspur"
+)
+
+// sourceWith is the URL of a root source that passes each call on to geth as edit leaves it. If that
+// returns nothing, it has answered itself.
+func (t test) sourceWith(chain *geth.Chain, edit func(call string, w http.ResponseWriter) string) string {
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		call := edit(string(bytes.Join(bytes.Fields(body), nil)), w)
+		if call == "" {
+			return
+		}
+		if answer, err := http.Post(chain.URL(), "application/json", strings.NewReader(call)); err == nil {
+			defer answer.Body.Close()
+			io.Copy(w, answer.Body)
+		}
+	}))
+	t.Cleanup(source.Close)
+	return source.URL
+}
+
+// sourceWithout refuses the calls that have all of these words.
+func (t test) sourceWithout(chain *geth.Chain, words ...string) string {
+	return t.sourceWith(chain, func(call string, w http.ResponseWriter) string {
+		for _, word := range words {
+			if !strings.Contains(call, word) {
+				return call
+			}
+		}
+		io.WriteString(w, `{"id":1,"error":{"code":4444,"message":"pruned history unavailable"}}`)
+		return ""
+	})
+}
+
+func TestWeJoinThroughASourceThatHasPrunedBlockZeroAndNameOneThatCannotGiveTheHandshake(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	pruned := t.sourceWithout(chain, "eth_getBlockByNumber", `"0x0"`)
+	t.await(t.startNode(t.followerOf(chain, pruned)), larkspur.SyncedAt(head.Root))
+	t.await(t.startNode(t.followerOf(chain, t.sourceWithout(chain, "eth_config"))), reasonHas("[eth] table"))
+}
+
+func TestALateBackendOfABalancedSourceCostsNoRead(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	first := t.mine(chain, 1)
+	var polls atomic.Int64
+	source := t.sourceWith(chain, func(call string, _ http.ResponseWriter) string {
+		if strings.Contains(call, "latest") && polls.Add(1)%3 == 0 {
+			return strings.Replace(call, "latest", "0x1", 1)
+		}
+		return call
+	})
+	node := t.startNode(t.followerOf(chain, source))
+	t.await(node, larkspur.SyncedAt(first.Root))
+	t.await(node, larkspur.SyncedAt(t.mine(chain, 1).Root))
+	for last := polls.Load() + 12; polls.Load() < last; time.Sleep(time.Millisecond) {
+		t.check(node.RPC.CallContext(t.ctx, nil, "eth_getBalance", chain.Sender(), "0x2"))
+	}
+}
+
+func TestASourceThatAsksForAPauseGetsIt(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	var refusedAt atomic.Pointer[time.Time]
+	source := t.sourceWith(chain, func(call string, w http.ResponseWriter) string {
+		if now := time.Now(); refusedAt.CompareAndSwap(nil, &now) {
+			w.Header().Set("Retry-After", "2")
+			w.WriteHeader(http.StatusTooManyRequests)
+			return ""
+		}
+		if pause := time.Since(*refusedAt.Load()); pause < 2*time.Second {
+			t.Error("the source was called after", pause)
+		}
+		return call
+	})
+	t.await(t.startNode(t.followerOf(chain, source)), larkspur.SyncedAt(head.Root))
+}
