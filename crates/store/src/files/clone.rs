@@ -28,12 +28,17 @@ impl Log {
         MarkFile::create(&clone, Name::Mark, mark, &note)?;
         clone.sync()?;
 
-        let snapshot = self.folder().open(Name::Snapshot)?.map(|file| (Name::Snapshot, file));
+        let mut snapshots = Vec::new();
+        for name in [Name::Snapshot, Name::BaseSnapshot] {
+            if let Some(file) = self.folder().open(name)? {
+                snapshots.push((name, file));
+            }
+        }
         let files = self.files();
         let older =
             files.range(..end.file).map(|(number, file)| (Name::Log(*number), file.clone()));
-        for (name, file) in older.chain(snapshot) {
-            if !self.folder().link(name, &clone) {
+        for (name, file) in older.chain(snapshots) {
+            if !self.folder().link(name, &clone, name) {
                 self.folder().copy(&file, file.size()?, &*clone.create(name)?)?;
             }
         }

@@ -2,8 +2,12 @@
 //!
 //! A crash at any step leaves some of those writes, in their order, and all that came before them.
 
-use super::folder::Name;
+use std::sync::Arc;
+
+use super::folder::{Folder, Name};
 use super::log::Log;
+use super::record::Position;
+use super::system::File;
 use crate::{Error, Result};
 
 impl Log {
@@ -44,15 +48,21 @@ impl Log {
         let Some(last) = self.files().remove(&end.file).filter(|_| is_in_last_file) else {
             return Ok(());
         };
-        // A backup may share the file, so it is replaced and not shortened.
-        let draft = folder.create(Name::LogDraft)?;
-        if let Err(error) = folder.copy(&last, end.offset.into(), &*draft) {
-            folder.remove(Name::LogDraft)?;
+        self.replace_file(end.file, folder.shorten(&last, end)?);
+        Ok(())
+    }
+}
+
+impl Folder {
+    /// Has the log's `file` end at `end`. A backup may share it, so it is replaced by a copy, which is returned.
+    pub(super) fn shorten(&self, file: &Arc<dyn File>, end: Position) -> Result<Arc<dyn File>> {
+        let draft = self.create(Name::LogDraft)?;
+        if let Err(error) = self.copy(file, end.offset.into(), &*draft) {
+            self.remove(Name::LogDraft)?;
             return Err(error);
         }
-        folder.rename(Name::LogDraft, Name::Log(end.file))?;
-        folder.sync()?;
-        self.replace_file(end.file, draft);
-        Ok(())
+        self.rename(Name::LogDraft, Name::Log(end.file))?;
+        self.sync()?;
+        Ok(draft)
     }
 }

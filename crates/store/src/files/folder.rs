@@ -26,6 +26,10 @@ pub(crate) enum Name {
     Mark,
     /// The mark of a new opening, until it is durable.
     MarkDraft,
+    /// The snapshot of a [pinned](super::pin) base.
+    BaseSnapshot,
+    /// Its mark, while the store goes back to it.
+    BaseMark,
     /// Room that is kept for cleaning a full disk.
     Reserve,
     /// A part of the block log. Numbers start at one.
@@ -52,6 +56,8 @@ impl Name {
             "index.draft" => Self::SnapshotDraft,
             "mark" => Self::Mark,
             "mark.draft" => Self::MarkDraft,
+            "base.index" => Self::BaseSnapshot,
+            "base.mark" => Self::BaseMark,
             "reserve" => Self::Reserve,
             "blocks" => Self::Blocks,
             "blocks.draft" => Self::BlocksDraft,
@@ -75,8 +81,8 @@ fn log_number(name: &str) -> Option<u32> {
 /// A folder on some file system.
 #[derive(Clone)]
 pub(crate) struct Folder {
-    fs: Arc<dyn FileSystem>,
-    dir: PathBuf,
+    pub(super) fs: Arc<dyn FileSystem>,
+    pub(super) dir: PathBuf,
     pub(super) is_read_only: bool,
     pub(super) failed_reads: Arc<FailedReads>,
 }
@@ -107,6 +113,8 @@ impl Folder {
             Name::SnapshotDraft => self.dir.join("index.draft"),
             Name::Mark => self.dir.join("mark"),
             Name::MarkDraft => self.dir.join("mark.draft"),
+            Name::BaseSnapshot => self.dir.join("base.index"),
+            Name::BaseMark => self.dir.join("base.mark"),
             Name::Reserve => self.dir.join("reserve"),
             Name::BlockLog(number) => self.dir.join(format!("blocks.{number:08}")),
             Name::Blocks => self.dir.join("blocks"),
@@ -188,9 +196,9 @@ impl Folder {
         Ok(self.fs.rename(&self.path(from), &self.path(to))?)
     }
 
-    /// Gives a file the same name in `other`. False if the file system cannot link the two.
-    pub(crate) fn link(&self, name: Name, other: &Self) -> bool {
-        self.fs.link(&self.path(name), &other.path(name)).is_ok()
+    /// Gives a file the name `to` in `other`. False if the file system cannot link the two.
+    pub(crate) fn link(&self, name: Name, other: &Self, to: Name) -> bool {
+        self.fs.link(&self.path(name), &other.path(to)).is_ok()
     }
 
     /// Makes its names durable.

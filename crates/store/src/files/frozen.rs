@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
-use super::mark::MarkCopies;
+use super::mark::{MarkCopies, new_mark};
+use super::pin::BaseMark;
 use super::record::Position;
 use super::retry::read_either_way;
 use super::system::{File, FileSystem, Lock};
@@ -27,6 +28,9 @@ use crate::{Error, Result};
 /// A try takes well under a millisecond once the files are open, and fails only if the writer
 /// syncs meanwhile.
 const TRIES: usize = 10_000;
+
+/// The files of a pinned base. As long as the second is missing, no return to it has changed any file.
+const PIN: [Name; 2] = [Name::BaseSnapshot, Name::BaseMark];
 
 /// A file system on which one store's folder stays as it was at one moment.
 pub(crate) struct Frozen {
@@ -44,7 +48,7 @@ impl Frozen {
         let _lock = folder.lock(true)?;
         let logs = folder.log_numbers()?.into_iter().map(Name::Log);
         let mut files = capture_blocks(&folder)?;
-        for name in logs.chain([Name::Mark, Name::Snapshot]) {
+        for name in logs.chain([Name::Mark, Name::Snapshot]).chain(PIN) {
             if let Some(file) = folder.open(name)? {
                 files.insert(folder.path(name), file);
             }
@@ -72,21 +76,22 @@ impl Frozen {
             }
             logs = present;
             // It comes last: a newer snapshot needs fewer files, and an older one may need more.
-            let snapshot = folder.open(Name::Snapshot)?;
+            let mut files = BTreeMap::new();
+            for name in [Name::Snapshot].into_iter().chain(PIN) {
+                if let Some(file) = folder.open(name)? {
+                    files.insert(folder.path(name), file);
+                }
+            }
             if find_end(&folder)?.is_none_or(|(now, _)| now != end) {
                 continue;
             }
 
-            let mark: Arc<dyn File> = Arc::new(FileCopy(mark.encode()));
-            let mut files = BTreeMap::from([(folder.path(Name::Mark), mark)]);
+            files.insert(folder.path(Name::Mark), Arc::new(FileCopy(mark.encode())));
             for (number, mut file) in logs {
                 if number == end.file {
                     file = Arc::new(Prefix { file, bytes: end.offset.into() });
                 }
                 files.insert(folder.path(Name::Log(number)), file);
-            }
-            if let Some(snapshot) = snapshot {
-                files.insert(folder.path(Name::Snapshot), snapshot);
             }
             files.extend(blocks);
             return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
@@ -115,6 +120,36 @@ fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
         *file = Arc::new(FileCopy(bytes));
     }
     Ok(files)
+}
+
+impl Folder {
+    /// The same folder, for reading, as it would be after a return to the base at `mark`.
+    pub(crate) fn at_base(&self, mark: &BaseMark) -> Result<Self> {
+        let end = mark.header.position;
+        let mut files = BTreeMap::new();
+        for name in self.names()? {
+            let Some(file) = self.open(name)? else { continue };
+            let file = match name {
+                Name::Log(number) if number > end.file => continue,
+                Name::Log(number) if number == end.file => {
+                    Arc::new(Prefix { file, bytes: end.offset.into() })
+                }
+                Name::Reserve | Name::BaseMark => continue,
+                _ => file,
+            };
+            files.insert(self.path(name), file);
+        }
+        files.insert(self.path(Name::Mark), Arc::new(FileCopy(new_mark(mark.header, &mark.note))));
+        let snapshot = self.path(Name::Snapshot);
+        if let Some(pinned) = files.remove(&self.path(Name::BaseSnapshot)) {
+            files.remove(&snapshot);
+            if pinned.size()? > 0 {
+                files.insert(snapshot.clone(), pinned);
+            }
+        }
+        let frozen = Frozen { fs: self.fs.clone(), dir: self.dir.clone(), files, snapshot };
+        Ok(Self::new(Arc::new(frozen), &self.dir).read_only(true))
+    }
 }
 
 /// Where the log ends now, and what can be read of the mark. Nothing, if there is no log.

@@ -26,6 +26,11 @@ pub(super) fn mark_bytes(note: &Note) -> u64 {
     (NOTE_OFFSET + note.bytes()) as u64
 }
 
+/// The bytes of a mark at the position of `header`.
+pub(super) fn new_mark(header: Header, note: &Note) -> Vec<u8> {
+    [header.encode().repeat(COPIES), note.seal(header.salt)].concat()
+}
+
 /// A mark that is being written to.
 pub(super) struct MarkFile {
     file: Arc<dyn File>,
@@ -39,7 +44,7 @@ impl MarkFile {
     /// Makes one whose bytes are durable.
     pub(super) fn create(folder: &Folder, name: Name, header: Header, note: &Note) -> Result<Self> {
         let file = folder.create(name)?;
-        file.write_at(&[header.encode().repeat(COPIES), note.seal(header.salt)].concat(), 0)?;
+        file.write_at(&new_mark(header, note), 0)?;
         file.sync()?;
         Ok(Self { file, next: 0, note: note.clone() })
     }

@@ -7,7 +7,7 @@
 //! A pass goes file by file, so that what it replaces can soon be cleaned.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
@@ -21,6 +21,9 @@ use crate::{Error, Result};
 /// A page is written again if its delta and its deleted leaves are a 32nd of it. That is the most
 /// that cleaning pays to free a byte.
 const WASTE_DIVISOR: u64 = 32;
+
+/// A file is cleaned for its pages' deltas if those are an eighth of it. Usual deltas seldom are.
+const DELTAS_DIVISOR: u64 = 8;
 
 /// One pass over the store.
 #[derive(Debug)]
@@ -43,6 +46,7 @@ impl Repacking {
         let meta = writer.meta();
         meta.position.base().is_some_and(|base| base.root == meta.root)
             && !meta.position.is_provisional()
+            && meta.position.pinned_end().is_none()
             && meta.orphans.is_empty()
             && meta.unlisted.is_empty()
             && writer.debts().is_empty()
@@ -119,6 +123,24 @@ pub(crate) fn join_branches(writer: &mut Writer, branches: &mut &[(Tree, Path)])
         }
     }
     rewrite(writer, &due)
+}
+
+/// The file before `tail` whose pages have the most in deltas, if moving them is worth it and fits in
+/// `free_bytes`. Cleaning it merges those deltas, which is all the repacking that an incomplete store can have.
+pub(super) fn file_with_most_deltas(writer: &Writer, tail: u32, free_bytes: u64) -> Option<u32> {
+    let mut delta_bytes = BTreeMap::<u32, u64>::new();
+    Walk::all().advance(&writer.shared().index.read(), |page| {
+        if let Some(delta) = page.stored.delta() {
+            *delta_bytes.entry(page.stored.base().start.file).or_default() += delta.bytes();
+        }
+        true
+    });
+    let worth_it = writer.space().files().filter_map(|(number, file)| {
+        let bytes = *delta_bytes.get(&number)?;
+        let can_move = number < tail && !file.is_shared && file.live_bytes + bytes <= free_bytes;
+        (can_move && bytes > file.bytes / DELTAS_DIVISOR).then_some((bytes, number))
+    });
+    worth_it.max().map(|(_, number)| number)
 }
 
 /// Whether a page may have to be merged, or to go back inline.

@@ -9,6 +9,7 @@ const COMPLETE: u8 = 0;
 const MOVING: u8 = 1;
 const RETURNING: u8 = 2;
 const PARTIAL: u8 = 3;
+const PINNED: u8 = 4;
 
 #[derive(RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
@@ -17,6 +18,7 @@ struct Fields {
     has_lost_records: bool,
     progress: Progress,
     base: Option<TrustedHeader>,
+    pinned_end: Option<u64>,
 }
 
 impl Fields {
@@ -27,10 +29,12 @@ impl Fields {
                 Position::Moving(..) => MOVING,
                 Position::Returning(_) => RETURNING,
                 Position::Partial { .. } => PARTIAL,
+                Position::Pinned(..) => PINNED,
             },
             has_lost_records: position.has_lost_records(),
             progress: position.progress(),
             base: position.base().cloned(),
+            pinned_end: position.pinned_end().map(|end| end.to_word()),
         }
     }
 }
@@ -50,12 +54,13 @@ impl Decodable for Position {
         if input.first().is_some_and(|byte| *byte < EMPTY_LIST_CODE) {
             return format_10::decode(input);
         }
-        let Fields { kind, has_lost_records, progress, base } = Fields::decode(input)?;
-        match (kind, base) {
-            (COMPLETE, Some(base)) => Ok(Self::Complete(base)),
-            (MOVING, Some(base)) => Ok(Self::Moving(base, progress)),
-            (RETURNING, Some(base)) => Ok(Self::Returning(base)),
-            (PARTIAL, base) => Ok(Self::Partial { base, progress, has_lost_records }),
+        let Fields { kind, has_lost_records, progress, base, pinned_end } = Fields::decode(input)?;
+        match (kind, base, pinned_end) {
+            (COMPLETE, Some(base), None) => Ok(Self::Complete(base)),
+            (MOVING, Some(base), None) => Ok(Self::Moving(base, progress)),
+            (RETURNING, Some(base), None) => Ok(Self::Returning(base)),
+            (PINNED, Some(base), Some(end)) => Ok(Self::Pinned(base, progress, end)),
+            (PARTIAL, base, None) => Ok(Self::Partial { base, progress, has_lost_records }),
             _ => Err(Error::Custom("no such position")),
         }
     }

@@ -6,6 +6,7 @@
 //!            └─ take back ─▶ Returning ─ the next opening ─▶ Complete
 //! ```
 //!
+//! A `Moving` store that runs short of room becomes `Pinned`, and goes on from there in the same ways.
 //! A declaration makes any of them `Complete`, and is all that moves the base. Damage makes any of them `Partial`.
 
 mod encoding;
@@ -13,6 +14,8 @@ pub(crate) mod format_10;
 
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::{Header, TrustedHeader};
+
+use crate::files;
 
 /// Where a store stands. Its *base* is the last header that it was declared complete at.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +26,9 @@ pub enum Position {
     Moving(TrustedHeader, Progress),
     /// The same, but the next opening takes those writes back.
     Returning(TrustedHeader),
+    /// It is on its way to a later root by final writes, which can be cleaned. The files of this base are not,
+    /// up to this place in the log.
+    Pinned(TrustedHeader, Progress, u64),
     /// It has no complete root on the disk.
     Partial {
         /// There is none during a join.
@@ -69,6 +75,8 @@ pub(crate) enum Step {
     Declare(TrustedHeader),
     /// A write that is not known to leave it complete.
     Write { keeps_base: bool, progress: Progress },
+    /// The base is [pinned](crate::files::BaseMark) at this place in the log, and the writes since become final.
+    Pin(files::Position),
     /// The writes since the base, and any that follow, are not to outlast this opening.
     TakeBack,
     /// Those writes become final, so that what they have replaced can be cleaned.
@@ -102,11 +110,21 @@ impl Position {
                 Self::Complete(base) | Self::Moving(base, _),
                 Step::Write { keeps_base: true, progress },
             ) => Self::Moving(base.clone(), self.progress().then(progress)),
-            (Self::Complete(base) | Self::Moving(base, _), Step::TakeBack)
+            (Self::Complete(base) | Self::Moving(base, _), Step::Pin(end)) => {
+                Self::Pinned(base.clone(), self.progress(), end.to_word())
+            }
+            (Self::Pinned(base, _, end), Step::Write { keeps_base: true, progress }) => {
+                Self::Pinned(base.clone(), self.progress().then(progress), *end)
+            }
+            (
+                Self::Complete(base) | Self::Moving(base, _) | Self::Pinned(base, ..),
+                Step::TakeBack,
+            )
             | (Self::Returning(base), Step::TakeBack | Step::Write { keeps_base: true, .. }) => {
                 Self::Returning(base.clone())
             }
-            (Self::Returning(_), step @ (Step::Write { .. } | Step::GiveUpBase))
+            (_, step @ Step::Pin(_))
+            | (Self::Returning(_), step @ (Step::Write { .. } | Step::GiveUpBase))
             | (
                 Self::Partial { .. },
                 step @ (Step::Write { keeps_base: true, .. } | Step::TakeBack),
@@ -127,7 +145,10 @@ impl Position {
     /// The last header that was declared. It outlasts damage, and a heal that was never finished.
     pub fn base(&self) -> Option<&TrustedHeader> {
         match self {
-            Self::Complete(base) | Self::Moving(base, _) | Self::Returning(base) => Some(base),
+            Self::Complete(base)
+            | Self::Moving(base, _)
+            | Self::Returning(base)
+            | Self::Pinned(base, ..) => Some(base),
             Self::Partial { base, .. } => base.as_ref(),
         }
     }
@@ -150,7 +171,9 @@ impl Position {
     /// How far the writes since the base have gone, unless they are to be taken back.
     pub fn progress(&self) -> Progress {
         match self {
-            Self::Moving(_, progress) | Self::Partial { progress, .. } => progress.clone(),
+            Self::Moving(_, progress)
+            | Self::Pinned(_, progress, _)
+            | Self::Partial { progress, .. } => progress.clone(),
             Self::Complete(_) | Self::Returning(_) => Progress::default(),
         }
     }
@@ -158,6 +181,11 @@ impl Position {
     /// Whether nothing that the last writes have replaced may leave the disk, since the base needs it.
     pub(crate) fn is_provisional(&self) -> bool {
         matches!(self, Self::Moving(..) | Self::Returning(_))
+    }
+
+    /// Where the log ended at a base that is pinned.
+    pub(crate) fn pinned_end(&self) -> Option<files::Position> {
+        if let Self::Pinned(.., end) = self { Some(files::Position::from_word(*end)) } else { None }
     }
 
     pub(crate) fn is_returning(&self) -> bool {

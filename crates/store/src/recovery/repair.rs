@@ -81,7 +81,15 @@ pub(crate) fn repair(
     options: Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<Repair> {
+    folder.finish_return()?;
     let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
+    if let Some(mark) = replayed.pinned_base() {
+        folder.begin_return(&mark)?;
+        drop(replayed);
+        let mut of_base = self::repair(folder, options, go_on)?;
+        of_base.log_damage.extend(repair.log_damage);
+        return Ok(of_base);
+    }
     refuse_to_drop_much(&replayed)?;
     let has_other_codes = replayed.has_other_codes;
     let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
@@ -148,8 +156,12 @@ fn drop_damage(
     if replayed.snapshot.bytes == 0 {
         unless_damaged(drop_unnamed(&replayed, go_on))?;
     }
-    let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
+    let Replayed { shared, damage, torn, unreadable, meta, .. } = &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
+    // The heal is about to be taken back, as any is in a repair.
+    if meta.position.pinned_end().is_some() {
+        return Ok((replayed, repair));
+    }
     let mut lost = Vec::new();
     if torn.mark {
         repair.log_damage.push("its file `mark` cannot be read".into());

@@ -168,7 +168,7 @@ impl Store {
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
             let batch = portions.take(self.gaps(), owed);
-            let set = batch.write_set(roots).with_layout(self.layout);
+            let set = batch.write_set(roots).with_layout(self.layout());
             if portions.is_done() {
                 let mut written = self.write_in_pieces(&set, is_large, goal)?;
                 self.maintenance.set_writes_large_block(false);

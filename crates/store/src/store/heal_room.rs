@@ -1,11 +1,15 @@
 //! Room for a heal beside the last complete root, which outranks the size limit.
 //!
-//! The store cleans before the heal. If that is too little, the heal takes the room that the disk has. If the
+//! The store cleans before the heal. A large heal writes only deltas, and once room is short the base is pinned,
+//! so that the heal's own garbage can go. If that is too little, the heal takes the room that the disk has. If the
 //! disk is too small as well, the root is given up, unless it has blocks that this node has confirmed:
 //! there may be no other copy of those. The heal then waits, for room or for the operator.
 
 use super::Store;
+use crate::files;
 use crate::index::Version;
+use crate::position::Step;
+use crate::write::{Changes, Durability, Layout};
 use crate::{Error, Result, RoomNeeded};
 
 impl Store {
@@ -26,6 +30,49 @@ impl Store {
         }
         self.reader.drop_roots_before(Version::MAX);
         self.maintenance.reclaim(&mut self.writer)
+    }
+
+    /// A page that a heal writes again takes all of its room twice. A small heal can afford that, and a node that
+    /// follows by such heals needs its deltas to stay short.
+    pub(super) fn layout(&self) -> Layout {
+        if self.is_in_large_heal() { Layout::Sparing } else { self.layout }
+    }
+
+    /// Whether a heal has cost the held roots, and not the base.
+    fn is_in_large_heal(&self) -> bool {
+        self.is_healing_over_base() && !self.must_reopen() && self.reader.latest().is_none()
+    }
+
+    /// Where the log ended at the base of a heal.
+    pub(super) fn base_end(&self) -> files::Position {
+        self.position().pinned_end().unwrap_or(self.provisional.start)
+    }
+
+    /// Cleans a large heal's own garbage, if room is short for its next write of `bytes`. Returns whether
+    /// that has made the plan void.
+    pub(super) fn clean_beside_base(&mut self, bytes: u64) -> Result<bool> {
+        if !self.is_in_large_heal() || self.maintenance.can_wait_for(&self.writer, bytes) {
+            return Ok(false);
+        }
+        let (version, end) = (self.writer.version(), self.base_end());
+        if self.position().is_provisional() {
+            self.maintenance.pin_base(&mut self.writer, end)?;
+        } else if self.maintenance.has_disk_for(&self.writer, bytes) {
+            // The step after each write sees to the size limit.
+            return Ok(false);
+        }
+        self.maintenance.clean_for(&mut self.writer, bytes)?;
+        if bytes > self.maintenance.room_bytes(&self.writer) {
+            self.ensure_base_may_go(bytes)?;
+        }
+        Ok(self.writer.version() != version)
+    }
+
+    /// Lets all that the writes since the base have replaced be cleaned.
+    pub(super) fn give_up_base(&mut self) -> Result<()> {
+        self.reader.drop_held_roots();
+        let meta = self.writer.meta().clone().after(Step::GiveUpBase);
+        self.writer.apply(Changes::default(), meta, Durability::Now).map(drop)
     }
 
     /// Whether the base is to stay on the disk beside a write of `bytes`.

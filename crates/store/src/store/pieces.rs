@@ -10,7 +10,7 @@ use larkspur_chain::TrustedHeader;
 
 use super::{Store, Written};
 use crate::meta::Meta;
-use crate::position::{NextBlock, Progress, Step};
+use crate::position::{NextBlock, Progress};
 use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
 
@@ -109,10 +109,14 @@ impl Store {
         loop {
             let (changes, meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
+            if !is_large && self.clean_beside_base(bytes)? {
+                continue;
+            }
             if !self.fits(bytes) && !self.must_reopen() {
                 if self.position().is_provisional() {
                     self.ensure_base_may_go(bytes)?;
-                    self.make_final()?;
+                    self.give_up_base()?;
+                    self.maintain()?;
                     continue;
                 }
                 // Cleaning moves pages, and the plan is then void.
@@ -191,14 +195,6 @@ impl Store {
     pub(super) fn fits(&self, bytes: u64) -> bool {
         self.provisional().disk_bytes + bytes <= self.writer.options().usual_write_bytes()
             || bytes <= self.maintenance.room_bytes(&self.writer)
-    }
-
-    /// Makes the provisional writes final, so that what they have replaced can be cleaned.
-    pub(super) fn make_final(&mut self) -> Result<()> {
-        self.reader.drop_held_roots();
-        let meta = self.writer.meta().clone().after(Step::GiveUpBase);
-        self.writer.apply(Changes::default(), meta, Durability::Now)?;
-        self.maintain().map(drop)
     }
 
     /// Shows `visit` the plan of each piece of `set`, against the store as it is.

@@ -228,9 +228,8 @@ fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool 
     let page_bytes = page.stored.bytes() as usize + bytes;
     let base_bytes = page.stored.base().bytes();
     if planner.layout == Layout::Sparing {
-        // A new base would be less than three times as large as a delta that is refused here.
-        return delta_bytes <= base_bytes / 2
-            && page_bytes <= 2 * planner.options.largest_page_bytes();
+        // A new base would be less than twice as large as a delta that is refused here.
+        return delta_bytes <= base_bytes && page_bytes <= 2 * planner.options.largest_page_bytes();
     }
     // Cleaning folds a delta into its base, and does not split that.
     let most_bytes = 2 * planner.options.page_limit(page.path.depth());

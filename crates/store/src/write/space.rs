@@ -27,10 +27,15 @@ pub(crate) struct FileUse {
     pub live_bytes: u64,
     /// Whether a clone has it too, when that was last looked at.
     pub is_shared: bool,
+    /// Whether a pinned base needs it. All of it then stays, and none counts as garbage.
+    pub is_pinned: bool,
 }
 
 impl FileUse {
     pub(crate) fn garbage_bytes(&self) -> u64 {
+        if self.is_pinned {
+            return 0;
+        }
         // After a heal is resumed, a held page and its successor can share a base. It counts twice.
         self.bytes.saturating_sub(self.live_bytes)
     }
@@ -75,6 +80,13 @@ impl Space {
         space.small_codes = index.codes().values().filter(|it| is_small_code(**it)).count() as u64;
         space.look_for_clones(log)?;
         Ok(space)
+    }
+
+    /// Pins the files up to `end`, and no others.
+    pub(super) fn pin(&mut self, end: Option<Position>) {
+        for (number, file) in &mut self.files {
+            file.is_pinned = end.is_some_and(|end| *number <= end.file);
+        }
     }
 
     /// Finds out which files are shared now.

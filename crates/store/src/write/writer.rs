@@ -68,7 +68,8 @@ impl Writer {
         last_commit: u64,
         debts: Debts,
     ) -> Result<Self> {
-        let space = Space::measure(&shared.log, &shared.index.read())?;
+        let mut space = Space::measure(&shared.log, &shared.index.read())?;
+        space.pin(meta.position.pinned_end());
         shared.index.write().hide(&meta.orphans);
         let versions = VecDeque::from([Arc::new(shared.index.read().version())]);
         let end = shared.log.end();
@@ -231,7 +232,14 @@ impl Writer {
         self.last_commit = digest;
         self.space.grow_to(log.end());
         changes.branches.sort_by_key(|branch| branch.page);
+        let was_pinned = self.meta.position.pinned_end().is_some();
         self.adopt(&changes, start.after(spare_bytes), commit);
+        // If damage takes this commit, no repair may go back to a base that has been left, and cleaned since.
+        let position = &self.meta.position;
+        if was_pinned && position.pinned_end().is_none() && !position.is_returning() {
+            self.shared.log.sync()?;
+            self.shared.log.unpin_snapshot()?;
+        }
         Ok(changes.debts)
     }
 
@@ -251,6 +259,7 @@ impl Writer {
         }
         self.released_codes.extend(changes.released_codes.iter().map(|(hash, _)| hash));
         self.meta = commit.meta.compared(&self.debts);
+        self.space.pin(self.meta.position.pinned_end());
         self.versions.push_back(Arc::new(self.version() + 1));
     }
 

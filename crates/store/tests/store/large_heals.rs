@@ -16,7 +16,7 @@ fn options() -> Options {
 }
 
 /// A store, its state, a later state in which every page differs, and the writes of a heal to that.
-fn before_a_heal() -> (SimFs, World, World, Vec<Proven>) {
+pub(crate) fn before_a_heal() -> (SimFs, World, World, Vec<Proven>) {
     let (mut before, disk) = (World::sized(0, 20, 0), SimFs::default());
     let giant = before.large_block(1, 0, 0).accounts[0].key;
     let mut store = before.import(&disk, options());
@@ -45,7 +45,7 @@ fn heal(store: &mut Store, writes: &[Proven]) {
 }
 
 /// Asserts that `verify`, `backup` and `export` would find all of `world`.
-fn assert_commands_see(disk: &SimFs, world: &World) {
+pub(crate) fn assert_commands_see(disk: &SimFs, world: &World) {
     let store = disk.copy().open_store(Options { read_only: true, ..options() }).unwrap();
     assert_eq!(store.head(), Some(world.header()), "the last complete root is gone");
     store.audit(|_| {}).unwrap();
@@ -104,7 +104,7 @@ fn a_heal_that_fills_a_quota_by_itself_does_not_keep_the_store_from_being_cleane
 }
 
 /// The heal of [`before_a_heal`] does not fit beside the last root under this limit.
-fn tight() -> Options {
+pub(crate) fn tight() -> Options {
     Options { slack_bytes: 100_000, ..options() }
 }
 
