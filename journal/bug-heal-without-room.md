@@ -1,3 +1,5 @@
+Overturned by [room for a heal](room-for-a-heal.md): the root now outranks the size limit. The argument below holds only for unrelated states on a disk that is full.
+
 # A heal that does not fit beside the last complete root replaces it
 
 Open, and no fix is possible.
