@@ -58,12 +58,15 @@ With real processes, on 220,000 trees of 55 slots, of which 14 changed in each: 
 | by diffs | 1,197 MiB | 1,064 MiB |
 | with `--plain-snap` | 1,193 MiB | 1,398 MiB |
 
+The rewrites are only put off. After the heal by diffs, ten blocks of 2,000 scattered changes wrote 685 MiB, cleaning included, against 20 MiB on the node that had applied every block.
+That lasts until each page has been written once.
+
 ## What failed
 
 - A repair took a pinned base for lost, as it does any under final writes. The test that harms each file of the heal found that.
 - Nothing read `base.index` until it was needed, so rot in it would have stopped every command, and no start would have repaired it. The fuzzer found that. An opening now opens the base too.
 - A node that gave up its root on a disk of 1,020 MiB stuck at 956: the deltas that were to save room had taken it, and only a complete store was repacked. On a short disk,
-  a store without its base now cleans the files whose pages have the most deltas.
+  a store without its base now cleans the files whose pages have the most deltas. That node then finishes, at 903 MiB.
 
 ## What is left
 
