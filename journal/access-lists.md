@@ -31,7 +31,8 @@ and 29 s and 14 MB in the run that came first, on a geth that had just started. 
 - *A refusal narrows what a peer is taken to hold.* geth cannot announce its lists. Blocks are asked for first, and a failing peer gets one request at a time,
   so asking again would keep a heal from its only peer. But a peer that gets each block just after the source refuses too. So the heal starts at once, and if it shows
   that the peer has got to that block, the list is asked for again. In the test of that case it costs at most 17 trie nodes.
-- *Lists are not saved.* Only the source can vouch for their headers after a restart. It is asked for the headers back to the store's own, and the lists are fetched again.
+- *After a restart the source is asked for the headers back to the store's own.* Only it can vouch for them. So at first no list was saved, but that broke promise 3 for one that waits
+  for an earlier one. Such a list is now saved, and counts again if the source's header for its number has its hash.
   The engine gets such a branch as one event. Otherwise an ancestor could pass for the first fresh root, and the node would answer before it had caught up.
 
 Only the chosen designs were built. `alloy-eip7928` decodes and checks each account's entry.

@@ -456,7 +456,7 @@ impl Engine {
             }
             (Verdict::AccessLists(lists), _) => {
                 for (header, list) in lists {
-                    syncer.on_list(list.len());
+                    syncer.on_list(&header, list.len(), self.clock.now());
                     self.chain.insert_list(header, list);
                 }
                 self.on_offers_changed();

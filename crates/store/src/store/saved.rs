@@ -28,7 +28,7 @@ impl Store {
         let (limit_bytes, mut bytes) = (self.writer.options().saved_blocks_bytes(), 0);
         let too_old = blocks.iter().rposition(|saved| {
             bytes += saved.block.len();
-            // Nothing could vouch for an access list's header after a restart.
+            // After a restart no headers below the base are known, so their access lists could not be served.
             bytes > limit_bytes || saved.signed.names_access_list()
         });
         let newest = &blocks[too_old.map_or(0, |at| at + 1)..];

@@ -82,8 +82,7 @@ impl Blocks {
             signed: header.signed().clone(),
             block: block.clone(),
         };
-        // An access list is not saved, since only the root source can vouch for its header after a restart.
-        blocks.into_values().filter(|(header, _)| !header.has_access_list()).map(saved).collect()
+        blocks.into_values().map(saved).collect()
     }
 
     /// Whether block `number` need not be fetched.

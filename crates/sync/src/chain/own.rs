@@ -4,7 +4,7 @@
 //! announced, since no peer may have them. But they say nothing of where the network is, so they are
 //! not the *heard* head until somebody else has shown them too.
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, Submitted};
 
@@ -153,13 +153,23 @@ impl Chain {
     }
 
     /// Checks and takes in the blocks that the store had saved. They wait until a peer has sent a
-    /// header, by when any handover that they need is known.
+    /// header, by when any handover that they need is known. Access lists wait for the root source's branch.
     pub(crate) fn restore_saved_blocks(&mut self) {
-        if !self.heard_head().is_some_and(TrustedHeader::is_signed) {
-            return;
-        }
+        let restore = match self.heard_head() {
+            Some(head) if head.is_signed() => Self::restore_block,
+            Some(head) if head.has_access_list() => Self::restore_list,
+            _ => return,
+        };
         for saved in std::mem::take(&mut self.saved_blocks) {
-            self.restore_block(saved);
+            restore(self, saved);
+        }
+    }
+
+    fn restore_list(&mut self, SavedBlock { signed, block }: SavedBlock) {
+        if let Some(header) = self.headers().with_list(signed.header.number)
+            && header.block_hash == keccak256(&block)
+        {
+            self.blocks.insert(header.clone(), block);
         }
     }
 

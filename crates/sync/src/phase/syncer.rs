@@ -354,9 +354,10 @@ impl Syncer {
         self.snap.on_sketched(sketches);
     }
 
-    /// Notes that an access list of this size has arrived.
-    pub(crate) fn on_list(&mut self, bytes: usize) {
+    /// Notes that an access list of this size has arrived, before the chain takes it in.
+    pub(crate) fn on_list(&mut self, header: &TrustedHeader, bytes: usize, now: Duration) {
         self.fetcher.measure(bytes);
+        self.waiting_blocks.on_block(header.number, now);
     }
 
     /// Notes that a block has arrived, before the chain takes it in.

@@ -379,6 +379,35 @@ fn a_follower_that_crashes_with_lists_unwritten_goes_on_by_lists() {
 }
 
 #[test]
+fn a_list_that_waits_for_an_earlier_one_outlasts_a_crash_unless_its_branch_is_abandoned() {
+    for (reorganises, lists_fetched) in [(false, 1), (true, 2)] {
+        let mut network = Network::following(2);
+        network.mine();
+        network.turn(|_| true);
+        let earlier = Request::access_lists(vec![network.head().hash()]);
+        network.mine();
+        for _ in 0..network.node.config.checkpoint_interval.div_duration_f64(TURN) as u32 + 5 {
+            network.turn(|exchange| exchange.request != earlier);
+        }
+        assert_eq!(std::mem::take(&mut network.node.answered).len(), 1);
+        network.node.crash();
+        if reorganises {
+            network.headers.pop();
+            network.connect();
+            network.mine();
+        } else {
+            network.connect();
+        }
+        network.reach(|_| true);
+        let lists = network.node.answered.iter().map(|it| match &it.response {
+            Response::AccessLists(lists) => lists.len(),
+            _ => 0,
+        });
+        assert_eq!(lists.sum::<usize>(), lists_fetched);
+    }
+}
+
+#[test]
 fn lists_are_served_by_hash_and_never_as_blocks() {
     let mut network = Network::following(1);
     network.assert_follows_by_lists();
