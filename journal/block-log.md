@@ -58,3 +58,5 @@ A follower's blocks take up to 16 MiB of the size limit, where they took 8. The 
 `crates/store/tests/store/block_log.rs` and `crates/sync/tests/traps/lost_blocks.rs`. `crates/store/tests/store/released.rs` cuts the power at every step of the import.
 
 Reproducers outside the project that deleted or damaged the three removed files were run from copies that do the same to the block log.
+One damages a lone validator's side files between kills and power cuts, and held with 14 harms to the block log. The other needs a heal that destroys the root on a disk with room.
+No heal does that any more, so it stopped before its check, and shows nothing.
