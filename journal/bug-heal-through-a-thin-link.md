@@ -32,6 +32,9 @@ syncing for the rest of each, however fresh the root at which it ends. In seed 1
 
 In 1000106008258 a pass takes 3.9 s on average and the peer is 0.6 s late, and a root is fresh for 4 s. In 1000106012007 a pass takes 4.9 s of the 11.3 s for which a root is fresh, but may write only 3 kB, and the next begins at once.
 
+Seed 1000040002322, which tests [another bug](bug-slow-dials-throw-each-other-out.md), has the second cause too: a heal may write 2.5 kB. It failed at `2ccf9ec2` and passes at `ee921268`. In the failing run both nodes
+kept their far peer, and made 177 passes or more. With other draws 4 of 6 runs settle, and all 6 with `heal_bytes` of 64 MiB. At `c6ddbc0f` it failed in 2 of 8 runs with features left out. So any change of the store can make that test fail.
+
 So the second cause still is one. Such a heal [leaves the root on the disk](bug-large-heal-costs-the-root.md), but to read that root takes memory to undo the heal, and these two nodes are given 4 and 6 kB for that in all.
 To keep the undo data on the disk would take a new format, and was not tried.
 
