@@ -14,6 +14,10 @@ Seven fixed bugs lay between those, and two were open: a wrong block that did no
   makes a plan start again. So no portion's hashes are final.
 - *A walk of its own* over the index, with the planner's merging of blocks, editing of pages and hashing. Chosen. Layout plays no part in it. The store's fuzzer compares it with the model at each block.
 
+The walk is a second reading and hashing of the pages, for large blocks only. A wrong block that changes a slot in each of 29,500 contracts was submitted to a node with `--memory 256MiB`, three times
+to each version in turn, on an overloaded machine. It was refused after 0.78, 1.05 and 0.87 s of processor time. The version that wrote it first had used 4.72, 4.37 and 3.37 s when the call
+timed out. Five of the six calls with the right block timed out, so what it costs more was not measured.
+
 **Options for a crash between the pieces of a submitted block.**
 
 - *Go forward from the block log.* Not built. A disk that fills between the pieces needs the way back all the same. And `larkspur block` on the stopped node sees the parent, so the validators may

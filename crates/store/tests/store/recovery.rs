@@ -124,7 +124,9 @@ fn with_orphan(code: &Bytes) -> SimFs {
     ];
     commit_block(&mut store, Block { accounts, codes: vec![code.clone()] });
     commit(&mut store, [AccountChange { key: DESTROYED, ..AccountChange::default() }]);
-    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    for path in disk.files().into_iter().filter(|path| is_log(path)).skip(1) {
+        follow_until_cleaned(&mut store, &disk, path.to_str().unwrap());
+    }
     drop(store);
     let source = disk.copy().open_store(layout::options()).unwrap();
     disk.replace(Path::new("/state/index"), None);
