@@ -127,10 +127,12 @@ func (h *history) read(i int) {
 	case r.ByHash:
 		h.hold("read", e, r.trueAt(e.place()))
 		h.hold("branch", e, slices.ContainsFunc(h.followed(e), e.place().isOn))
+		h.showed(e, e.place())
 	default:
 		isTrue := func(c *chain) bool { return r.Block < len(c.all()) && r.trueAt(place{c, uint64(r.Block)}) }
 		if h.hold("read", e, slices.ContainsFunc(h.followed(e), isTrue) || slices.ContainsFunc(h.chains, isTrue)) {
 			h.hold("branch", e, slices.ContainsFunc(h.followed(e), isTrue))
+			h.showed(e, e.place())
 		}
 	}
 }
@@ -177,7 +179,9 @@ func (h *history) readOfLatest(e event, fresh []place) {
 func (h *history) refusal(i int) {
 	e := h.events[i]
 	r := e.Read
-	h.hold("http", e, slices.Contains([]int{-32001, -32002, -32603}, r.Error.Code))
+	isTimedOut := r.Method == "eth_call" && r.Error.Code == -32000 && e.Got-e.Sent >= callLimitMs
+	isTooNew := r.Method == "eth_call" && r.Error.Code == -32601 && h.during(e, "older")
+	h.hold("http", e, isTimedOut || isTooNew || slices.Contains([]int{-32001, -32002, -32603}, r.Error.Code))
 	switch r.Error.Code {
 	case -32603:
 		h.hold("willing", e, h.during(e, storeTroubles...))
@@ -213,6 +217,8 @@ func (h *history) served(i int) {
 		return
 	}
 	h.hold("served", e, attempt(func() { s.checkAt(p.chain, p.block().Root) }) == nil)
+	first := slices.IndexFunc(p.chain.all(), func(b block) bool { return b.Root == p.block().Root }) // blocks may share a root
+	h.showed(e, place{p.chain, uint64(first)})
 	if after != nil {
 		if newest, ok := h.named(*after); ok {
 			h.hold("restarted", e, h.started-int64(newest.block().TimeMs) <= newest.chain.freshMs())
@@ -228,6 +234,7 @@ func (h *history) head(i int) {
 		return
 	}
 	h.hold("branch", e, h.during(e, p.chain.name))
+	h.showed(e, p)
 	last, isLater := h.streams[e.Value]
 	if h.streams[e.Value] = p; !isLater || !h.hold("in order", e, p.number > last.on(p.chain)) {
 		return

@@ -60,6 +60,7 @@ func (n *node) load() {
 	each(200, n.probe)
 	each(10, func() { n.readSome(1) })
 	each(500, func() { n.readSome(2 + rand.N(8)) })
+	each(100, func() { n.readBy(func() string { return "eth_call" }, 1) }) // apart, since calls come last for the processor
 	each(200, n.hearHeads)
 	each(200, n.pollHeads)
 	ip := newIP()
@@ -150,12 +151,15 @@ func (n *node) someChain() *chain {
 	return pick(n.current.Load(), n.current.Load(), pick(n.chains()...))
 }
 
+func anyPlainRead() string {
+	return pick("eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof", "eth_getProof",
+		pick("eth_getAccount", "eth_getAccountInfo"), pick("eth_blockNumber", "eth_getBlockByNumber"))
+}
+
 // newRead returns a read, and its parameters.
-func (n *node) newRead(c *chain) (read, []any) {
+func (n *node) newRead(c *chain, method string) (read, []any) {
 	i, blocks := skewed(2*accounts), c.all()
-	r := read{Address: address(i), Slot: slot(i, skewed(2*slotsOf(i))), Block: latest,
-		Method: pick("eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof", "eth_getProof",
-			pick("eth_getAccount", "eth_getAccountInfo"), pick("eth_blockNumber", "eth_getBlockByNumber"))}
+	r := read{Address: address(i), Slot: slot(i, skewed(2*slotsOf(i))), Block: latest, Method: method}
 	at := pick[any]("latest", "latest", "pending", "safe", "finalized")
 	if n.isSourced {
 		at = "latest"
@@ -176,6 +180,8 @@ func (n *node) newRead(c *chain) (read, []any) {
 			r.Method, at = "eth_getBlockByHash", blocks[r.Block].id
 		}
 		return r, []any{at, false}
+	case "eth_call":
+		return r, callParams(readingCode, r.Address, r.Slot, at)
 	case "eth_getStorageAt":
 		return r, []any{r.Address, r.Slot, at}
 	case "eth_getProof":
@@ -185,11 +191,13 @@ func (n *node) newRead(c *chain) (read, []any) {
 }
 
 // readSome makes one call, or a batch of more.
-func (n *node) readSome(count int) {
+func (n *node) readSome(count int) { n.readBy(anyPlainRead, count) }
+
+func (n *node) readBy(method func() string, count int) {
 	c, reads, calls := n.someChain(), make([]read, count), make([]json.RawMessage, count)
 	for i := range count {
 		var params []any
-		reads[i], params = n.newRead(c)
+		reads[i], params = n.newRead(c, method())
 		calls[i] = numberedRequest(i, reads[i].Method, params...)
 	}
 	body, sent := []byte(calls[0]), now()

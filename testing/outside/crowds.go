@@ -196,7 +196,7 @@ func floodWithClients() {
 		b := c.extend(1)
 		n.expect("clients", n.offerWith(other.web, c, b).Result != nil, "another client hands in a block despite %s", flood.what)
 		for range 10 {
-			r, params := n.newRead(c)
+			r, params := n.newRead(c, anyPlainRead())
 			got := other.call(r.Method, params...)
 			n.expect("clients", got.Result != nil, "another client's read is answered despite %s: %v", flood.what, got.Error)
 			sleep(50)

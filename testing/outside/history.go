@@ -140,6 +140,13 @@ func (h *history) raise(e event, p place) {
 	}
 }
 
+// showed notes an answer at a block that was named. That need not be the node's latest, but its latest is no earlier.
+func (h *history) showed(e event, p place) {
+	if followed := h.followed(e); len(followed) == 1 && p.isOn(followed[0]) {
+		h.raise(e, place{followed[0], p.number})
+	}
+}
+
 // remember holds each status against what the node had said before it last started.
 func (h *history) remember(e event) {
 	if e.Kind == "harm" {

@@ -85,7 +85,7 @@ func returnAfterAbsence() {
 }
 
 // healPastTheLimit has a follower without blocks heal across a change of more than a sixth of `--memory`, and crashes
-// it before the end. It may keep its root only if that is whole on its disk.
+// it before the end. Its root must be whole on its disk, whether or not it still answers at it.
 func healPastTheLimit() {
 	c, genesis := newSlowChain("large-heal", slowInterval)
 	l, server := newJoiner(c, "large-heal"), founder(c, genesis, "large-heal-server", nil)
@@ -110,9 +110,7 @@ func healPastTheLimit() {
 	n.measure("says syncing in a heal past the limit", map[string]int64{"syncing": 1}[last.State])
 	n.backUpIfSynced()
 	n.losePower()
-	if last.State == "synced" {
-		n.verify("held", number(last))
-	}
+	n.verify("held", max(1, number(last)))
 	n.askCommands()
 	n.stumble()
 	l.allowed.Store(0)
@@ -121,6 +119,44 @@ func healPastTheLimit() {
 	n.losePower()
 	n.verify("stored", c.head().Number)
 	n.isRetired.Store(true)
+	stop(server)
+}
+
+// healWithoutRoom has a node that confirmed blocks heal to a state that does not fit beside its own. It must keep its own, and wait.
+func healWithoutRoom() {
+	c, genesis := newSlowChain("no-room", slowInterval)
+	l := newJoiner(c, "no-room")
+	n, w := l.joiner, crowd{contracts: 4400, slots: 400, valueBytes: 32}
+	if !n.disk.own {
+		return
+	}
+	server := founder(c, genesis, "no-room-server", nil)
+	n.expectLargeBlocks()
+	server.expectLargeBlocks()
+	n.found(genesis)
+	n.load()
+	changeOne(c)
+	n.hand(c, 1)
+	n.terminate()
+	server.hand(c, 1)
+	w.fill(c, server)
+	l.hidesBlocks = true
+	l.barred[getBlocks].Store(true)
+	l.oneWay(server)
+	n.onFullDisk(func() {
+		n.disk.leaveRoom(w.flatBytes() * 3 / 4)
+		for range 2 {
+			n.start()
+			n.stuck("disk_full")
+			n.losePower()
+			n.verify("held", 1)
+		}
+		n.start()
+		n.stuck("disk_full")
+	})
+	n.reaches(c, "recovers", "room was made for its heal")
+	n.verify("stored", c.head().Number)
+	stop(n)
 	stop(server)
 }
 

@@ -28,6 +28,7 @@ import (
 
 var (
 	program  = flag.String("larkspur", "../../target/release/larkspur", "the program to check")
+	older    = flag.String("older", "", "the absolute path of an older release, from which to upgrade a network")
 	plant    = flag.String("plant", "", "more flags for every node, to break a promise on purpose")
 	only     = flag.String("only", "", "play only the stories whose names match this regular expression")
 	patience = flag.Duration("patience", 90*time.Second, "after how long a wait counts as a hang")
@@ -75,6 +76,7 @@ func play() {
 		{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
 			{"laggard", meetLaggardAfterCrash}},
 		confirmations(),
+		append(followers(), story{"endless", callWithoutEnd}, story{"no-room", healWithoutRoom}),
 		slices.Concat(networkFiles(), []story{{"swarm", swarm}, {"branches", followBranches},
 			{"old-disk", startOnOldDisk}, {"no-period", startWithoutTrustPeriod}, {"loser", holdTheLoser},
 			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog}}),
@@ -86,6 +88,7 @@ func play() {
 		{{"window", outlastRealWindows}, {"giant", joinAndHealGiant},
 			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}},
 		shapes(),
+		upgrades(),
 	} {
 		var plays []func()
 		for _, s := range act {

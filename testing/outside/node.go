@@ -38,6 +38,7 @@ type node struct {
 	exitCode           int
 	logsOnItsDisk      bool
 	hasHung, isRetired atomic.Bool
+	isOlder            atomic.Bool // it runs the program that `-older` names
 
 	current atomic.Pointer[chain] // the one that it must follow now
 	mu      sync.Mutex
@@ -52,6 +53,7 @@ type status struct {
 	Root                 *hash
 	Progress             float64
 	Stored               int64 `json:"stored_bytes"`
+	Accounts             int64 `json:"verified_accounts"`
 	Undurable            int64 `json:"undurable_bytes"`
 	IsEmpty              bool  `json:",omitempty"` // `stored_bytes` is zero, and not null
 	Lies, Equivocations  int
@@ -115,7 +117,11 @@ func (n *node) logPath() string {
 func (n *node) command(args ...string) *exec.Cmd { return n.commandOn(n.folder(), args...) }
 
 func (n *node) commandOn(folder string, args ...string) *exec.Cmd {
-	cmd := exec.Command(*program, append(args, "--datadir", folder)...)
+	path := *program
+	if n.isOlder.Load() {
+		path = *older
+	}
+	cmd := exec.Command(path, append(args, "--datadir", folder)...)
 	cmd.Dir = work
 	cmd.Env = append(os.Environ(), "LARKSPUR_NETWORK="+n.network, "LARKSPUR_LISTEN="+n.addr(),
 		"LARKSPUR_HTTP="+n.ip+":8511", "LARKSPUR_MEMORY=256MiB", "RAYON_NUM_THREADS=2", "TOKIO_WORKER_THREADS=2")
@@ -232,9 +238,16 @@ func (n *node) files(patterns ...string) (found []string) {
 	return found
 }
 
+// targets are the files to be damaged. There must be one, or a file that was renamed or never written would go untested.
+func (n *node) targets(patterns ...string) []string {
+	paths := n.files(patterns...)
+	n.expect("folder", len(paths) > 0, "its store has one of %s", patterns)
+	return paths
+}
+
 // rot overwrites a few bytes of each file in place, also under a running node.
 func (n *node) rot(patterns ...string) {
-	for _, path := range n.files(patterns...) {
+	for _, path := range n.targets(patterns...) {
 		if info, err := os.Stat(path); err == nil {
 			rotAt(path, rand.N(info.Size()))
 		}
@@ -294,8 +307,10 @@ func numberedRequest(id int, method string, params ...any) []byte {
 	return must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": id, "method": method, "params": params}))
 }
 
-func (n *node) call(method string, params ...any) (r reply) {
-	_, answer := n.fetch("/", request(method, params...))
+func (n *node) call(method string, params ...any) reply { return n.callWith(web, method, params...) }
+
+func (n *node) callWith(client *http.Client, method string, params ...any) (r reply) {
+	_, answer := n.fetchWith(client, "/", request(method, params...))
 	json.Unmarshal(answer, &r)
 	return r
 }

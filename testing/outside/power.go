@@ -108,11 +108,11 @@ func joinThroughPowerCuts(l *link, server *node, withBlocks bool) {
 		n.crashAtRandom()
 		switch round {
 		case 2:
-			n.harm("rot during a join")
+			n.damage("rot during a join")
 			n.rot("*.log")
 		case 4:
-			n.harm("a file lost during a join")
-			n.lose(pick(n.files("*.log")...))
+			n.damage("a file lost during a join")
+			remove(pick(n.files("*.log")...))
 		}
 		n.stumble()
 		n.start()

@@ -80,14 +80,14 @@ func (n *node) fault(what string) {
 	record(event{Node: n.name, Kind: "fault", What: what})
 }
 
-// harm is a fault that destroys what was on the disk, so that the node may hold less than it said.
+// harm puts an older store in the place of the node's, or none. Only then can it not know what it has answered.
 func (n *node) harm(what string) {
 	n.fault(what)
 	record(event{Node: n.name, Kind: "harm"})
 	n.begin("repairing")
 }
 
-// damage is harm after which the node may hold less than it said, but may still not answer from an earlier block.
+// damage is a fault of some files, after which the node may hold less than it said, but may still not answer from an earlier block.
 func (n *node) damage(what string) {
 	n.fault(what)
 	record(event{Node: n.name, Kind: "damage"})

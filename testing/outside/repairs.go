@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 )
 
@@ -19,7 +18,7 @@ const (
 
 func size(path string) int64 { return must(os.Stat(path)).Size() }
 
-func (n *node) lose(path string) { check(os.Remove(path)) }
+func remove(path string) { check(os.Remove(path)) }
 
 func (n *node) largestLog() string {
 	return slices.MaxFunc(n.files("*.log"), func(a, b string) int { return cmp.Compare(size(a), size(b)) })
@@ -68,10 +67,10 @@ func (l *link) repairEachHarm(server *node, crash func(before int64) int64) {
 	// Each harm returns the most that it may have destroyed. Four bytes can lie in two records.
 	rotPage := func() int64 { rotAt(n.largestLog(), rand.N(size(n.largestLog())-4)); return 2 * pageBytes }
 	lose := func(name string) func() int64 {
-		return func() int64 { os.Remove(filepath.Join(n.folder(), "state", name)); return 0 }
+		return func() int64 { toEach(name, remove)(n); return 0 }
 	}
 	rotEnd := func() int64 {
-		last := slices.Max(n.files("*.log"))
+		last := n.newest("*.log")
 		rotAt(last, size(last)-4)
 		return pageBytes
 	}
@@ -79,7 +78,7 @@ func (l *link) repairEachHarm(server *node, crash func(before int64) int64) {
 	loseFile := func(choose func([]string) string) func() int64 {
 		return func() int64 {
 			path := choose(n.files("*.log"))
-			defer n.lose(path)
+			defer remove(path)
 			return size(path) + pageBytes
 		}
 	}
@@ -98,7 +97,7 @@ func (l *link) repairEachHarm(server *node, crash func(before int64) int64) {
 		{"a rotten page", rotPage},
 	} {
 		n.losePower()
-		n.harm(harm.what)
+		n.damage(harm.what)
 		from, before, destroyed := c.head().Number, l.stateBytes(), harm.do()
 		n.disk.sync()
 		beforeCrash := crash(before)
@@ -119,7 +118,7 @@ func followOnFullDisk(c *chain, n *node) {
 	n.losePowerWhenSynced(c, "a full disk")
 
 	n.kill()
-	n.harm("rot on a full disk")
+	n.damage("rot on a full disk")
 	n.rot("*.log")
 	n.begin("disk_full")
 	n.disk.fill()

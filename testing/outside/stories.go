@@ -234,7 +234,7 @@ func (n *node) answerOnStalledDisk(c *chain) {
 func serveThroughDamage(c *chain, n *node) {
 	each := func(harm func(string) error, patterns ...string) func() {
 		return func() {
-			for _, path := range n.files(patterns...) {
+			for _, path := range n.targets(patterns...) {
 				check(harm(path))
 			}
 		}
@@ -249,7 +249,7 @@ func serveThroughDamage(c *chain, n *node) {
 	n.expect("folder", second.ProcessState.ExitCode() == 1, "a second node on its folder is refused")
 	// No check of the files follows these two: the clients' reads are what meets the damage.
 	n.terminate()
-	n.harm("rot with no unclean stop")
+	n.damage("rot with no unclean stop")
 	n.rot("*.log")
 	n.start()
 	n.recovers(c, "rot while it was stopped")
@@ -265,15 +265,17 @@ func serveThroughDamage(c *chain, n *node) {
 		{"a rotten log", func() { n.rot("*.log") }},
 		{"a rotten index", func() { n.rot("index") }},
 		{"a rotten mark", func() { n.rot("mark") }},
+		{"a rotten block log", func() { endOfBlocks.with(amongBlocks).do(n) }},
 		{"half an index", each(halve, "index")},
 		{"a lost index", each(os.Remove, "index")},
 		{"half of each file of the log", each(halve, "*.log")},
 		{"a lost log", each(os.Remove, "*.log")},
 		{"a lost mark", each(os.Remove, "mark")},
+		{"a lost block log", func() { lostBlocks.do(n) }},
 		{"noise in the small files", each(scribble, "mark", "index", "reserve", "../peers.txt", "../pace.json")},
 	} {
 		n.kill()
-		n.harm(harm.what)
+		n.damage(harm.what)
 		harm.do()
 		n.start()
 		n.audit(c, number(n.recovers(c, harm.what)))

@@ -54,8 +54,12 @@ func confirmations() []story {
 				rotAt(n.largestLog(), offset)
 			}
 		}),
-		damaged("commit", func(n *node) { last := slices.Max(n.files("*.log")); rotAt(last, size(last)-4) }),
-		damaged("index", func(n *node) { n.rot("index") }),
+		damaged("commit", func(n *node) { last := n.newest("*.log"); rotAt(last, size(last)-4) }),
+		damaged("blocks", endOfLog.with(endOfBlocks).do),
+		bothWays("damaged-index", slowInterval, func(t *trial) {
+			t.makeIndex()
+			t.confirmThenDamage("index", func(n *node) { n.rot("index") })
+		}),
 		damaged("mark", func(n *node) { n.rot("mark") }),
 		damaged("validators", func(n *node) { n.rot("../validators.rlp") }),
 	)
@@ -277,7 +281,7 @@ func (t *trial) offerWhileHalfHealed() {
 func (t *trial) confirmThenDamage(what string, damage func(*node)) {
 	c := t.chain
 	t.confirm(8, 3)
-	t.terminate() // which writes the index
+	t.terminate()
 	t.start()
 	t.confirm(0, 1)
 	t.losePower()
@@ -293,6 +297,16 @@ func (t *trial) confirmThenDamage(what string, damage func(*node)) {
 	t.restart()
 	t.watch()
 	t.catchUp("damage to the " + what)
+}
+
+// makeIndex has the node repair its store, since nothing else writes an index for one so small.
+func (n *node) makeIndex() {
+	n.terminate()
+	n.damage(lostMark.what)
+	lostMark.do(n)
+	n.start()
+	n.until("repair", "its repair writes an index", func(s status) bool { return s.Number != nil && len(n.files("index")) > 0 })
+	n.finish("repairing", statusLagMs)
 }
 
 // isolated runs a step while the node cannot reach its peer.

@@ -54,6 +54,8 @@ func (r *read) trueAt(p place) bool {
 		return is(r.Result, nonce)
 	case "eth_getCode":
 		return is(r.Result, code)
+	case "eth_call":
+		return is(r.Result, callResult(p, account, value))
 	case "eth_getStorageAt":
 		return is(r.Result, common.BytesToHash(value).Hex())
 	}
