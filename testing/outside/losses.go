@@ -122,44 +122,6 @@ func healPastTheLimit() {
 	stop(server)
 }
 
-// healWithoutRoom has a node that confirmed blocks heal to a state that does not fit beside its own. It must keep its own, and wait.
-func healWithoutRoom() {
-	c, genesis := newSlowChain("no-room", slowInterval)
-	l := newJoiner(c, "no-room")
-	n, w := l.joiner, crowd{contracts: 4400, slots: 400, valueBytes: 32}
-	if !n.disk.own {
-		return
-	}
-	server := founder(c, genesis, "no-room-server", nil)
-	n.expectLargeBlocks()
-	server.expectLargeBlocks()
-	n.found(genesis)
-	n.load()
-	changeOne(c)
-	n.hand(c, 1)
-	n.terminate()
-	server.hand(c, 1)
-	w.fill(c, server)
-	l.hidesBlocks = true
-	l.barred[getBlocks].Store(true)
-	l.oneWay(server)
-	n.onFullDisk(func() {
-		n.disk.leaveRoom(w.flatBytes() * 3 / 4)
-		for range 2 {
-			n.start()
-			n.stuck("disk_full")
-			n.losePower()
-			n.verify("held", 1)
-		}
-		n.start()
-		n.stuck("disk_full")
-	})
-	n.reaches(c, "recovers", "room was made for its heal")
-	n.verify("stored", c.head().Number)
-	stop(n)
-	stop(server)
-}
-
 // flicker hands a node blocks that are about to go stale, so that it is synced for a moment again and again.
 // Its follower may or may not get each in time.
 func flicker() {

@@ -1,0 +1,93 @@
+package main
+
+// Heals to a state that does not fit on the disk beside the one that the node has.
+
+import (
+	"fmt"
+	"strings"
+)
+
+// outgrow leaves a node down at block 1, while its only peer goes on to a large state and keeps its blocks to itself.
+// It returns three quarters of that state's size, or no nodes if their disks cannot be filled.
+func outgrow(name string, hasConfirmed bool) (n, server *node, roomBytes int64) {
+	c, genesis := newSlowChain(name, slowInterval)
+	l, w := newJoiner(c, name), crowd{contracts: 4400, slots: 400, valueBytes: 32}
+	if n = l.joiner; !n.disk.own {
+		return nil, nil, 0
+	}
+	server = founder(c, genesis, name+"-server", nil)
+	n.expectLargeBlocks()
+	server.expectLargeBlocks()
+	l.hidesBlocks = true
+	l.barred[getBlocks].Store(true)
+	l.oneWay(server)
+	changeOne(c)
+	server.hand(c, 1)
+	n.start()
+	n.load()
+	n.reaches(c, "recovers", "its start")
+	if hasConfirmed {
+		n.hand(c, 1)
+	}
+	n.terminate()
+	w.fill(c, server)
+	return n, server, w.flatBytes() * 3 / 4
+}
+
+// waitForRoom has a node that confirmed a block. It must keep its root.
+func waitForRoom() {
+	n, server, roomBytes := outgrow("no-room-confirmed", true)
+	if n == nil {
+		return
+	}
+	n.onFullDisk(func() {
+		n.disk.leaveRoom(roomBytes)
+		for range 2 {
+			n.start()
+			n.stuck("disk_full")
+			n.losePower()
+			n.verify("held", 1)
+		}
+		n.start()
+		n.stuck("disk_full")
+	})
+	n.reaches(n.chain, "recovers", "room was made for its heal")
+	n.verify("stored", n.chain.head().Number)
+	stop(n)
+	stop(server)
+}
+
+// giveUpRoot has a node that only followed, and so lets the heal replace its root. Its peer then goes for good, and the
+// validators hand it the blocks since. It can check none of them against its parent, and may confirm only the next.
+func giveUpRoot() {
+	n, server, roomBytes := outgrow("no-room-followed", false)
+	if n == nil {
+		return
+	}
+	c := n.chain
+	n.onFullDisk(func() {
+		n.disk.leaveRoom(roomBytes)
+		n.start()
+		n.stuck("disk_full")
+		n.until("heals", "its heal replaces its root", func(status) bool { return n.command("verify").Run() != nil })
+		n.losePower()
+		stop(server)
+	})
+	n.start()
+	for _, b := range c.all()[2:] {
+		n.until("recovers", "it takes a block, and names the next", func(status) bool {
+			got := n.offerWith(patient, c, b)
+			n.expect("refused", got.Result == nil, "block %d is not confirmed without a check", b.Number)
+			return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, fmt.Sprint("needs block ", b.Number+1))
+		})
+		if b.Number%6 == 0 {
+			n.crashAtRandom()
+			n.start()
+		}
+	}
+	changeOne(c)
+	n.hand(c, c.head().Number)
+	n.losePower()
+	n.verify("stored", c.head().Number)
+	n.isRetired.Store(true)
+}
