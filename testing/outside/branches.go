@@ -60,7 +60,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		blocks = blocks[:1]
 	}
 	isForState := slices.Contains([]string{"eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof",
-		"eth_getAccount", "eth_getAccountInfo"}, call.Method)
+		"eth_getAccount", "eth_getAccountInfo", "eth_call"}, call.Method)
 	if isForState {
 		s.node.expect("as given", false, "it passes no read of state on to its source: %s", call.Method)
 	}
@@ -88,6 +88,8 @@ func (b block) asEthereums() map[string]any {
 		"timestamp": hexutil.Uint64(b.TimeMs / 1000), "miner": address(int(b.Number)), "extraData": hexutil.Bytes(b.id[:b.Number%32]),
 		"gasLimit": "0x1c9c380", "gasUsed": hexutil.Uint64(b.Size), "baseFeePerGas": hexutil.Uint64(b.TimeMs), "uncles": []hash{},
 		"transactions": []hash{b.Block, keccak(b.id[:])}, "withdrawals": []any{map[string]any{"index": "0x1", "amount": "0x00"}},
+		"sha3Uncles": hash{}, "transactionsRoot": b.Block, "receiptsRoot": b.Block, "logsBloom": make(hexutil.Bytes, 256),
+		"difficulty": "0x0", "mixHash": b.Parent, "nonce": make(hexutil.Bytes, 8),
 		"ofLaterFork": map[string]any{"none": nil, "count": 3, "text": "é\"\n"}}
 }
 
