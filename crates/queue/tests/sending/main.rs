@@ -2,4 +2,5 @@
 
 mod link;
 mod order;
+mod random;
 mod rate;
