@@ -31,4 +31,22 @@ path that a failed read takes. The first plan also had a rayon pool. A blocking 
 - Two differences stay. geth ignores `movePrecompileToAddress` in estimates and refuses it in access lists, and we honour it. Where a new code is both too large and too dear, it names the gas before Amsterdam, and we the size.
 - execution-apis: 29 of the 32 cases at the head passed at first. The other three want an error for `maxFeePerBlobGas` without blobs, and now get it.
 
+## What a second comparison found
+
+Seventy odd requests were put to both nodes, at Osaka and Amsterdam. Three answers were wrong, and are now geth's.
+
+| wrong answer | cause |
+|---|---|
+| At Amsterdam a deployment was estimated at 73,968 gas, and geth said 259,900. | The transaction's nonce was always 0. revm looked for the new account by that, found the sender's first contract, and charged for none. The first comparison deployed only from an unused sender. |
+| An inner call that wrote at 64 MiB ended the whole call for want of memory. In geth it alone is out of gas. | revm tests its limit on memory before the gas. |
+| At Amsterdam an access list was made for a call that no transaction has the gas for. | The cap of 2^24 was lifted there as at Osaka. |
+
+These differences were left:
+
+- We refuse a `type` that is no number, `data` that differs from `input`, an account's override that is `null` or has an unknown field, an estimate under a `gasLimit` of 0, and an access list for a tip without a fee cap.
+- geth refuses `withdrawals` and `beaconRoot` in a block override, which we ignore, and an access list with fees of zero or with both `gasPrice` and authorizations.
+- `pending` is our newest block, and geth's next.
+- A deployment by a sender whose nonce is 2^64 - 1, and a `blobBaseFee` over 128 bits.
+- `eth_config` describes no past fork. So a node that ran no call before a private chain's fork has no rules for the roots that it holds from before it.
+
 **Not done.** On a Larkspur network `BLOCKHASH` fails beyond the held roots, though the EVM reaches back 256 blocks.

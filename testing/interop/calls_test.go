@@ -154,6 +154,8 @@ func (c callers) agreeOnTransactions(rich, token common.Address) {
 		{"from": rich, "to": scratch, "value": "0x1"},
 		{"from": rich, "to": rich, "value": "0x1"},
 		{"from": token, "to": rich, "nonce": "0x63"},
+		// Its first transaction made the token.
+		{"from": rich, "data": "0x305f5260205ff3"},
 		{"from": scratch, "to": rich, "value": "0x1"},
 		{"from": scratch, "to": rich, "gasPrice": gwei},
 		{"from": rich, "to": scratch, "gasPrice": "0x1"},
@@ -210,6 +212,13 @@ func (c callers) agreeOnEnvironment(rich common.Address) {
 func (c callers) agreeOnFailures() {
 	for _, code := range []string{"0x5b5f56", "0x5f56", "0xfe", "0x01", "0x60015f5f3e", "0x60ef5f5360015ff3", "0x620100015ff3", "0x5f5ffd"} {
 		c.agree(code, fields{"data": code, "gas": "0xf00000"}, nil, nil)
+	}
+	// Memory that costs more than a transaction may have, and more than a call may.
+	for _, code := range []string{"0x5f6230000052", "0x5f630400000052"} {
+		state := fields{scratch.Hex(): fields{"code": code}}
+		c.agree(code, fields{"to": scratch}, state, nil)
+		caller := program.New().Push(0).Op(vm.DUP1, vm.DUP1, vm.DUP1).Push(scratch).Push(60_000).Op(vm.STATICCALL)
+		c.agree("a call to "+code, fields{"data": hexutil.Bytes(caller.Bytes())}, state, nil)
 	}
 	for _, panic := range []byte{0x00, 0x01, 0x11, 0x12, 0x21, 0x22, 0x31, 0x32, 0x41, 0x51, 0x99} {
 		data := append(crypto.Keccak256([]byte("Panic(uint256)"))[:4], common.Hash{31: panic}.Bytes()...)

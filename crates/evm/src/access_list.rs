@@ -5,13 +5,16 @@ use alloy_rpc_types_eth::AccessListResult;
 use revm::context::TransactionType;
 use revm_inspectors::access_list::AccessListInspector;
 
-use crate::{Call, Error, Failure, State};
+use crate::{Call, Error, Failure, Fork, State};
 
 impl<S: State> Call<S> {
     /// The call's access list, and the gas that it uses with that. A call that fails has one too.
     pub fn access_list(mut self) -> Result<AccessListResult, Error<S::Error>> {
         self.transaction.tx_type = self.transaction.tx_type.max(TransactionType::Eip2930 as u8);
-        self.env.cfg_env.tx_gas_limit_cap = Some(u64::MAX);
+        // Osaka refuses a transaction with more gas than its cap. Amsterdam keeps the excess for new state.
+        if self.fork == Fork::Osaka {
+            self.env.cfg_env.tx_gas_limit_cap = Some(u64::MAX);
+        }
         // A list changes the gas that is left, and so may change what the call touches. Lists only grow,
         // and the deadline ends one that never settles.
         loop {

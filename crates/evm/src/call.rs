@@ -73,6 +73,10 @@ impl<S: State> Call<S> {
         for (address, account) in request.state {
             call.override_account(address, account)?;
         }
+        // From Amsterdam on a deployment pays for its account, which revm finds by the transaction's nonce.
+        if call.transaction.kind.is_create() {
+            call.transaction.nonce = call.cache.load_account(call.transaction.caller)?.info.nonce;
+        }
         let block = &mut call.env.block_env;
         apply_block_overrides(request.block, &mut call.cache, block);
         // A call that offers no fee pays none, and sees a block that asks for none.

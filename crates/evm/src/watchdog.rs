@@ -5,17 +5,20 @@
 
 use std::time::Instant;
 
-use revm::context::{ContextError, ContextTr, JournalTr};
+use revm::context::{ContextError, ContextTr, JournalTr, LocalContextTr};
 use revm::inspector::JournalExt;
 use revm::interpreter::{
     CallInputs, CallOutcome, CreateInputs, CreateOutcome, InstructionResult, Interpreter,
 };
 use revm::{Database, Inspector};
 
-use crate::Failure;
+use crate::{Failure, GAS_CAP};
 
-/// The memory of all frames together. All the gas of a call buys one frame 10 MB.
+/// The memory of all frames together.
 pub(crate) const MAX_MEMORY_BYTES: u64 = 32 << 20;
+
+/// All the gas of a call buys one frame less memory than this: n words cost over n * n / 512.
+const MAX_FRAME_BYTES: u64 = 32 * (512 * GAS_CAP).isqrt();
 
 /// The changes, first reads and logs of a run, of about 200 bytes each. All the gas of a call buys half
 /// as many first reads of slots, but ten times as many writes to transient storage.
@@ -37,7 +40,8 @@ impl Watchdog {
     /// Has the run fail if it is past a limit, and says whether it is.
     fn stops(&self, context: &mut impl Watched, frame_end: Option<InstructionResult>) -> bool {
         let journal = context.journal_ref();
-        let failure = if frame_end == Some(InstructionResult::MemoryLimitOOG)
+        let failure = if (frame_end == Some(InstructionResult::MemoryLimitOOG)
+            && is_short_of_memory(context))
             || journal.journal().len() + journal.logs().len() > MAX_ENTRIES
         {
             Failure::Memory
@@ -51,6 +55,13 @@ impl Watchdog {
         }
         true
     }
+}
+
+/// revm tests its limit on memory before the gas. While there is room for all that gas can buy, a frame
+/// that meets the limit is only out of gas, as it is on any other node.
+fn is_short_of_memory(context: &impl Watched) -> bool {
+    let used_bytes = context.local().shared_memory_buffer().borrow().len();
+    used_bytes as u64 + MAX_FRAME_BYTES > MAX_MEMORY_BYTES
 }
 
 trait Watched: ContextTr<Journal: JournalExt, Db: Database<Error: From<Failure>>> {}

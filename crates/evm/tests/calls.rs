@@ -83,6 +83,12 @@ fn an_inner_call_that_passes_a_limit_on_memory_fails_the_whole_call() {
 }
 
 #[test]
+fn an_inner_call_that_asks_for_more_memory_than_gas_buys_fails_alone() {
+    let store_at_64_mib = "0x5f630400000052";
+    assert!(call(store_at_64_mib, PATIENCE).output().unwrap().is_empty());
+}
+
+#[test]
 fn a_loop_that_reads_nothing_ends_at_the_deadline() {
     /// The deadline passes during the last read that the call makes.
     struct Slow(Instant);
