@@ -15,6 +15,8 @@
 **The late backend** cannot be told from a chain that has gone back and has no new block yet. To answer for as long as the root is fresh
 would serve such an abandoned block for eight root intervals. Eight polls are under one, and with one late backend in three, nine late answers in a row have a chance of
 1 in 19,683. A head on another branch still stops reads at once.
+At first only answers were counted. With a root interval of 1 s, and freshness out of play, a source that took 1 s to answer then left the block readable for 9.9 s, and one that took 3 s for 27.9 s.
+So the bound is now the time of eight prompt polls. A slow source pays for that: two late answers in a row can stop reads.
 
 **Not done.** We do not join from BNB Smart Chain. Each side sends its Status before it reads the other's, so the form would have to follow from the network's id, and we had no such node to test with.
 Taking the genesis from a peer's Status would let that peer choose it.

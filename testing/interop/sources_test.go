@@ -73,6 +73,30 @@ func TestALateBackendOfABalancedSourceCostsNoRead(tt *testing.T) {
 	}
 }
 
+func TestASlowSourceThatHasGoneBackForARootIntervalStopsReads(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	first := t.mine(chain, 1)
+	var hasGoneBack atomic.Bool
+	var latePolls atomic.Int64
+	source := t.sourceWith(chain, func(call string, _ http.ResponseWriter) string {
+		if !strings.Contains(call, "latest") || !hasGoneBack.Load() {
+			return call
+		}
+		latePolls.Add(1)
+		time.Sleep(time.Second)
+		return strings.Replace(call, "latest", "0x1", 1)
+	})
+	node := t.startNode(t.followerOf(chain, source))
+	t.await(node, larkspur.SyncedAt(first.Root))
+	t.await(node, larkspur.SyncedAt(t.mine(chain, 1).Root))
+	hasGoneBack.Store(true)
+	t.await(node, func(larkspur.Status) bool { return latePolls.Load() > 2 })
+	if node.RPC.CallContext(t.ctx, nil, "eth_getBalance", chain.Sender(), "0x2") == nil {
+		t.Error("block 2 was read after two answers, a root interval apart, that lack it")
+	}
+}
+
 func TestASourceThatAsksForAPauseGetsIt(tt *testing.T) {
 	t := begin(tt)
 	chain := t.startGeth(littleState)

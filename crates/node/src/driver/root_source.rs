@@ -33,8 +33,9 @@ use crate::source_client::{SourceClient, SourceError};
 /// A new root is then noticed within a tenth of the time that it has until the next.
 const POLLS_PER_INTERVAL: u32 = 10;
 
-/// A load balancer's late backend names an ancestor of the head. So many such answers in a row are passed
-/// over, which is under a root interval. After that the chain may really have gone back, and reads stop.
+/// A load balancer's late backend names an ancestor of the head. Such answers in a row are passed over for
+/// the time of so many prompt polls, which is under a root interval. After that the chain may really have gone
+/// back, and reads stop.
 const LATE_POLLS: u32 = 8;
 
 /// Keeps a very short root interval from flooding the endpoint.
@@ -57,7 +58,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
         window: network.retained_roots as usize,
         interval,
         is_on_other_chain: false,
-        late_polls: 0,
+        late_since: None,
     };
     let watch = move || {
         while !shared.is_stopping() {
@@ -94,8 +95,8 @@ struct Watcher {
     /// The time between polls.
     interval: Duration,
     is_on_other_chain: bool,
-    /// How many answers in a row have named an ancestor of the head.
-    late_polls: u32,
+    /// Since when every answer has named an ancestor of the head.
+    late_since: Option<Instant>,
 }
 
 impl Watcher {
@@ -109,8 +110,8 @@ impl Watcher {
         let head = header(&self.source, "eth_getBlockByNumber", json!("latest"))?;
         let last = self.told.back().map(TrustedHeader::hash);
         let is_late = last != Some(head.hash()) && self.is_told(head.hash());
-        self.late_polls = if is_late { self.late_polls.saturating_add(1) } else { 0 };
-        if is_late && self.late_polls <= LATE_POLLS {
+        self.late_since = is_late.then(|| self.late_since.unwrap_or_else(Instant::now));
+        if self.late_since.is_some_and(|since| since.elapsed() < self.interval * LATE_POLLS) {
             return Ok(false);
         }
         let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
