@@ -20,6 +20,10 @@ const MAX_PARAMS: usize = 4;
 /// The longest transaction or override. It is go-ethereum's limit for a whole request.
 const MAX_OBJECT_BYTES: usize = 5 << 20;
 
+/// The most values in one. Its parser builds a tree of any field that it does not know, with up to 150 bytes
+/// for each value. No list of addresses or slots is so dense as to reach this.
+const MAX_OBJECT_VALUES: usize = 300_000;
+
 /// The longest text that names a block. It is over twice the longest valid one.
 const MAX_BLOCK_ID_BYTES: usize = 512;
 
@@ -92,6 +96,9 @@ impl<'a> Params<'a> {
         let Some(json) = self.rest.next() else { return Ok(None) };
         if json.get().len() > MAX_OBJECT_BYTES {
             return Err(Error::Params(format!("{name} is over {} MiB", MAX_OBJECT_BYTES >> 20)));
+        }
+        if json.get().bytes().filter(|byte| b"[{,".contains(byte)).count() > MAX_OBJECT_VALUES {
+            return Err(Error::Params(format!("{name} has over {MAX_OBJECT_VALUES} values")));
         }
         // The complaint may quote a value.
         from_str(json.get())
@@ -222,5 +229,28 @@ impl fmt::Display for BlockId {
             Self::Number(number) => number.fmt(f),
             Self::Hash(hash) => write!(f, "{hash}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use larkspur_evm::TransactionRequest;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_transaction_may_be_full_of_addresses_but_not_of_tiny_values() {
+        let parse = |transaction: Value| {
+            let (json, client) = (json!([transaction]).to_string(), Ipv4Addr::LOCALHOST.into());
+            Params::new(Some(&json), Host::of(client))?.object::<TransactionRequest>("it")
+        };
+        let entry = json!({ "address": Address::ZERO, "storageKeys": [] });
+        let most = MAX_OBJECT_BYTES / (entry.to_string().len() + 1) - 1;
+        assert!(parse(json!({ "accessList": vec![entry; most] })).is_ok());
+        let refusal = parse(json!({ "unknown": vec![[[0]]; MAX_OBJECT_VALUES / 3] })).unwrap_err();
+        assert!(refusal.to_string().contains("values"), "{refusal}");
     }
 }
