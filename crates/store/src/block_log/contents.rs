@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 
 use crate::files::{Location, RecordKind};
 
@@ -33,6 +33,17 @@ pub(crate) struct Floor {
     pub declared: Option<TrustedHeader>,
     /// The newest that has been confirmed to a validator, or has won against one that had.
     pub confirmed: Option<TrustedHeader>,
+}
+
+impl Floor {
+    /// The declared header, if `base` has at least its number and yet does not go on from it. A network can
+    /// be restarted at a lower number, and damage can then take a store back to the chain that it had left.
+    pub(crate) fn apart_from(&self, base: &Header) -> Option<&TrustedHeader> {
+        self.declared.as_ref().filter(|it| {
+            let has_heirs = base.epoch > it.epoch && base.timestamp_ms >= it.timestamp_ms;
+            base.number >= it.number && base.handover != it.handover && !has_heirs
+        })
+    }
 }
 
 /// The record that ends each append.

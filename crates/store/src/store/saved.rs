@@ -107,6 +107,11 @@ impl Store {
         self.block_log().floor().declared.filter(|declared| Some(declared.number) > base)
     }
 
+    /// The last header that it has declared, if damage has taken it back to a longer chain that it had left.
+    pub fn lost_chain(&self) -> Option<TrustedHeader> {
+        self.block_log().floor().apart_from(self.position().base()?).cloned()
+    }
+
     /// The number of a confirmed block that is later than the base, as only damage can bring about.
     /// It is not missed once the base is of a chain that has gone on without it.
     pub fn lost_block(&self) -> Result<Option<u64>> {

@@ -36,6 +36,8 @@ impl Chain {
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
+        }
+        if self.vouched_base().or_else(|| vouched(&self.known.standing.lost)).is_some() {
             self.saved_blocks.splice(..0, resume.applied_blocks.clone());
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.

@@ -7,7 +7,7 @@ use larkspur_store::{Debt, Gaps, Result, Store, Submitted};
 use crate::jobs::{Held, SavedBlock};
 
 /// How many of the blocks that it has applied a restarted node offers. By default a peer that is further
-/// behind is not synced.
+/// behind is not synced, and it can heal from this node. A node that has no root to heal from offers all.
 const OFFERED_BLOCKS: u64 = 8;
 
 /// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
@@ -23,7 +23,7 @@ pub struct Resume {
     pub(crate) applied_blocks: Vec<SavedBlock>,
     /// The headers of all saved blocks that are handovers.
     pub(crate) handovers: Vec<SignedHeader>,
-    /// See [`Store::lost_base`].
+    /// See [`Store::lost_base`] and [`Store::lost_chain`].
     pub(crate) lost_base: Option<TrustedHeader>,
     pub(crate) submitted: Option<Submitted>,
 }
@@ -31,7 +31,12 @@ pub struct Resume {
 impl Resume {
     /// Where `store` stands. After an error it must be opened again.
     pub fn of(store: &Store) -> Result<Self> {
-        let applied = |base| store.blocks_up_to(&base, OFFERED_BLOCKS);
+        let lost_chain = store.lost_chain();
+        let applied_blocks = match (&lost_chain, &store.base()) {
+            (None, None) => Vec::new(),
+            (None, Some(base)) if store.has_base() => store.blocks_up_to(base, OFFERED_BLOCKS)?,
+            (Some(last), _) | (None, Some(last)) => store.blocks_up_to(last, u64::MAX)?,
+        };
         Ok(Self {
             root: store.root(),
             held: Held::of(store),
@@ -39,9 +44,9 @@ impl Resume {
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
             saved_blocks: store.reader().waiting_blocks()?,
-            applied_blocks: store.base().map_or(Ok(Vec::new()), applied)?,
+            applied_blocks,
             handovers: store.saved_handovers()?.into_iter().map(|saved| saved.signed).collect(),
-            lost_base: store.lost_base(),
+            lost_base: store.lost_base().or(lost_chain),
             submitted: store.submitted()?,
         })
     }

@@ -44,7 +44,7 @@ pub(crate) fn lose_saved_block(joiner: &Joiner, header: &Header) {
 }
 
 /// Rots the pages that have the upper half of the giant's slots.
-fn rot_half_of_the_giant(disk: &SimFs) {
+pub(crate) fn rot_half_of_the_giant(disk: &SimFs) {
     for path in log_files(disk) {
         for record in StoreFile::read(disk, &path).records {
             if let Holds::Leaves(Tree::Storage(GIANT), under) = record.holds()

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::Bytes;
 use larkspur_chain::{SecretKey, SignedHeader, TrustedHeader, ValidatorHistory, address_of};
 use larkspur_simfs::{Record, SimFs, StoreFile, Survives};
-use larkspur_wire::{Encoding, Request, Response};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -13,7 +14,7 @@ use crate::blocks::submit_real;
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
-use crate::losses::{log_files, lose_the_block_log, repair_after};
+use crate::losses::{log_files, lose_the_block_log, repair_after, rot_half_of_the_giant};
 
 /// How a node gets to each root.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -152,10 +153,48 @@ fn blocks_that_the_log_has_lost_are_applied_again_and_passed_on_without_any_peer
         let (mut joiner, chain, ends) = alone_at(4, by);
         repair_after(&mut joiner, |disk| zero_the_log_from(disk, ends[1]));
         joiner.finish(&chain);
-        let request = Request::GetBlocks { first: 2, count: 3, bytes: u64::MAX };
-        let Some(Response::Blocks(sent)) = joiner.engine.chain().answer(&request) else { panic!() };
-        assert!(sent.iter().map(|(_, block)| block).eq(&chain.blocks[2..]), "{by:?}");
+        assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}");
     }
+}
+
+/// The blocks that it sends to a peer which asks for all from number `first` on.
+pub(crate) fn blocks_sent(joiner: &Joiner, first: u64) -> Vec<Bytes> {
+    let request = Request::GetBlocks { first, count: u32::MAX, bytes: u64::MAX };
+    match joiner.engine.chain().answer(&request) {
+        Some(Response::Blocks(sent)) => sent.iter().map(|(_, block)| block.clone()).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// A node that has confirmed 20 blocks and then lost pages, beside a peer at block 1. It may not heal back to
+/// that block, so both wait until the peer has been sent the others.
+fn damaged_far_ahead_of_its_peer(retained_roots: u32) -> (Joiner, Chain) {
+    let (mut joiner, mut chain, _) = alone_at(20, By::Submission);
+    Arc::make_mut(&mut joiner.config.network).retained_roots = retained_roots;
+    repair_after(&mut joiner, rot_half_of_the_giant);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.turn(&chain, |_| true);
+    assert!(joiner.store().has_lost_records());
+    (joiner, chain)
+}
+
+#[test]
+fn a_node_that_has_lost_pages_offers_all_its_blocks_so_that_a_peer_can_get_to_its_root() {
+    let (mut joiner, mut chain) = damaged_far_ahead_of_its_peer(128);
+    assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..]);
+    joiner.disconnect(5);
+    meet_peer_at(&mut joiner, &mut chain, 20);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
+#[test]
+#[should_panic(expected = "the peer's next block is not offered")]
+fn known_issue_a_node_that_has_lost_pages_offers_blocks_from_before_the_window() {
+    let (joiner, chain) = damaged_far_ahead_of_its_peer(12);
+    assert_eq!(joiner.store().saved_blocks(2..).unwrap().len(), 19);
+    assert_eq!(blocks_sent(&joiner, 9), chain.blocks[9..]);
+    assert!(blocks_sent(&joiner, 2) == chain.blocks[2..], "the peer's next block is not offered");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
 use crate::losses::{log_files, lose_saved_block, lose_the_end_of_the_log};
+use crate::lost_blocks::blocks_sent;
 
 fn new_key() -> SecretKey {
     SecretKey::from_secret_bytes([2; 32]).unwrap()
@@ -248,4 +249,43 @@ fn the_first_block_of_a_restart_is_saved_though_later_numbers_were_confirmed_and
     let first = sign(&network, header);
     assert_eq!(submit(&mut joiner, &chain, first.clone()), Ok(()));
     assert_eq!(joiner.store().submitted().unwrap().unwrap().header, first);
+}
+
+#[test]
+fn damage_that_brings_back_a_longer_chain_which_was_given_up_leaves_the_floor_and_the_blocks() {
+    let (mut joiner, mut chain) = left_behind();
+    (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let (network, kept) = (restarted_at(&chain, 0), log_files(&joiner.disk));
+    let given_up = chain.headers.pop();
+    for number in 1..=3 {
+        let (root, block) = (chain.headers[number].root, &chain.blocks[number]);
+        let header = network.child(&chain.headers[number - 1], 0, root, block);
+        chain.headers[number] = sign(&network, header);
+    }
+    start_under(&mut joiner, &network);
+    let mut synced_beside = |joiner: &mut Joiner, number| {
+        meet_peer_at(joiner, &mut chain, number);
+        let synced = joiner.synced_at().map(|header| header.number);
+        joiner.disconnect(5);
+        synced
+    };
+    assert_eq!(synced_beside(&mut joiner, 1), Some(1));
+    assert_eq!(synced_beside(&mut joiner, 2), Some(2));
+
+    lose_the_end_of_the_log(&mut joiner, &kept);
+    for _ in 0..2 {
+        assert_eq!(synced_beside(&mut joiner, 1), None);
+        assert_eq!(joiner.store().base(), given_up);
+        joiner.crash();
+    }
+    assert_eq!(synced_beside(&mut joiner, 2), Some(2));
+
+    submit_real(&mut joiner, &chain, 3).unwrap();
+    chain.blocks[4] = Block::default().encode();
+    let last = chain.head().child(0, chain.head().root, &chain.blocks[4]);
+    submit(&mut joiner, &chain, sign(&network, last)).unwrap();
+    lose_the_end_of_the_log(&mut joiner, &kept);
+    meet_peer_at(&mut joiner, &mut chain, 2);
+    assert_eq!(joiner.synced_at(), None);
+    assert_eq!(blocks_sent(&joiner, 3), chain.blocks[3..]);
 }
