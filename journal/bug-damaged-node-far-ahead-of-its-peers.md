@@ -7,7 +7,7 @@ Open beyond the last `retained_roots` blocks, 128 by default. Fixed within them.
 With two real nodes. One confirmed blocks 2 to 14 while the other was down at block 1, and then lost a sector of its oldest pages. Both stayed `syncing`, though one had a whole root and the other
 every block since. With blocks 2 to 6 both recovered. No answer was wrong.
 
-What is open showed with blocks 2 to 150, when the first node had lost all files but its block log.
+What is open showed with blocks 2 to 150, after the same damage and after the loss of all files but the block log.
 
 ## Cause
 
@@ -19,7 +19,7 @@ A node that has no root offers all the blocks that lead to its base. That costs 
 
 ## What remains
 
-Blocks are served and fetched only within the window, while the block log can have thousands. Submitting the older ones to the peer again should get both going.
+Blocks are served and fetched only within the window, while the block log can have thousands. Submitting the older ones to the peer again gets both going: with 150 blocks, the first 25 did.
 
 Not built: letting the damaged node heal to a root below its floor, without reading there, when its saved blocks lead from that root to the floor. It would be the only exception to the floor's rule.
 

@@ -65,6 +65,7 @@ That lasts until each page has been written once.
 
 - A repair took a pinned base for lost, as it does any under final writes. The test that harms each file of the heal found that.
 - Nothing read `base.index` until it was needed, so rot in it would have stopped every command, and no start would have repaired it. The fuzzer found that. An opening now opens the base too.
+- The loss of `base.index` alone gave up a confirmed root whose pages were all sound, though an empty one did not. A whole log shows that the pin still stands, so that is now damage like any other.
 - A node that gave up its root on a disk of 1,020 MiB stuck at 956: the deltas that were to save room had taken it, and only a complete store was repacked. On a short disk,
   a store without its base now cleans the files whose pages have the most deltas. That node then finishes, at 903 MiB.
 

@@ -2,7 +2,7 @@
 //!
 //! Such a store is the log up to that position, and the snapshot that it had then. So none of those files
 //! is cleaned, and the snapshot gets a second name, `base.index`, which is empty if there was none.
-//! Without that file there is no pin, whatever a commit says.
+//! Without that file there is no pin, unless the log is whole and its last commit has one.
 //!
 //! Going back to it begins with `base.mark`, a mark at that position. From then on every opening finishes
 //! the return, whose last step makes that the mark.
@@ -57,6 +57,10 @@ impl Folder {
     pub(crate) fn begin_return(&self, mark: &BaseMark) -> Result<()> {
         // The disk may be full, and the heal's files are about to make room.
         self.remove(Name::Reserve)?;
+        if !self.has_pin()? {
+            self.create(Name::BaseSnapshot)?.sync()?;
+            self.sync()?;
+        }
         MarkFile::create(self, Name::MarkDraft, mark.header, &mark.note)?;
         self.rename(Name::MarkDraft, Name::BaseMark)
     }

@@ -121,7 +121,7 @@ fn the_loss_or_rot_of_any_file_of_the_heal_costs_only_the_heal() {
     let mut paths = sound.files();
     paths.retain(|path| !(is_log(path) && of_base.contains(path)));
     paths.par_iter().for_each(|path| {
-        for is_lost in [false, !path.ends_with("base.index")] {
+        for is_lost in [false, true] {
             let disk = sound.copy();
             if is_lost {
                 disk.replace(path, None);
@@ -133,6 +133,21 @@ fn the_loss_or_rot_of_any_file_of_the_heal_costs_only_the_heal() {
                 assert_commands_see(&disk, &before);
             });
         }
+    });
+}
+
+#[test]
+fn the_loss_of_the_bases_snapshot_is_damage_and_its_repair_may_crash() {
+    let (disk, before, ..) = half_healed();
+    disk.replace(Path::new("/state/base.index"), None);
+    assert!(matches!(disk.open_store(tight()), Err(Error::Damaged(_))));
+    let (_, moments) = disk.record(|| disk.repair_store(tight()).unwrap());
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        in_case(at, || {
+            let disk = crashed(moment, at % CRASHES.len(), at);
+            disk.repair_store(tight()).unwrap();
+            assert_commands_see(&disk, &before);
+        })
     });
 }
 
