@@ -135,7 +135,7 @@ func (n *node) followThroughBackups() {
 }
 
 // watchFolder holds the folder against its limit for a state of that size, until the function that it returns is called.
-// It may be larger only while the node says that a heal keeps a root, and for a moment after that.
+// It may have twice that, for two states, only while the node says that a heal keeps a root, and for a moment after that.
 func (n *node) watchFolder(flatBytes int64) (end func()) {
 	done := make(chan struct{})
 	go func() {
@@ -148,7 +148,7 @@ func (n *node) watchFolder(flatBytes int64) (end func()) {
 					excusedUntil = now() + noticeMs
 				}
 				if now() < excusedUntil {
-					continue
+					limit *= 2
 				}
 			}
 			record(event{Node: n.name, Kind: "weighed", Value: size, Limit: limit})

@@ -69,6 +69,21 @@ fn a_joiner_gets_its_share_of_a_fast_link_on_which_nothing_queues_for_long() {
 }
 
 #[test]
+fn a_crowd_on_one_address_has_the_whole_link_to_itself_in_equal_shares() {
+    let outcome = Link::new(RATE, None, vec![peer(0); 31]).run(120);
+    let is_equal = outcome.shares.iter().all(|share| (3.0..4.0).contains(share));
+    assert!(is_equal && outcome.used() >= 99.0, "{outcome:?}");
+}
+
+#[test]
+fn a_joiners_share_beside_thirty_leeches_leaves_none_of_the_link_idle() {
+    let mut peers = vec![peer(0)];
+    peers.extend(vec![peer(1); 30]);
+    let outcome = Link::new(RATE, None, peers).run(120);
+    assert!(outcome.shares[0] >= 40.0 && outcome.used() >= 99.0, "{outcome:?}");
+}
+
+#[test]
 fn a_crowd_has_the_whole_link_beside_a_peer_that_never_reads() {
     let mut peers = vec![Peer { read_rate: 0, ..peer(0) }];
     peers.extend(vec![peer(1); 30]);

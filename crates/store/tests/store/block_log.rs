@@ -243,6 +243,7 @@ fn a_full_disk_takes_the_floor_without_its_block() {
         }
         disk.set_capacity(Some(disk.used_bytes()));
         assert_eq!(store.reader().save_blocks(&chain.blocks([3])), Err(Error::Full));
+        store.save_applied(&chain.blocks([1])).unwrap();
         store.save_submitted(&chain.submitted(1)).unwrap();
         disk.set_capacity(None);
         let store = without_unsynced(&disk).open_store(options()).unwrap();

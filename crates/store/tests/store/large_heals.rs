@@ -108,11 +108,13 @@ pub(crate) fn tight() -> Options {
     Options { slack_bytes: 100_000, ..options() }
 }
 
-/// The folder is within its limit, or says that it keeps the root of `kept`, and does.
+/// The folder is within its limit, or says that it keeps the root of `kept`, and does. Each of its two states may
+/// then take as much.
 fn assert_within_limit_unless_keeping(disk: &SimFs, store: &Store, kept: &World) {
     let disk_use = store.reader().disk_use().unwrap();
     if disk.used_bytes() > disk_use.limit_bytes {
         assert_eq!(disk_use.kept_root, Some(kept.header().number));
+        assert!(disk.used_bytes() <= 2 * disk_use.limit_bytes, "{disk_use:?}");
         assert_commands_see(disk, kept);
     }
 }
@@ -142,6 +144,18 @@ fn a_heal_that_does_not_fit_beside_the_last_root_leaves_it_on_the_disk() {
         assert_gives_room_back(&disk, store, &after, &options);
     }
     assert!(has_passed_limit);
+}
+
+#[test]
+fn a_heal_that_follows_another_at_once_begins_within_the_size_limit() {
+    let (disk, _, after, writes) = before_a_heal();
+    let mut store = disk.open_store(tight()).unwrap();
+    heal(&mut store, &writes);
+    let limit_bytes = tight().disk_limit_bytes(store.stored_bytes());
+    assert!(disk.used_bytes() > limit_bytes, "there is no room to give back");
+    store.declare(after.header()).unwrap();
+    store.make_room_to_heal_to(after.header().number + 1).unwrap();
+    assert!(disk.used_bytes() <= limit_bytes, "{} of {limit_bytes}", disk.used_bytes());
 }
 
 #[test]

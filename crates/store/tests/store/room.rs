@@ -99,7 +99,7 @@ fn a_block_that_fits_once_the_store_is_cleaned_costs_no_held_root() {
     let (blocks, header) = large_block(&store, 7);
     let base = store.base().unwrap();
     disk.set_capacity(Some(disk.used_bytes() + 400_000));
-    world::apply(&mut store, &blocks, header).unwrap();
+    world::confirm(&mut store, &blocks, header).unwrap();
     assert!(store.reader().at(&base.root).is_some());
 }
 

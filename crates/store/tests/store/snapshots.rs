@@ -43,12 +43,10 @@ fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_aw
     });
 }
 
-/// A copy of `sound` with a flipped bit in those copies of the deletions that begin a file and that `choose` picks.
-/// That is given a place in the list of them all, which has the file of each in the order of the log.
+/// A copy of `sound` with a flipped bit in the copies of the deletions that `choose` picks. That is given a place
+/// in the list of them all, which has the file of each in the order of the log.
 fn without_deletions(sound: &SimFs, choose: impl Fn(usize, &[&Path]) -> bool) -> SimFs {
-    const HEADER_BYTES: usize = 48;
-    let (disk, mut copies) = (sound.copy(), copies(sound));
-    copies.retain(|(_, record)| record.at.start == HEADER_BYTES);
+    let (disk, copies) = (sound.copy(), copies(sound));
     let files = Vec::from_iter(copies.iter().map(|(path, _)| path.as_path()));
     for (at, (path, record)) in copies.iter().enumerate() {
         if choose(at, &files) {
@@ -58,8 +56,13 @@ fn without_deletions(sound: &SimFs, choose: impl Fn(usize, &[&Path]) -> bool) ->
     disk
 }
 
-/// Follows blocks. After each it loses the copies that `choose` picks, and the snapshot too.
-fn lose_snapshot_and_deletions(choose: impl Fn(usize, &[&Path]) -> bool) {
+fn is_first_of_its_file(at: usize, files: &[&Path]) -> bool {
+    !files[..at].contains(&files[at])
+}
+
+/// Follows 40 blocks. After each it loses the copies that `choose` picks, and the snapshot too. Returns how often
+/// that has cost the root, which a heal must then bring back.
+fn roots_lost_with(choose: impl Fn(usize, &[&Path]) -> bool) -> usize {
     let (mut world, sound) = (World::sized(8, 100, 200), SimFs::default());
     let mut store = world.import(&sound, options());
     let mut lost_roots = 0;
@@ -75,7 +78,11 @@ fn lose_snapshot_and_deletions(choose: impl Fn(usize, &[&Path]) -> bool) {
         assert_eq!(rebuilt.stored_bytes(), store.stored_bytes());
         rebuilt.audit(|_| {}).unwrap();
     }
-    assert_eq!(lost_roots, 0, "pages that were deleted have come back");
+    lost_roots
+}
+
+fn lose_snapshot_and_deletions(choose: impl Fn(usize, &[&Path]) -> bool) {
+    assert_eq!(roots_lost_with(choose), 0, "pages that were deleted have come back");
 }
 
 #[test]
@@ -90,8 +97,16 @@ fn the_loss_of_the_snapshot_and_of_the_deletions_in_one_file_does_not_cost_the_r
 }
 
 #[test]
-fn the_loss_of_the_snapshot_and_of_all_deletions_that_begin_a_file_does_not_cost_the_root() {
-    lose_snapshot_and_deletions(|_, _| true);
+fn the_loss_of_the_snapshot_and_of_the_first_deletions_of_every_file_does_not_cost_the_root() {
+    lose_snapshot_and_deletions(is_first_of_its_file);
+}
+
+#[test]
+#[should_panic(expected = "pages that were deleted have come back")]
+fn known_issue_the_loss_of_the_snapshot_and_of_all_deletions_does_not_cost_the_root() {
+    let lost_roots = roots_lost_with(|_, _| true);
+    assert!(lost_roots <= 12, "it has become worse: {lost_roots} of 40");
+    assert_eq!(lost_roots, 0, "pages that were deleted have come back");
 }
 
 /// An older one may be left, which knows nothing of what was deleted since.
@@ -128,9 +143,9 @@ fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_bring_back_a_tree_that
     rebuilt.audit(|_| {}).unwrap();
 }
 
-/// A store that has lost its snapshot and some deletions, in which a block has emptied `deleted` pages of a
-/// tree whose 256 pages have not changed otherwise. Returns whether a repair finds its root.
-fn finds_deleted_among_old_pages(deleted: u8) -> bool {
+/// A store that has lost its snapshot and the copies that `choose` picks, in which a block has emptied `deleted`
+/// pages of a tree whose 256 pages have not changed otherwise. Returns whether a repair finds its root.
+fn finds_deleted_among_old_pages(deleted: u8, choose: impl Fn(usize, &[&Path]) -> bool) -> bool {
     let options =
         Options { page_bytes: 2_000, file_bytes: 100_000, retained_roots: 1, ..options() };
     let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
@@ -143,17 +158,33 @@ fn finds_deleted_among_old_pages(deleted: u8) -> bool {
         let block = world.large_block(0, 0, 0);
         world.commit(&mut store, block).unwrap();
     }
-    rebuilt(&without_deletions(&sound, |_, _| true), &options).head() == Some(world.header())
+    rebuilt(&without_deletions(&sound, choose), &options).head() == Some(world.header())
 }
 
 #[test]
-fn the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
-    assert!(finds_deleted_among_old_pages(2));
+fn a_spare_copy_tells_which_of_hundreds_of_old_pages_were_deleted() {
+    for deleted in [2, 8] {
+        assert!(finds_deleted_among_old_pages(deleted, is_first_of_its_file));
+    }
 }
 
 #[test]
-fn the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
-    assert!(finds_deleted_among_old_pages(8), "pages that were deleted have come back");
+#[should_panic(expected = "pages that were deleted have come back")]
+fn known_issue_the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
+    assert!(finds_deleted_among_old_pages(0, |_, _| true), "a store without deletions needs them");
+    assert!(
+        finds_deleted_among_old_pages(2, |_, _| true),
+        "pages that were deleted have come back"
+    );
+}
+
+#[test]
+#[should_panic(expected = "pages that were deleted have come back")]
+fn known_issue_the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
+    assert!(
+        finds_deleted_among_old_pages(8, |_, _| true),
+        "pages that were deleted have come back"
+    );
 }
 
 /// A store that has a snapshot, several files after it, and none of its first ones.

@@ -1,5 +1,6 @@
 //! Blocks for a store that has lost its base to a heal. They wait until they give their root.
 
+use std::cell::Cell;
 use std::path::Path;
 
 use alloy_primitives::B256;
@@ -10,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed};
 use crate::pieces::small_writes;
-use crate::world::{self, World, in_case, submit};
+use crate::world::{self, Summary, World, in_case, submit};
 
 /// Blocks are written in pieces here, and a file has room for several.
 fn options() -> Options {
@@ -67,6 +68,14 @@ impl Story {
     /// Asserts that the wrong block has left nothing in the state, and that the story can be finished.
     fn assert_can_end(&self, disk: &SimFs) {
         let head = Some(self.right[1].0.header());
+        // This is what commands see.
+        let read = disk.open_store(Options { read_only: true, ..self.options.clone() }).unwrap();
+        world::assert_consistent(&read);
+        assert!(read.head().is_none() || read.head() == head);
+        if read.tip() == Some(self.wrong.0.header()) {
+            assert_eq!(read.root(), self.root);
+        }
+        drop(read);
         let store = disk.open_store(self.options.clone()).unwrap();
         world::assert_consistent(&store);
         if store.head() == head {
@@ -143,9 +152,23 @@ fn damage_to_a_waiting_block_costs_nothing_of_the_state() {
         (0..sound.size(&path)).into_par_iter().step_by(500).for_each(|at| {
             let disk = sound.copy();
             disk.flip_bit(&path, at);
-            in_case(format_args!("{path:?}, {at}"), || story.assert_can_end(&disk));
+            in_case(format_args!("{path:?}, {at}"), || {
+                story.assert_can_end(&disk.copy());
+                disk.repair_store(options()).unwrap();
+                story.assert_can_end(&disk);
+            });
         });
     }
+}
+
+#[test]
+fn a_store_with_a_wrong_block_opens_on_a_disk_that_is_full_with_the_state_before_it() {
+    let story = Story::new();
+    let mut before = Summary::of(&story.disk.copy().open_store(options()).unwrap());
+    drop(story.with_wrong_block(&story.disk).unwrap());
+    before.tip = Some(story.wrong.0.header());
+    story.disk.set_capacity(Some(story.disk.used_bytes()));
+    assert_eq!(Summary::of(&story.disk.open_store(options()).unwrap()), before);
 }
 
 #[test]
@@ -198,20 +221,45 @@ fn many_small_unchecked_blocks_share_a_file() {
     catch_up(&options, &[(1, 0); 150], |_, disk| assert!(disk.files().len() < 10));
 }
 
+fn little_slack() -> Options {
+    Options { slack_bytes: 100_000, page_bytes: 8_000, write_bytes: 50_000, ..world::options() }
+}
+
+/// Some are larger than that whole slack. No real block takes over a sixteenth of a node's.
+const LARGE_BLOCKS: [(usize, usize); 5] =
+    [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
+
+/// The most that the files for which `counts` holds take at any moment, in percent of the size limit.
+fn most_percent(changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
+    let most = Cell::new(0);
+    catch_up(&little_slack(), changes, |store, disk| {
+        let others = disk.files().into_iter().filter(|path| !counts(path));
+        let bytes = disk.used_bytes() - others.map(|path| disk.size(&path) as u64).sum::<u64>();
+        let limit_bytes = little_slack().disk_limit_bytes(store.stored_bytes());
+        most.set(most.get().max((100 * bytes).div_ceil(limit_bytes)));
+    });
+    most.get()
+}
+
 #[test]
 fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let options = Options {
-        slack_bytes: 100_000,
-        page_bytes: 8_000,
-        write_bytes: 50_000,
-        ..world::options()
-    };
-    let changes = [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
-    catch_up(&options, &changes, |store, disk| {
-        let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
-        // These blocks are larger than the whole slack, of which no real one takes over a sixteenth.
-        let blocks = disk.files().into_iter().filter(|path| is_block_log(path));
-        let bytes = disk.used_bytes() - blocks.map(|path| disk.size(&path) as u64).sum::<u64>();
-        assert!(bytes <= limit_bytes, "{bytes} of {limit_bytes}");
-    });
+    let percent = most_percent(&LARGE_BLOCKS, |path| !is_block_log(path));
+    assert!(percent <= 100, "{percent}%");
+}
+
+/// One of them has about the whole state written again before any of that is cleaned.
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
+    let percent = most_percent(&[(0, 150); 30], |_| true);
+    assert!(percent <= 120, "it has become worse: {percent}%");
+    assert!(percent <= 100, "the folder has passed its size limit");
+}
+
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit() {
+    let percent = most_percent(&LARGE_BLOCKS, |_| true);
+    assert!(percent <= 185, "it has become worse: {percent}%");
+    assert!(percent <= 100, "the folder has passed its size limit");
 }

@@ -129,11 +129,23 @@ pub(crate) fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
     heal_for(writes, left_behind())
 }
 
-/// The same, for a node that has no room to keep its root through a heal.
-fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
+fn left_behind_without_slack() -> (Joiner, Chain) {
     let (mut joiner, chain) = left_behind();
     (joiner.options.heal_bytes, joiner.options.slack_bytes) = (0, 0);
     joiner.crash();
+    (joiner, chain)
+}
+
+/// A half-healed node that has had to pass its size limit to keep its root.
+fn half_healed_past_the_limit(writes: usize) -> Option<(Joiner, Chain)> {
+    let (joiner, chain) = heal_for(writes, left_behind_without_slack())?;
+    assert!(joiner.store().has_base());
+    Some((joiner, chain))
+}
+
+/// One whose disk has no room to keep its root through a heal.
+fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
+    let (joiner, chain) = left_behind_without_slack();
     joiner.disk.set_seems_full(true);
     let (joiner, chain) = heal_for(writes, (joiner, chain))?;
     joiner.disk.set_seems_full(false);
@@ -141,9 +153,10 @@ fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
     Some((joiner, chain))
 }
 
-/// Nodes at every point of both kinds of heal.
+/// Nodes at every point of each kind of heal.
 fn all_half_healed() -> impl Iterator<Item = (Joiner, Chain)> {
-    (1..).map_while(half_healed).chain((1..).map_while(half_healed_for_good))
+    let kinds = [half_healed, half_healed_for_good, half_healed_past_the_limit];
+    kinds.into_iter().flat_map(|kind| (1..).map_while(kind))
 }
 
 fn heal_for(writes: usize, (mut joiner, chain): (Joiner, Chain)) -> Option<(Joiner, Chain)> {

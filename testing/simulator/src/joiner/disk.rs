@@ -31,11 +31,16 @@ pub(super) fn is_durable(disk: &SimFs) -> bool {
     !disk.unsynced_files().iter().any(|path| path.starts_with(SimFs::STORE) && is_log(path))
 }
 
-/// The bound on the store's folder, for a state that has had at most `flat_bytes`.
-pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) -> Verdict {
+/// The bound on the store's folder, for so many `states` that have had at most `flat_bytes` each.
+pub(super) fn is_within_bound(
+    disk: &SimFs,
+    setup: &Setup,
+    states: usize,
+    flat_bytes: usize,
+) -> Verdict {
     let files = files_in(disk, SimFs::STORE);
     let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
-    let limit = setup.store.slack_bytes as usize + flat_bytes * 3 / 2;
+    let limit = states * (setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
     if bytes > limit {
         let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
         return Err(Violation::Bound(format!(

@@ -100,6 +100,7 @@ impl Life {
     fn harm(&mut self, harm: Harm) {
         let (files, disk) = (self.files(), &self.disk);
         let Some(path) = files.choose(&mut self.rng) else { return };
+        self.is_block_log_harmed |= SimFs::is_block_log(path);
         let mut bytes = disk.read(path);
         let Some(last) = bytes.len().checked_sub(1) else { return };
         let at = self.rng.random_range(0..=last);

@@ -30,6 +30,8 @@ pub(super) struct Life {
     pub held: Option<u64>,
     /// Whether its files may have damage that no repair has dropped.
     pub is_harmed: bool,
+    /// Whether the block log has been harmed since the last opening.
+    pub is_block_log_harmed: bool,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
     /// The folder of the last backup that was finished.
@@ -49,6 +51,7 @@ pub(super) fn live(seed: u64, features: Features) {
         declared: None,
         held: None,
         is_harmed: false,
+        is_block_log_harmed: false,
         is_replayable: false,
         backup: None,
     };
@@ -108,7 +111,7 @@ impl Life {
             let is_taken_back = is_repaired
                 && (store.head().is_some() || self.features.unchecked.is_some() && tip >= base);
             // Blocks that only wait are fetched again if they rot, and that is not reported.
-            let is_kept = tip >= self.confirmed || is_taken_back || self.is_harmed;
+            let is_kept = tip >= self.confirmed || is_taken_back || self.is_block_log_harmed;
             assert!(is_kept, "it is back at {tip:?} from {:?}", self.confirmed);
             assert!(base >= self.declared, "its base is back at {base:?} from {:?}", self.declared);
             let held = store.reader().latest().map(|(header, _)| header.number);
@@ -130,6 +133,7 @@ impl Life {
         }
         assert!(!store.must_reopen(), "a trial has outlasted an opening");
         self.confirmed = tip.map(|_| self.right_tip(&store));
+        self.is_block_log_harmed = false;
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);

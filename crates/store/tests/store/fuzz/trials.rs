@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_simfs::SimFs;
-use larkspur_store::{Applied, Options, Result, Store};
+use larkspur_store::{Applied, FileSystem, Options, Result, Store};
 use rand::Rng;
 
 use super::chain::header;
@@ -21,6 +21,9 @@ impl Life {
         let base = store.base().unwrap().number;
         // The blocks that wait for the heal go with it.
         self.confirmed = Some(base);
+        if self.rng.random_ratio(1, 5) {
+            return store.take_back();
+        }
         let last = base + self.rng.random_range(1..4);
         while self.chain.tip() < last {
             self.chain.grow();
@@ -38,7 +41,13 @@ impl Life {
                 (self.confirmed, self.is_replayable) = (Some(last), true);
             }
             Applied::WrongRoot => assert!(!is_right && before.is_some() && store.head() == before),
-            Applied::NoRoom => assert!(before.is_some() && store.head() == before),
+            Applied::NoRoom => {
+                assert!(before.is_some() && store.head() == before);
+                let bytes: usize = blocks.iter().map(|block| block.encode().len()).sum();
+                let is_large = bytes > self.features.options.saved_blocks_bytes();
+                let is_disk_small = self.disk.free_bytes(Path::new(SimFs::STORE)).is_some();
+                assert!(is_large || is_disk_small, "block {last} has room");
+            }
             Applied::MustReopen => assert!(store.must_reopen() && before.is_none(), "block {last}"),
             applied => panic!("a store that has its base says {applied:?}"),
         }

@@ -1,0 +1,37 @@
+# Are the tests that changed since 0.1.0 as strict as before?
+
+A fault test that is changed must stay as strict, and be checked by someone who did not change it. This review is model-made, by a model that wrote none of the changes.
+It read the changes to existing tests, checkers and simulator invariants from c6ddbc0f to ee921268.
+
+| test | change | verdict |
+|---|---|---|
+| `snapshots.rs`: the loss of the last, of two, and of one file's inventories | Only copies that begin a file were damaged. | **Weaker.** They choose among all copies again, and pass. |
+| The loss of every inventory; "two of hundreds" | The same, so a copy always lived. | **Weaker, and it hid a loss.** 0.1.0 kept the root. With every copy damaged, 12 of 40 repairs lose it, and so does "two of hundreds". Both are known issues. |
+| "Eight of hundreds" | The same, and called fixed. | **Weaker.** It is a known issue again. |
+| The search gives up in time | Removed. | Right: [the search is gone](deletions-in-the-log.md). |
+| `with_orphan` | Damage to accounts makes the orphan. | As strict. |
+| Three traps that need a lost block or handover | Its saved copy rots too. | Right: the node now recovers from the old fault, which `lost_blocks.rs` asserts. |
+| Others that name `submitted`, `applied.N` or `blocks` | They use the block log. | As strict. `save_applied` on a full disk had no test left; restored. |
+| The simulator's excuse for a block fetched again | Damage to any file of the block log. | Wider, since any may have a waiting block. Accepted. |
+| `trials.rs`, `pieces.rs`, `last_commits.rs`, `single_faults.rs`, `room.rs` | Pieces are left by hand, since no wrong block is written. | As strict. |
+| Traps of a block after a large heal | It is declared, and not confirmed. | Right, and stricter. |
+| `unchecked.rs`: crashes, damage, a full disk | No read-only opening, no repair, two tests removed. | **Weaker.** Restored, and they pass. |
+| `unchecked.rs`: the size limit | The block log was not counted. | **Weaker.** With it the folder has 179% of its limit: a known issue. It takes blocks larger than the slack, which no node accepts. |
+| The store's fuzzer | Any harm excused a lost tip; `NoRoom` was always accepted; no bare `take_back`. | **Weaker.** Only harm to the block log excuses that, and `NoRoom` needs a cause. It passes. |
+| `large_heals.rs`, the simulator's bound on disk, `watchFolder` | A heal may pass the limit to keep a root. | [Right](room-for-a-heal.md), but **with no ceiling**. That is now twice the limit, and a new test has the next heal begin within it. |
+| `half_healed_for_good` | The disk seems full. | Right. Its old set-up now keeps the root, and is back as a third kind of heal. |
+| The uplink's four tests | Moved to the sending queue. | Two are stricter. Equal shares on one address, and 99% of the link beside leeches, **were gone**. Restored, and they pass. |
+| The lab's report | Roots count to the end of the run. | Stricter. |
+| `eth_call` as an example of a refusal; `lark/1` | Another method; `lark/2`. | Right. |
+
+## A new case
+
+Thirty small blocks that each change every page, over a heal that has replaced the base, take the folder to 118% of its limit for a moment. It was not tried on 0.1.0.
+
+| before such a write | small blocks | large ones, without the block log |
+|---|---|---|
+| nothing, as now | 118% | 96% |
+| cleaning, as 0.1.0 did | 118% | 96% |
+| cleaning and the sparing layout | 78% | 106% |
+
+Neither passes both, so it stays `known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit`.
