@@ -35,3 +35,8 @@ Thirty small blocks that each change every page, over a heal that has replaced t
 | cleaning and the sparing layout | 78% | 106% |
 
 Neither passes both, so it stays `known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit`.
+
+## A bug that the longer sweeps found
+
+The new ceiling was tried with `CI` set, and two seeds failed for another reason: "its pages have given two roots for one block". A repair had left a store with gaps, and its saved blocks had all of
+its small state. `root_after` counted every change, and the write left out those in the gaps. A write that is to make the store complete now leaves out nothing.

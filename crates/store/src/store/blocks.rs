@@ -15,7 +15,7 @@ use super::pieces::Goal;
 use super::{Store, Written};
 use crate::position::{NextBlock, Step};
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
-use crate::{Error, Result, decode_block};
+use crate::{Error, Gaps, Result, decode_block};
 
 /// Who has brought blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -164,10 +164,12 @@ impl Store {
         // Over a heal, any number of such writes may follow each other, and they count as the heal's do.
         let is_large = self.head().is_some() || self.must_reopen();
         self.maintenance.set_writes_large_block(is_large);
-        let mut debts = Vec::new();
+        let (mut debts, no_gaps) = (Vec::new(), Gaps::default());
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
-            let batch = portions.take(self.gaps(), owed);
+            // A root is worked out from all changes, also those to accounts that are still to be fetched.
+            let gaps = if matches!(goal, Goal::Complete(_)) { &no_gaps } else { self.gaps() };
+            let batch = portions.take(gaps, owed);
             let set = batch.write_set(roots).with_layout(self.layout());
             if portions.is_done() {
                 let mut written = self.write_in_pieces(&set, is_large, goal)?;
