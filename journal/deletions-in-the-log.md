@@ -48,3 +48,4 @@ Format 11. At most a 256th more is written. An opening walks the index once more
 
 `crates/store/tests/store/deletions.rs`, with `known_issue_the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion`, and `snapshots.rs` and `released.rs` beside it.
 The store's fuzzer loses `index` after every opening, and at the end of each seed once all garbage is cleaned.
+With `index` and every copy lost, 12 of 40 repairs lose the root, where the release lost none ([review](review-of-changed-tests.md)).
