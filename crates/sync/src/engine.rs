@@ -120,6 +120,7 @@ impl Engine {
         self.chain.review_early_blocks();
         self.advance_store();
         self.finish_submissions();
+        self.review_readiness();
         self.announce();
         if self.has_work() {
             self.run_pipeline();
@@ -506,11 +507,23 @@ impl Engine {
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
         let writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
-        if let Some(ready) = syncer.update_readiness(context) {
-            self.actions.push(Action::Ready(ready));
-        }
         for (_, peer) in self.peers.iter_mut() {
             peer.set_spared(syncer.spares(peer));
+        }
+    }
+
+    /// This comes after all else that a step can hear a header from, since the next step may be a second away.
+    fn review_readiness(&mut self) {
+        let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        if let Some(ready) = syncer.update_readiness(Context {
+            chain: &self.chain,
+            peers: &self.peers,
+            requests: &self.requests,
+            now,
+            unix_ms: self.clock.unix_ms(),
+            is_uplink_thin: self.announcer.is_uplink_thin(),
+        }) {
+            self.actions.push(Action::Ready(ready));
         }
     }
 

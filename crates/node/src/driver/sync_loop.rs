@@ -32,6 +32,7 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
         let events = batch.map(|input| to_event(input, &mut sync_loop.store));
         let equivocations = shared.chain.equivocation_count();
+        let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
         if shared.chain.equivocation_count() > equivocations {
             saver.unpark();
@@ -42,7 +43,8 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &
         let is_idle = sync_loop.engine.next_step_in() > TICK;
         let became_idle = is_idle && !was_idle;
         was_idle = is_idle;
-        if became_idle || shared.reported_at.lock().elapsed() >= TICK {
+        let has_first_head = !had_head && sync_loop.engine.head().is_some();
+        if became_idle || has_first_head || shared.reported_at.lock().elapsed() >= TICK {
             sync_loop.report();
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use larkspur_chain::Header;
 use larkspur_simfs::{StoreFile, Survives};
 use larkspur_store::SavedBlock;
+use larkspur_sync::{Action, Event, Now, Submission};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -241,4 +242,23 @@ fn offers_freely_after_slow_blocks(disk_stalled: bool) -> bool {
 fn a_node_that_waits_for_its_own_writer_does_not_take_slow_blocks_for_a_thin_uplink() {
     assert!(!offers_freely_after_slow_blocks(false));
     assert!(offers_freely_after_slow_blocks(true));
+}
+
+#[test]
+fn a_lone_node_is_ready_in_the_step_in_which_it_confirms_its_last_block_again() {
+    let (mut chain, mut joiner) = follower(0);
+    joiner.unix_ms = extend(&mut chain, 1);
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    for peer in joiner.engine.report().peers {
+        joiner.disconnect(peer.id);
+    }
+    joiner.crash();
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.synced_at(), None);
+
+    let (again, answer) = Submission::new(chain.head().clone(), chain.blocks[1].clone()).unwrap();
+    let now = Now { monotonic: joiner.now, unix_ms: joiner.unix_ms };
+    let actions = joiner.engine.step(now, [Event::Submitted(again)]);
+    assert_eq!(answer.try_recv(), Ok(Ok(())));
+    assert!(actions.iter().any(|action| matches!(action, Action::Ready(_))));
 }
