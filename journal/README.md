@@ -75,13 +75,17 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 ### The chain
 
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
-- [Where a store stands](where-a-store-stands.md)
+- [Where a store stands](where-a-store-stands.md) (partly replaced)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md) (partly replaced)
 - [A block is offered to one follower at a time](offering-blocks-in-turn.md)
 - [The largest block is 8 MiB, and nobody is sent one by surprise](largest-block.md)
 - [A header names its genesis, and a fresh header beats a higher one](wrong-headers.md)
 - [A handover is a header, and trust runs out](handovers.md)
 - [A restart begins an epoch, and a new network file begins a new node](restarting-a-network.md)
+- [One block log](block-log.md)
+- [A block's root is known before any of it is written](root-before-the-write.md)
+- [An access list is a block like our own](access-lists.md)
+- [Bearing the root sources that operators have](real-root-sources.md)
 
 ### Hashing and the store
 
@@ -106,6 +110,9 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Following: writes and memory were brought within budget, and CPU was not](following-cost.md) (replaced)
 - [Every disk failure has the remedy of a crash](one-remedy-for-disks.md) (partly replaced)
 - [A state file is sorted on disk, and header 0 needs no signature](loading-a-state.md)
+- [Room for a heal](room-for-a-heal.md)
+- [A new format opens the released one in place](format-11.md)
+- [Deletions are kept in the log](deletions-in-the-log.md)
 
 ### The network
 
@@ -118,11 +125,13 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly replaced)
 - [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md) (partly replaced)
 - [Memory and processor time are charged to addresses](budgets-by-address.md) (partly replaced)
-- [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md)
+- [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md) (replaced)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md) (partly replaced)
 - [A node looks for the first subnets in a random order](first-subnets.md)
 - [A node follows one report of its address, and asks to be dialled back](own-address.md)
 - [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
+- [lark/2 reserves its codes, and has no list of features](lark-2.md)
+- [One queue for all that a node sends, at a rate that it finds](sending-queue.md)
 
 ### On many machines
 
@@ -140,6 +149,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The time left, and what limits a join](time-left.md)
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 - [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)
+- [Calls run on revm, on threads of their own, and refuse a fork in doubt](calls.md)
 
 ### Testing
 
@@ -160,6 +170,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [No block, and no moment of read errors, may cost a store](one-fault-on-every-node.md)
 - [A bad page is mended where it is, and files are checked in the order of the disk](mending.md)
 - [The store is fuzzed with a random subset of features for each seed](fuzzing-the-store.md)
+- [Hundreds of real nodes in virtual time](many-nodes.md)
+- [Are the tests that changed since 0.1.0 as strict as before?](review-of-changed-tests.md)
 
 ### The lab
 
@@ -171,6 +183,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [On many machines, the nodes still live on loopback](lab-many-machines.md)
 - [Eight nodes to a machine, at the full state and rate of change](eight-nodes-to-a-machine.md)
 - [The lab leaves nothing behind, even when it is killed](lab-leaves-nothing.md)
+- [The lab runs 300 nodes: relay processes on shared timetables, and no fork](lab-300-nodes.md)
+- [The bound for joiners that start apart, and the first state of another build](lab-bound-and-builds.md)
 
 ### Measuring
 
@@ -184,23 +198,20 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
-- [After a large heal, a block that leaves out what the heal wrote is confirmed](bug-block-confirmed-after-a-large-heal.md)
-- [A block was fetched again after several faults in a row](bug-block-fetched-again-after-faults.md)
-- [Beside lagging peers, the blocks before a misdated handover are fetched again](bug-blocks-before-a-handover-fetched-again.md)
 - [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
 - [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
+- [A damaged node far ahead of its peers waits for them, and they for it](bug-damaged-node-far-ahead-of-its-peers.md)
 - [One peer can make a node stale if its blocks are five roots late](bug-false-heal-on-later-blocks.md)
 - [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
-- [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [The loss of the snapshot and of both inventories costs the root](bug-index-and-inventories-lost.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
+- [A busy peer on our side of the modem hides a full uplink](bug-local-peer-hides-a-full-uplink.md)
 - [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
 - [Some nodes whose honest peers have no blocks do not settle near the head](bug-no-blocks-and-behind.md)
-- [A restart from another node's store does not give up lost handovers](bug-restart-elsewhere-keeps-lost-handovers.md)
 - [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 
@@ -220,9 +231,11 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [The first two peers that contradicted a node's own mistake stayed blamed](bug-blamed-before-the-doubt.md)
 - [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](bug-blamed-without-a-proof.md)
 - [The densest blocks and a flood together pass `--memory`](bug-block-and-flood-pass-memory.md)
+- [After a large heal, a block that leaves out what the heal wrote is confirmed](bug-block-confirmed-after-a-large-heal.md)
 - [A wrong block was confirmed for a root that a heal had brought](bug-block-confirmed-for-a-heals-work.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
 - [An empty block was fetched again after a repair and a power cut](bug-block-fetched-again-after-a-repair.md)
+- [A block was fetched again after several faults in a row](bug-block-fetched-again-after-faults.md)
 - [The folder passes its limit after a submitted block that is larger than the slack](bug-block-larger-than-the-slack.md)
 - [A node that was a block behind when all stopped could not get that block](bug-block-lost-in-an-outage.md)
 - [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
@@ -231,6 +244,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [With a network file, `block` signed a number again, and `export` went by an earlier block](bug-block-signed-again-under-a-network-file.md)
 - [A block that did not fit undid every heal, as long as it was submitted again](bug-block-without-room-undoes-heals.md)
 - [A log that could not be written froze the node and its signals](bug-blocked-log.md)
+- [Beside lagging peers, the blocks before a misdated handover were fetched again](bug-blocks-before-a-handover-fetched-again.md)
 - [A node that was away threw out the fresh blocks before a misdated handover](bug-blocks-before-a-misdated-handover.md)
 - [A flood could leave addresses blocked in discovery until a restart](bug-blocks-that-never-end.md)
 - [A node could stop dialling its bootnodes](bug-bootnode-forgotten.md)
@@ -286,6 +300,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A repair without inventories left the flat size too small](bug-flat-size-after-lost-inventories.md)
 - [The layout of a destroyed tree could make the flat size drift](bug-flat-size-drifts.md)
 - [One host kept a synced node unready with requests](bug-flood-of-requests.md)
+- [Damage put the floor back on a chain that was given up](bug-floor-of-a-chain-that-was-given-up.md)
 - [A resumed download without blocks could go back to its first pivot](bug-floor-stays-at-the-first-pivot.md)
 - [A state of many small pages can take the folder past its limit](bug-folder-passes-a-tiny-slack.md)
 - [The data folder passes its limit during a block that deletes from most pages, and with very small pages](bug-folder-passes-its-limit.md)
@@ -311,6 +326,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node that gets no blocks stayed syncing if its heals were slow beside the chain](bug-heal-needs-time.md)
 - [A node with many far peers on thin links healed each root too late](bug-heal-outlasts-freshness-among-many-peers.md)
 - [A heal took a node from its confirmed block to another of that number, which it had only heard of first](bug-heal-to-a-stale-rival.md)
+- [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [After refusing a block, a node healed back and erased a confirmed one](bug-heals-back-after-a-refusal.md)
 - [A node that had lost its handovers erased the blocks after them](bug-heals-back-without-handovers.md)
 - [A new validator could not join with a current network file](bug-heir-cannot-join.md)
@@ -320,6 +336,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [An `auth` with an altered first byte was accepted](bug-hybrid-point-in-auth.md)
 - [Six idle connections made a server throttle honest joiners](bug-idle-connections-throttle-joiners.md)
 - [A million small codes took a node past its memory](bug-index-of-codes-doubles.md)
+- [`init` loaded a wrong state from another client's genesis](bug-init-drops-unknown-fields.md)
 - [`init` refused an export, and dropped fields of a genesis](bug-init-misreads-files.md)
 - [Followers on thin uplinks fell behind without end](bug-jam-on-thin-uplinks.md)
 - [A new node with few slots was slow to leave peers that lag far](bug-joiner-among-laggards.md)
@@ -399,6 +416,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Blocks that were replayed over a heal took the folder past its limit](bug-replays-pass-the-limit.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
 - [A restart of the network did not give up a block that damage had cost](bug-restart-did-not-give-up-a-lost-block.md)
+- [A restart from another node's store did not give up lost handovers](bug-restart-elsewhere-keeps-lost-handovers.md)
 - [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
 - [Nodes that restarted together answered several roots behind the network](bug-restarted-together.md)
 - [A block that was confirmed on its second submission was not passed on after a restart](bug-resubmitted-block-not-saved.md)
@@ -426,8 +444,8 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A busy network came back from an outage only just, or not in time](bug-slow-recovery.md)
 - [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
-- [A state of small codes did not fit the advised disk](bug-small-codes.md)
 - [A joiner that asked for very small codes was read as slowly as a flood](bug-small-codes-pass-for-a-flood.md)
+- [A state of small codes did not fit the advised disk](bug-small-codes.md)
 - [Five commands did not do what the documents say](bug-small-faults-of-commands.md)
 - [A snapshot could not be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
 - [After a start, a node blamed its peers for a root source that was behind](bug-source-behind-after-a-start.md)
@@ -455,8 +473,8 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
 - [A block with a wrong root stayed for good in a node whose heal had replaced its root](bug-unchecked-block-stays.md)
 - [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](bug-unchecked-blocks-take-room.md)
-- [A node was synced at a block that nothing had checked, since it claimed the right root](bug-unchecked-twin-declared.md)
 - [A restart at the end of a heal declared a block that nothing had checked](bug-unchecked-twin-declared-after-a-restart.md)
+- [A node was synced at a block that nothing had checked, since it claimed the right root](bug-unchecked-twin-declared.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
 - [A full disk served a block, and held it back after a power cut](bug-unsynced-mark-on-a-full-disk.md)

@@ -1,7 +1,7 @@
 //! Hundreds of real nodes in virtual time, to show what they do to each other.
 //!
 //! Each runs the real engine, supervisor, store, server, peer manager and sending queue. What is modelled
-//! is what they compete for: [links](wires) and [processors](processor). A [`Plan`] decides everything, so
+//! is what they compete for: links and processors. A [`Plan`] decides everything, so
 //! it repeats exactly. Machines reach each other only through the wires.
 
 mod bad_peers;
