@@ -1,6 +1,6 @@
 # A repair without inventories left the flat size too small
 
-Fixed, but this fix is overturned: [deletions are now kept in the log](deletions-in-the-log.md).
+Fixed. Since [deletions are kept in the log](deletions-in-the-log.md), the search runs before the pages are counted, and nothing is taken off.
 
 ## How it showed
 

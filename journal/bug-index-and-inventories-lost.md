@@ -1,6 +1,6 @@
 # The loss of the snapshot and of both inventories costs the root
 
-Overturned: [deletions are now kept in the log](deletions-in-the-log.md), and neither the inventories nor the search is left. The code and tests named here are those of `c6ddbc0f`.
+Narrowed, and still open: [deletions in the log](deletions-in-the-log.md) replace the inventories, and the search stays. The root is lost only if `index` and every copy of a deletion are, and a tree has more dead pages than the search finds. The code and tests named below are those of `c6ddbc0f`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A repair's search for deleted pages could take minutes
 
-Fixed, but this fix is overturned: [deletions are now kept in the log](deletions-in-the-log.md).
+Fixed.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # Deletions are kept in the log
 
+Partly overturned: deleting the search by hashes was a [wrong guess](#wrong-guesses), and it is back.
+
 ## Problem
 
 Cleaning removes a clear record while the page that it hid stays in an older file. Three layers made up for that: the snapshot, two inventories of all live records, and a search by hashes.
@@ -26,6 +28,9 @@ In the case that showed the bug, a copy has 73 bytes, and an inventory had 1,087
 
 ## Wrong guesses
 
+- **That the search could go.** 558fcc8f deleted it, and the changed tests always left a copy alive ([review](review-of-changed-tests.md)). With `index` and every copy damaged, 12 of 40 repairs lost the root, and so did
+  two dead pages among 256. The release lost neither. The search is back for when the newest deletions cannot be read, with its old limits: 0 of 40, and the two are found.
+  It now shares the walk that drops unnamed trees, and runs before the pages are counted.
 - **That clears were all that the inventory stood for.** It also kept out a torn write, once the file whose header ends it had gone, and the earlier deltas of a page that a repair had taken back to its base. So the record
   names each file's last live record, and a repair writes an empty delta.
 - **That an account always speaks for its tree.** A tree that is made again can have an empty path where it once had a page. Its first write now clears it.
@@ -34,7 +39,8 @@ In the case that showed the bug, a copy has 73 bytes, and an inventory had 1,087
 ## What is left
 
 - Whatever says that a page is dead can be damaged too. If `index` and every copy since the deletion are lost, pages come back in a tree that lives on. Just after a snapshot and a cleaning, that can be three records in two files.
-  The search could then still find up to about two dead pages among hundreds, also in a folder of format 10 that had lost `index` and both inventories. Now a heal has to. It takes chosen keys or a deleted range: trees that are gone whole need no copy.
+  The search then finds 2 dead pages among 256, and not 8, which cost the root until a heal. It takes chosen keys or a deleted range: trees that are gone whole need no copy.
+- The same holds for a folder of format 10 that has lost `index` and both inventories. In `aged` the search finds 1 dead page among the accounts, and not 15 among a tree's 235. The released program loses that root too.
 - A file from a twin of the store may have pages that ours had not. Before its last live record they hide ours in a replay without `index`, which the inventory prevented. This is by reading; the fuzzer has not met it.
 - A delta that a repair dropped in format 10 has no empty delta in its place. That matters only if the page has not been written since.
 
@@ -46,6 +52,6 @@ Format 11. At most a 256th more is written. An opening walks the index once more
 
 ## Test
 
-`crates/store/tests/store/deletions.rs`, with `known_issue_the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion`, and `snapshots.rs` and `released.rs` beside it.
+`crates/store/tests/store/deletions.rs`, and `snapshots.rs` and `released.rs` beside it.
 The store's fuzzer loses `index` after every opening, and at the end of each seed once all garbage is cleaned.
-With `index` and every copy lost, 12 of 40 repairs lose the root, where the release lost none ([review](review-of-changed-tests.md)).
+`known_issue_the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted` and `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` are expected to fail.

@@ -6,9 +6,9 @@ It read the changes to existing tests, checkers and simulator invariants from c6
 | test | change | verdict |
 |---|---|---|
 | `snapshots.rs`: the loss of the last, of two, and of one file's inventories | Only copies that begin a file were damaged. | **Weaker.** They choose among all copies again, and pass. |
-| The loss of every inventory; "two of hundreds" | The same, so a copy always lived. | **Weaker, and it hid a loss.** 0.1.0 kept the root. With every copy damaged, 12 of 40 repairs lose it, and so does "two of hundreds". Both are known issues. |
-| "Eight of hundreds" | The same, and called fixed. | **Weaker.** It is a known issue again. |
-| The search gives up in time | Removed. | Right: [the search is gone](deletions-in-the-log.md). |
+| The loss of every inventory; "two of hundreds" | The same, so a copy always lived. | **Weaker, and it hid a loss.** 0.1.0 kept the root. With every copy damaged, 12 of 40 repairs lost it, and so did "two of hundreds". Both pass now that [the search is back](deletions-in-the-log.md#wrong-guesses). |
+| "Eight of hundreds" | The same, and called fixed. | **Weaker.** It is a known issue again, as in 0.1.0. |
+| The search gives up in time | Removed. | It went with the search, which had to stay. Restored, and it passes. |
 | `with_orphan` | Damage to accounts makes the orphan. | As strict. |
 | Three traps that need a lost block or handover | Its saved copy rots too. | Right: the node now recovers from the old fault, which `lost_blocks.rs` asserts. |
 | Others that name `submitted`, `applied.N` or `blocks` | They use the block log. | As strict. `save_applied` on a full disk had no test left; restored. |

@@ -15,7 +15,7 @@ mod walk;
 
 pub(crate) use self::cell::Cell;
 pub(crate) use self::history::{Children, Version};
-pub(crate) use self::rehash::{hashes_match, prune, rehash, root_of_pages};
+pub(crate) use self::rehash::{Without, hashes_match, prune, rehash};
 pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
 pub(crate) use self::walk::{Walk, pages_under};
 pub(crate) use crate::pages::IndexedPage;

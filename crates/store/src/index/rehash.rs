@@ -2,9 +2,10 @@
 //! this is done whenever a store is opened.
 
 use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
 use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
 
-use super::cell::Cell;
+use super::cell::{BranchId, Cell};
 use super::trees::{Index, Undo};
 use crate::{Error, Result};
 
@@ -34,12 +35,6 @@ pub(crate) fn hashes_match(index: &Index) -> Result<bool> {
         hash(index, root, Path::ROOT, &mut wrong)?;
     }
     Ok(wrong.is_empty())
-}
-
-/// The root that the pages of `tree` give, whatever hashes its branches have.
-pub(crate) fn root_of_pages(index: &Index, tree: Tree) -> Result<B256> {
-    let top = hash(index, index.root(tree), Path::ROOT, &mut Vec::new())?;
-    Ok(top.map_or(EMPTY_ROOT, |top| top.node.hash()))
 }
 
 /// Hashes what is under `cell`, and lists the branches whose hashes are not what they should be.
@@ -77,6 +72,70 @@ fn join(path: Path, children: &[Option<Top>; 16]) -> Option<Top> {
     };
     let node = NodeRef::to(&encoded);
     Some(Top { node, branch: below.or(Some((path, node))) })
+}
+
+/// A branch would be left with a single page, which no writer does.
+#[derive(Clone, Copy)]
+struct Lone;
+
+/// Works out the roots that a tree would have without some of its pages.
+pub(crate) struct Without<'a> {
+    index: &'a Index,
+    tree: Tree,
+    /// The branches with all of their pages.
+    whole: HashMap<BranchId, Result<Option<Top>, Lone>>,
+    /// How many branches it has hashed so far.
+    pub hashes: usize,
+}
+
+impl<'a> Without<'a> {
+    pub(crate) fn new(index: &'a Index, tree: Tree) -> Self {
+        Self { index, tree, whole: HashMap::default(), hashes: 0 }
+    }
+
+    /// The root without these pages, which ascend. Nothing, if no writer would have left the rest as they are.
+    pub(crate) fn root(&mut self, pages: &[Path]) -> Option<B256> {
+        let top = self.hash(self.index.root(self.tree), Path::ROOT, pages).ok()?;
+        Some(top.map_or(EMPTY_ROOT, |top| top.node.hash()))
+    }
+
+    fn hash(&mut self, cell: Cell, path: Path, pages: &[Path]) -> Result<Option<Top>, Lone> {
+        let Cell::Branch { id, .. } = cell else {
+            return Ok(cell
+                .node()
+                .filter(|_| pages.is_empty())
+                .map(|node| Top { node, branch: None }));
+        };
+        if !pages.is_empty() {
+            return self.hash_branch(id, path, pages);
+        }
+        if let Some(top) = self.whole.get(&id) {
+            return *top;
+        }
+        let top = self.hash_branch(id, path, pages);
+        self.whole.insert(id, top);
+        top
+    }
+
+    fn hash_branch(
+        &mut self,
+        id: BranchId,
+        path: Path,
+        mut pages: &[Path],
+    ) -> Result<Option<Top>, Lone> {
+        self.hashes += 1;
+        let mut children = [None; 16];
+        for (nibble, child) in (0..).zip(self.index.cells(id)) {
+            let count = pages.partition_point(|page| page.nibble(path.depth()) == nibble);
+            children[usize::from(nibble)] =
+                self.hash(*child, path.child(nibble), &pages[..count])?;
+            pages = &pages[count..];
+        }
+        if children.iter().all(Option::is_none) {
+            return Ok(None);
+        }
+        join(path, &children).map(Some).ok_or(Lone)
+    }
 }
 
 /// After pages have been lost: removes the branches that have none left, and returns the highest of

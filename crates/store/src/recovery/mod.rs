@@ -3,6 +3,7 @@
 mod audit;
 mod dead;
 mod debts;
+mod deleted;
 mod inventory;
 pub(crate) mod mend;
 mod pending;

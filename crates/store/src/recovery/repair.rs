@@ -91,7 +91,8 @@ pub(crate) fn repair(
         return Ok(of_base);
     }
     refuse_to_drop_much(&replayed)?;
-    let has_other_codes = replayed.has_other_codes;
+    // Pages and code that had been deleted may be back, and the last commit does not count those.
+    let may_differ = replayed.has_other_codes || replayed.doubtful_before.is_some();
     let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
         replayed;
     unfinished.take_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
@@ -125,7 +126,7 @@ pub(crate) fn repair(
     let unlisted = listing.unlisted;
     drop(index);
     let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
-    if root != writer.meta().root || !debts.is_empty() || has_other_codes {
+    if root != writer.meta().root || !debts.is_empty() || may_differ {
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
@@ -153,7 +154,7 @@ fn drop_damage(
     go_on: &dyn Fn() -> bool,
 ) -> Result<(Replayed, Repair)> {
     let mut replayed = replay(folder, options, OnDamage::GoOn, Until::LastWholeWrite)?;
-    if replayed.snapshot.bytes == 0 {
+    if replayed.snapshot.bytes == 0 && replayed.pinned_base().is_none() {
         unless_damaged(drop_unnamed(&replayed, go_on))?;
     }
     let Replayed { shared, damage, torn, unreadable, meta, .. } = &mut replayed;

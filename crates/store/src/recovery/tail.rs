@@ -108,6 +108,12 @@ impl LogFiles {
         self.headers.contains_key(&number)
     }
 
+    /// The first file from which on none is missing.
+    pub(super) fn unbroken_from(&self) -> u32 {
+        let follows_gap = |number: &u32| !self.files.contains_key(&number.saturating_sub(1));
+        self.files.keys().copied().rfind(follows_gap).unwrap_or(0)
+    }
+
     /// Leaves out all that lies after the mark. Returns that end, and how many bytes those are.
     pub(super) fn end_at_mark(&mut self) -> Result<(Position, u64)> {
         let mut bytes = 0;

@@ -8,22 +8,25 @@ use alloy_primitives::map::B256Set;
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Path, Tree};
 
 use super::debts::interrupted;
+use super::deleted::Search;
 use super::replay::Replayed;
 use crate::Result;
-use crate::index::{Cell, Undo, Walk, prune, root_of_pages};
+use crate::index::{Cell, Undo, Walk, prune};
 use crate::pages::{Page, Piece, RawPage, hash_leaves};
 use crate::shared::Shared;
 
 /// Does that if the accounts have the root of the last commit. If they do not, some are lost, and what those
-/// named must be kept for them.
+/// named must be kept for them. If the newest deletions are lost, each tree is first [searched](Search) for
+/// the pages that they hid.
 pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Result<()> {
-    let Replayed { shared, meta, noted_base, has_other_codes, .. } = replayed;
+    let Replayed { shared, meta, noted_base, has_other_codes, doubtful_before, .. } = replayed;
     let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
     prune(&mut shared.index.write());
-    let index = shared.index.read();
-    if root_of_pages(&index, Tree::Accounts)? != root {
+    let search = Search { shared, doubtful_before: *doubtful_before, go_on };
+    if !search.settle(Tree::Accounts, root)? {
         return Ok(());
     }
+    let index = shared.index.read();
     let mut trees = B256Set::from_iter(index.trees(Tree::Accounts).filter_map(|it| it.0.account()));
     trees.retain(|account| meta.orphans.binary_search(account).is_err());
     let mut codes = B256Set::default();
@@ -33,6 +36,8 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
     }
     drop(index);
 
+    // It stops at the first tree for which it fails, since only a heal can make the store complete then.
+    let mut is_searching = doubtful_before.is_some();
     let mut walk = Walk::accounts(B256::ZERO);
     while !walk.is_done() {
         if !go_on() {
@@ -40,8 +45,9 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
         }
         let of_page = |_: &_, raw: Result<RawPage>| Named::by(shared, &raw?.decode()?);
         for named in shared.map_pages(&mut walk, of_page)? {
-            for account in &named.trees {
+            for (account, root) in &named.trees {
                 trees.remove(account);
+                is_searching = is_searching && search.settle(Tree::Storage(*account), *root)?;
             }
             for code in &named.codes {
                 codes.remove(code);
@@ -61,8 +67,8 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
 /// What some accounts need.
 #[derive(Default)]
 struct Named {
-    /// Those of them whose slots are in pages.
-    trees: Vec<B256>,
+    /// Those of them whose slots are in pages, each with the root that it names.
+    trees: Vec<(B256, B256)>,
     codes: Vec<B256>,
 }
 
@@ -84,7 +90,7 @@ impl Named {
                 hash_leaves(&[Piece::whole(&slots)])[0].hash() == root
             };
             if !is_inline {
-                named.trees.push(entry.key);
+                named.trees.push((entry.key, root));
             }
         }
         Ok(named)

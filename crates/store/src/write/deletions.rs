@@ -1,4 +1,4 @@
-//! Deletions that are carried forward, so that the log alone says what the index has.
+//! Deletions that are carried forward, so that a log with one sound copy says what the index has.
 //!
 //! Cleaning removes a clear record with its file, while the page that it hid may stay in an older one. So before
 //! any file can go, all deletions so far are merged into one record: which paths are empty in the trees

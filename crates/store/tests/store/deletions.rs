@@ -154,7 +154,6 @@ fn any_one_copy_of_a_deletion_is_enough() {
 }
 
 #[test]
-#[should_panic(expected = "pages that were deleted have come back")]
-fn known_issue_the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion() {
+fn the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion() {
     assert_root_outlasts_all_copies_but(0);
 }

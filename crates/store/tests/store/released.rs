@@ -304,20 +304,46 @@ fn one_that_has_lost_its_snapshot_keeps_its_root() {
     }
 }
 
+fn damage_inventories(disk: &SimFs) {
+    const INVENTORY: u8 = 10;
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(disk, &path).records;
+        for inventory in records.iter().filter(|record| record.payload[0] == INVENTORY) {
+            disk.flip_bit(&path, inventory.at.end - 1);
+        }
+    }
+}
+
+/// In `aged` the search finds the one deleted page of accounts, and not the 15 among a tree's 235. The release
+/// loses that root too.
+#[test]
+#[should_panic(expected = "pages that were deleted have come back")]
+fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root() {
+    let released = Released::unpack();
+    let mut lost = Vec::new();
+    for name in WITH_ROOT {
+        let disk = released.disk(name);
+        damage_inventories(&disk);
+        let store = rebuilt(&disk, &options());
+        assert_eq!(store.root(), released.header(4).root, "the accounts of {name}");
+        if store.head() == Some(released.header(4)) {
+            store.audit(|_| {}).unwrap();
+        } else {
+            assert_eq!((*name, store.debts().len()), ("aged", 1), "it has become worse");
+            lost.push(name);
+        }
+    }
+    assert!(lost.is_empty(), "pages that were deleted have come back in {lost:?}");
+}
+
 #[test]
 fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_cleaned_away() {
-    const INVENTORY: u8 = 10;
     let disk = Released::unpack().disk("aged");
     // A backup keeps the file with the deleted pages from being cleaned.
     disk.link(Path::new("/state/00000001.log"), Path::new("/backup")).unwrap();
     let mut store = open("aged", &disk);
     let (_, moments) = disk.record(|| while store.maintain().unwrap() {});
-    for path in disk.files().into_iter().filter(|path| is_log(path)) {
-        let records = StoreFile::read(&disk, &path).records;
-        for inventory in records.iter().filter(|record| record.payload[0] == INVENTORY) {
-            disk.flip_bit(&path, inventory.at.end - 1);
-        }
-    }
+    damage_inventories(&disk);
     assert!(disk.files().contains(&"/state/00000001.log".into()), "the deleted pages are gone");
     for (at, moment) in moments.iter().chain([&disk]).enumerate() {
         let rebuilt = rebuilt(&crashed(moment, at % CRASHES.len(), at), &options());

@@ -102,8 +102,7 @@ fn the_loss_of_the_snapshot_and_of_the_first_deletions_of_every_file_does_not_co
 }
 
 #[test]
-#[should_panic(expected = "pages that were deleted have come back")]
-fn known_issue_the_loss_of_the_snapshot_and_of_all_deletions_does_not_cost_the_root() {
+fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_cost_the_root() {
     let lost_roots = roots_lost_with(|_, _| true);
     assert!(lost_roots <= 12, "it has become worse: {lost_roots} of 40");
     assert_eq!(lost_roots, 0, "pages that were deleted have come back");
@@ -169,8 +168,7 @@ fn a_spare_copy_tells_which_of_hundreds_of_old_pages_were_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "pages that were deleted have come back")]
-fn known_issue_the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
+fn the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
     assert!(finds_deleted_among_old_pages(0, |_, _| true), "a store without deletions needs them");
     assert!(
         finds_deleted_among_old_pages(2, |_, _| true),
@@ -185,6 +183,42 @@ fn known_issue_the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted
         finds_deleted_among_old_pages(8, |_, _| true),
         "pages that were deleted have come back"
     );
+}
+
+/// A repair asks whether to go on once for each equal share of a search's work.
+#[test]
+fn a_search_for_deleted_pages_gives_up_no_later_in_a_deep_tree() {
+    let options = Options { file_bytes: 100_000, retained_roots: 1, ..options() };
+    let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
+    // This keeps the file with the tree's pages from being cleaned.
+    world.codes.push(vec![9; 500_000].into());
+    let code_hash = keccak256(&world.codes[4]);
+    let state = AccountState { nonce: 1, balance: U256::MAX, code_hash };
+    // Two pages of four accounts lie beside each nibble of one path.
+    let page = |depth: usize, nibble: u8, state| {
+        (0..4).map(move |last: u8| {
+            let key = (U256::from(nibble) << (252 - 4 * depth)) + U256::from(last);
+            (B256::from(key), state)
+        })
+    };
+    let places = (0..60).rev().flat_map(|depth| [(depth, 1), (depth, 2)]);
+    world.set(&Vec::from_iter(places.flat_map(|(at, nibble)| page(at, nibble, Some(state)))), &[]);
+    drop(world.import(&sound, Options { file_bytes: 1 << 20, ..options.clone() }));
+    let mut store = sound.open_store(options.clone()).unwrap();
+    let block = world.set(&Vec::from_iter((0..8).rev().flat_map(|at| page(at, 2, None))), &[]);
+    world.commit(&mut store, block).unwrap();
+    while sound.files().contains(&"/state/00000002.log".into()) {
+        let block = world.set(&[], &[]);
+        world.commit(&mut store, block).unwrap();
+    }
+    let (disk, asked) = (without_deletions(&sound, |_, _| true), Cell::new(0));
+    disk.replace(Path::new(SNAPSHOT), None);
+    let go_on = || {
+        asked.set(asked.get() + 1);
+        true
+    };
+    Store::repair_on(Arc::new(disk), SimFs::STORE, options, go_on).unwrap();
+    assert!((128..150).contains(&asked.get()), "it has asked {} times", asked.get());
 }
 
 /// A store that has a snapshot, several files after it, and none of its first ones.
