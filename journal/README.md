@@ -162,6 +162,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
 - [The promises, checked from outside](outside-check.md)
+- [Followers are damaged from outside too](followers-checked-from-outside.md)
 - [Suspicions, and what became of them](suspicions.md)
 - [A review of the store, the engine and the driver](review-of-the-core.md) (replaced)
 - [The tests of the promises were made to fail](planted-bugs.md)

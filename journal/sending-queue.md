@@ -91,3 +91,31 @@ downloads it lost 8% and 35%. The cores could not carry that rate, so the link i
 
 **Not explained.** In the first lab whose relay has processes of its own, that last network gave 18.2 and 20.2 s, and wire ratios of 1.33 and 1.28. A later build of
 both programs that never sets a limit gave 19.6 s and 1.00. The cores were full in all three, and whether the queue slowed those joins is not known.
+
+## Dialled peers lost their rank for state
+
+The lab's test of sixteen leeches on one address failed: the join took 63.5 s, and the servers sent 8.2 copies against a limit of 7. A trace of each round showed that the servers had dialled
+over half of the leeches. That one address so had the dialled rank's three shares and half of the rest's one, and the joiner an eighth. Joiners always dial us, so for state that rank only ever works against them.
+
+| | the join, s |
+|---|---|
+| c6ddbc0f, in its own lab | 19.6, 20.7, 22.5, 25.5 |
+| dialled peers ranked for state | 28.1; three runs unfinished at 33; 63.5 |
+| **only for blocks** | 23.8 to 37.9 in twelve runs, median 27.2; 27.9 to 37.3 in four with the trace on |
+
+That is still slower than c6ddbc0f. In the trace, the leeches keep half a second of bytes in the relay, which shares by connection, and the joiner's socket is often full.
+The finder often sees no queue meanwhile, because one busy connection with a short delay is enough to refute it. That is the next thing to mend.
+
+## On a quiet machine
+
+c6ddbc0f against `ee921268`, each in its own lab, three runs in turn on 32 cores. The later one also has the block log and the new `apply`, so this is not the queue's cost by itself.
+
+| scenario, scale | slowest join, s: before | after | servers' processor seconds: before | after |
+|---|---|---|---|---|
+| `standard`, 0.15 (a plain copy: 12.2 s) | 11.67, 11.80, 11.81 | 11.96, 12.22, 12.24 | 21.5, 19.5, 21.9 | 21.7, 24.7, 22.9 |
+| `ten-gig`, 0.2 | 2.40, 3.17, 2.49 | 2.36, 2.85, 2.62 | 5.0, 6.2, 5.6 | 5.5, 5.8, 5.3 |
+| `unlimited` | 2.53, 2.94, 2.49 | 2.61, 3.03, 2.96 | 4.3, 4.9, 4.6 | 4.6, 5.0, 4.8 |
+| `crowd`, 0.1 | 5.93, cut off, 7.78 | 1.65, 2.55, 2.18 | 57, none, 60 | 82, 80, 78 |
+
+So the standard join takes 3.6% longer at that size. At scale 0.3, `ad205d82` took 22.86, 23.02 and 23.20 s, against 24.4 for a plain copy. Running c6ddbc0f's node in that lab by `--larkspur` failed,
+since the lab makes its first state in format 11. So lab and node are not told apart, and the crowd's gain may be the lab's.

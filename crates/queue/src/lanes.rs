@@ -22,7 +22,7 @@ const WEIGHT_SCALE: u64 = 12;
 pub(crate) enum Rank {
     /// It has lately sent us data that verified.
     Giver,
-    /// We chose it.
+    /// We chose it. That counts for nothing when it asks for state.
     Dialled,
     Other,
 }

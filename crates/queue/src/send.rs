@@ -194,7 +194,8 @@ impl SendQueue {
         assert!(bytes > 0 && connection.wanted_bytes == 0, "one message is written at a time");
         let rank = match connection.gave_at {
             Some(at) if now < at + GIVER_TIME => Rank::Giver,
-            _ if connection.dialled => Rank::Dialled,
+            // Joiners dial us, so a peer that we dialled would come before all that state is meant for.
+            _ if connection.dialled && class != Class::State => Rank::Dialled,
             _ => Rank::Other,
         };
         connection.lane = Lane { class, rank };
