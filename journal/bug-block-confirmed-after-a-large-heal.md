@@ -23,3 +23,8 @@ The first verdict was that no fix exists, because a network whose nodes are all 
 ## Test
 
 `a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought` and `the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed` in `crates/sync/tests/traps/blocks.rs`.
+
+## With real nodes
+
+The first reproducer no longer reaches the fault, since a heal now keeps its root. A changed copy healed 6 million slots on a disk of 500 MiB with `--give-up-root`, and deleted the block log.
+The root was gone. Given the wrong block, the node answered -32020, asked for the next block, and verified at the signed root (one run, at `3dc6c749`).
