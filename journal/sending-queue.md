@@ -92,16 +92,20 @@ downloads it lost 8% and 35%. The cores could not carry that rate, so the link i
 **Not explained.** In the first lab whose relay has processes of its own, that last network gave 18.2 and 20.2 s, and wire ratios of 1.33 and 1.28. A later build of
 both programs that never sets a limit gave 19.6 s and 1.00. The cores were full in all three, and whether the queue slowed those joins is not known.
 
-## Dialled peers lost their rank for state
+## A crowded subnet gains no rank by being dialled
 
 The lab's test of sixteen leeches on one address failed: the join took 63.5 s, and the servers sent 8.2 copies against a limit of 7. A trace of each round showed that the servers had dialled
-over half of the leeches. That one address so had the dialled rank's three shares and half of the rest's one, and the joiner an eighth. Joiners always dial us, so for state that rank only ever works against them.
+over half of the leeches. That one address so had the dialled rank's three shares and half of the rest's one, and the joiner an eighth.
+
+The first fix (`3dc6c749`) took that rank away for all state, since joiners dial us. That was a wrong guess: with equal shares a simulated crowd of 24 finishes together, nobody serves early,
+and it took 27.4 times its bound where its test allows 18. Now only a subnet with several connections loses the rank. Dialled leeches in subnets of their own still come before a joiner.
 
 | | the join, s |
 |---|---|
 | c6ddbc0f, in its own lab | 19.6, 20.7, 22.5, 25.5 |
 | dialled peers ranked for state | 28.1; three runs unfinished at 33; 63.5 |
-| **only for blocks** | 23.8 to 37.9 in twelve runs, median 27.2; 27.9 to 37.3 in four with the trace on |
+| only for blocks | 23.8 to 37.9 in twelve runs, median 27.2; 27.9 to 37.3 in four with the trace on |
+| **only if alone in their subnet** | 17.2 to 33.7 in twelve runs, median 27.2 |
 
 That is still slower than c6ddbc0f. In the trace, the leeches keep half a second of bytes in the relay, which shares by connection, and the joiner's socket is often full.
 The finder often sees no queue meanwhile, because one busy connection with a short delay is enough to refute it. That is the next thing to mend.

@@ -22,7 +22,7 @@ const WEIGHT_SCALE: u64 = 12;
 pub(crate) enum Rank {
     /// It has lately sent us data that verified.
     Giver,
-    /// We chose it. That counts for nothing when it asks for state.
+    /// We chose it, and it is alone in its subnet. One with many keys is sure to be dialled.
     Dialled,
     Other,
 }

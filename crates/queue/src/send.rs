@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId, Response};
+use larkspur_wire::{Host, PeerId, Response, Subnet};
 
 use crate::class::{Class, SentBlocks};
 use crate::crowd::is_crowded_out;
@@ -60,6 +60,8 @@ pub struct Grant {
 #[derive(Debug)]
 pub struct SendQueue {
     connections: BTreeMap<PeerId, Connection>,
+    /// How many connections each subnet has.
+    subnets: BTreeMap<Subnet, usize>,
     lanes: Lanes,
     /// Those in the lanes that need not wait for the found rate.
     exempt: BTreeSet<PeerId>,
@@ -118,6 +120,7 @@ impl SendQueue {
     pub fn new(cap: Option<u64>) -> Self {
         Self {
             connections: BTreeMap::new(),
+            subnets: BTreeMap::new(),
             lanes: Lanes::new(),
             exempt: BTreeSet::new(),
             busy: BTreeSet::new(),
@@ -149,11 +152,16 @@ impl SendQueue {
             seen_capacity: None,
         };
         self.connections.insert(peer, connection);
+        *self.subnets.entry(host.subnet()).or_default() += 1;
     }
 
     /// Forgets a connection. What its address has been charged stays.
     pub fn handle_disconnected(&mut self, peer: PeerId) {
-        self.connections.remove(&peer);
+        let Some(connection) = self.connections.remove(&peer) else { return };
+        let subnet = connection.host.subnet();
+        if let Some(count @ 2..) = self.subnets.remove(&subnet) {
+            self.subnets.insert(subnet, count - 1);
+        }
         self.lanes.remove(peer);
         self.exempt.remove(&peer);
         self.busy.remove(&peer);
@@ -194,8 +202,9 @@ impl SendQueue {
         assert!(bytes > 0 && connection.wanted_bytes == 0, "one message is written at a time");
         let rank = match connection.gave_at {
             Some(at) if now < at + GIVER_TIME => Rank::Giver,
-            // Joiners dial us, so a peer that we dialled would come before all that state is meant for.
-            _ if connection.dialled && class != Class::State => Rank::Dialled,
+            _ if connection.dialled && self.subnets[&connection.host.subnet()] == 1 => {
+                Rank::Dialled
+            }
             _ => Rank::Other,
         };
         connection.lane = Lane { class, rank };

@@ -36,15 +36,17 @@ fn a_joiner_keeps_a_quarter_however_many_want_blocks() {
 }
 
 #[test]
-fn givers_and_dialled_peers_get_four_and_three_eighths_of_blocks_however_many_others_there_are() {
-    let wants_blocks = |n| Peer { class: Class::Block, dialled: n == 1, ..peer(n) };
-    assert_shares(&Vec::from_iter((0..12).map(wants_blocks)), &[0], &[50.0, 37.5]);
+fn givers_and_dialled_peers_get_four_and_three_eighths_however_many_others_there_are() {
+    for class in [Class::Block, Class::State] {
+        let peers: Vec<_> = (0..12).map(|n| Peer { class, dialled: n == 1, ..peer(n) }).collect();
+        assert_shares(&peers, &[0], &[50.0, 37.5]);
+    }
 }
 
 #[test]
-fn a_leech_that_we_dialled_gets_no_more_state_than_a_joiner() {
-    let peers = [peer(0), Peer { dialled: true, ..peer(1) }, peer(2)];
-    assert_shares(&peers, &[0], &[80.0, 10.0, 10.0]);
+fn an_address_with_several_connections_gains_nothing_by_being_dialled() {
+    let peers = [peer(0), Peer { dialled: true, ..peer(1) }, peer(1)];
+    assert_shares(&peers, &[], &[50.0]);
 }
 
 #[test]
