@@ -60,3 +60,14 @@ A follower's blocks take up to 16 MiB of the size limit, where they took 8. The 
 Reproducers outside the project that deleted or damaged the three removed files were run from copies that do the same to the block log.
 One damages a lone validator's side files between kills and power cuts, and held with 14 harms to the block log. The other needs a heal that destroys the root on a disk with room.
 No heal does that any more, so it stopped before its check, and shows nothing.
+
+## What following costs now
+
+`scripts/follow-cost 40 40 testing/scenarios/following.toml --seed 77 --scale 0.1`, three times each in turn on a quiet machine, each commit in its own lab. This is all changes together.
+
+| | processor time for a root, ms | of that, the store's writer | written for a root, MB |
+|---|---|---|---|
+| `c6ddbc0f` | 55.2, 65.5, 52.0 | 43.6, 51.3, 41.0 | 0.71 |
+| `41752a31` | 61.5, 63.3, 55.0 | 47.2, 47.8, 41.4 | 0.74 |
+
+The median is 11% higher, and within the earlier range.
