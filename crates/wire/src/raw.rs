@@ -23,7 +23,7 @@ pub enum Protocol {
 impl Protocol {
     /// How many message codes snap/1 has.
     pub const SNAP_MESSAGES: u8 = 8;
-    /// How many of lark's message codes have a meaning.
+    /// How many message codes lark/1 has.
     pub const LARK_MESSAGES: u8 = 15;
 
     /// Its name in a Hello.
@@ -49,7 +49,7 @@ impl Protocol {
     pub fn ids(self, version: u64) -> u8 {
         match (self, version) {
             (Self::Eth, _) => eth::messages(version),
-            (Self::Lark, 1) => 15,
+            (Self::Lark, 1) => Self::LARK_MESSAGES,
             (Self::Lark, _) => 40,
             (Self::Snap, _) => Self::SNAP_MESSAGES,
         }
@@ -57,7 +57,19 @@ impl Protocol {
 
     /// Whether `code` is kept for a later release. Such a message is ignored.
     pub fn is_reserved(self, code: u8) -> bool {
-        self == Self::Lark && code >= Self::LARK_MESSAGES
+        self == Self::Lark && self.meaning(code).is_none()
+    }
+
+    fn messages(self) -> &'static [(u8, Code)] {
+        match self {
+            Self::Eth => ETH,
+            Self::Lark => LARK,
+            Self::Snap => SNAP,
+        }
+    }
+
+    fn meaning(self, code: u8) -> Option<Code> {
+        self.messages().iter().find(|it| it.0 == code).map(|it| it.1)
     }
 }
 
@@ -133,39 +145,39 @@ pub(crate) enum Code {
     Holding,
 }
 
-/// The messages of snap/1, by code.
-const SNAP: [Code; Protocol::SNAP_MESSAGES as usize] = [
-    Code::Request(Subject::Accounts(Encoding::Snap)),
-    Code::Response(Subject::Accounts(Encoding::Snap)),
-    Code::Request(Subject::Storage(Encoding::Snap)),
-    Code::Response(Subject::Storage(Encoding::Snap)),
-    Code::Request(Subject::Codes(Encoding::Snap)),
-    Code::Response(Subject::Codes(Encoding::Snap)),
-    Code::Request(Subject::Nodes),
-    Code::Response(Subject::Nodes),
+/// The messages of snap/1, each with its code.
+const SNAP: &[(u8, Code)] = &[
+    (0, Code::Request(Subject::Accounts(Encoding::Snap))),
+    (1, Code::Response(Subject::Accounts(Encoding::Snap))),
+    (2, Code::Request(Subject::Storage(Encoding::Snap))),
+    (3, Code::Response(Subject::Storage(Encoding::Snap))),
+    (4, Code::Request(Subject::Codes(Encoding::Snap))),
+    (5, Code::Response(Subject::Codes(Encoding::Snap))),
+    (6, Code::Request(Subject::Nodes)),
+    (7, Code::Response(Subject::Nodes)),
 ];
 
-/// The messages of lark/1, by code.
-const LARK: [Code; Protocol::LARK_MESSAGES as usize] = [
-    Code::Status,
-    Code::Headers,
-    Code::Holding,
-    Code::Request(Subject::Blocks),
-    Code::Response(Subject::Blocks),
-    Code::Request(Subject::Accounts(Encoding::Packed)),
-    Code::Response(Subject::Accounts(Encoding::Packed)),
-    Code::Request(Subject::Storage(Encoding::Packed)),
-    Code::Response(Subject::Storage(Encoding::Packed)),
-    Code::Request(Subject::Diffs),
-    Code::Response(Subject::Diffs),
-    Code::Request(Subject::Handovers),
-    Code::Response(Subject::Handovers),
-    Code::Request(Subject::Codes(Encoding::Packed)),
-    Code::Response(Subject::Codes(Encoding::Packed)),
+/// The messages of lark. Those from 15 on are lark/2's.
+const LARK: &[(u8, Code)] = &[
+    (0, Code::Status),
+    (1, Code::Headers),
+    (2, Code::Holding),
+    (3, Code::Request(Subject::Blocks)),
+    (4, Code::Response(Subject::Blocks)),
+    (5, Code::Request(Subject::Accounts(Encoding::Packed))),
+    (6, Code::Response(Subject::Accounts(Encoding::Packed))),
+    (7, Code::Request(Subject::Storage(Encoding::Packed))),
+    (8, Code::Response(Subject::Storage(Encoding::Packed))),
+    (9, Code::Request(Subject::Diffs)),
+    (10, Code::Response(Subject::Diffs)),
+    (11, Code::Request(Subject::Handovers)),
+    (12, Code::Response(Subject::Handovers)),
+    (13, Code::Request(Subject::Codes(Encoding::Packed))),
+    (14, Code::Response(Subject::Codes(Encoding::Packed))),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
-const ETH: [(u8, Code); 2] = [
+const ETH: &[(u8, Code)] = &[
     (eth::GET_ACCESS_LISTS, Code::Request(Subject::AccessLists)),
     (eth::ACCESS_LISTS, Code::Response(Subject::AccessLists)),
 ];
@@ -173,7 +185,7 @@ const ETH: [(u8, Code); 2] = [
 impl Raw {
     /// Sorts the message by its code and, for a reply, its id. The rest is not looked at.
     pub fn class(&self) -> Result<Class, Malformed> {
-        if self.protocol == Protocol::Eth && self.meaning().is_none() {
+        if self.protocol == Protocol::Eth && self.protocol.meaning(self.code).is_none() {
             return Ok(Class::Eth);
         }
         Ok(match self.open()? {
@@ -208,29 +220,21 @@ impl Raw {
 
     /// A message that is the list of what `fields` appends, in about `bytes`.
     pub(crate) fn build(code: Code, bytes: usize, fields: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let find = |protocol, table: &[Code]| {
-            table.iter().position(|other| *other == code).map(|at| (protocol, at as u8))
+        let find = |protocol: Protocol| {
+            protocol.messages().iter().find(|it| it.1 == code).map(|it| (protocol, it.0))
         };
-        let (protocol, code) = find(Protocol::Snap, &SNAP)
-            .or_else(|| find(Protocol::Lark, &LARK))
-            .or_else(|| ETH.iter().find(|it| it.1 == code).map(|it| (Protocol::Eth, it.0)))
+        let (protocol, code) = [Protocol::Snap, Protocol::Lark, Protocol::Eth]
+            .into_iter()
+            .find_map(find)
             .expect("every code is in one of the tables");
         let mut payload = Vec::with_capacity(bytes);
         put_list(&mut payload, fields);
         Self { protocol, code, payload: payload.into() }
     }
 
-    fn meaning(&self) -> Option<Code> {
-        match self.protocol {
-            Protocol::Snap => SNAP.get(usize::from(self.code)).copied(),
-            Protocol::Lark => LARK.get(usize::from(self.code)).copied(),
-            Protocol::Eth => ETH.iter().find(|it| it.0 == self.code).map(|it| it.1),
-        }
-    }
-
     /// What its code means, and its fields.
     pub(crate) fn open(&self) -> Result<(Code, Reader<'_>), Malformed> {
-        let code = self.meaning().ok_or(Malformed)?;
+        let code = self.protocol.meaning(self.code).ok_or(Malformed)?;
         if self.payload.len() > MAX_MESSAGE_BYTES {
             return Err(Malformed);
         }
