@@ -102,13 +102,7 @@ pub struct SignedHeader {
 impl SignedHeader {
     /// Signs `header` with each of `keys`.
     pub fn sign(header: Header, keys: &[SecretKey]) -> Self {
-        let digest = header.digest();
-        let sign = |key| {
-            let (id, rs) =
-                RecoverableSignature::sign_ecdsa_recoverable(digest, key).serialize_compact();
-            FixedBytes(rs).concat_const(FixedBytes([id.to_u8()]))
-        };
-        Self { header, signatures: keys.iter().map(sign).collect(), next_validators: Vec::new() }
+        Self { header, signatures: sign_digest(header.digest(), keys), next_validators: Vec::new() }
     }
 
     /// Makes `header` a handover to `next_validators`, and signs it with each of `keys`.
@@ -129,13 +123,28 @@ impl SignedHeader {
 
     /// Who made each signature, if anyone. The work is done as the iterator advances.
     pub(crate) fn signers(&self) -> impl Iterator<Item = Option<Address>> {
-        let digest = self.header.digest();
-        self.signatures.iter().map(move |signature| {
-            let id = RecoveryId::try_from(i32::from(signature[64])).ok()?;
-            let signature = RecoverableSignature::from_compact(&signature[..64], id).ok()?;
-            Some(address(&signature.recover_ecdsa(digest).ok()?))
-        })
+        signers_of(self.header.digest(), &self.signatures)
     }
+}
+
+pub(crate) fn sign_digest(digest: Message, keys: &[SecretKey]) -> Vec<Signature> {
+    let sign = |key| {
+        let (id, rs) =
+            RecoverableSignature::sign_ecdsa_recoverable(digest, key).serialize_compact();
+        FixedBytes(rs).concat_const(FixedBytes([id.to_u8()]))
+    };
+    keys.iter().map(sign).collect()
+}
+
+pub(crate) fn signers_of(
+    digest: Message,
+    signatures: &[Signature],
+) -> impl Iterator<Item = Option<Address>> {
+    signatures.iter().map(move |signature| {
+        let id = RecoveryId::try_from(i32::from(signature[64])).ok()?;
+        let signature = RecoverableSignature::from_compact(&signature[..64], id).ok()?;
+        Some(address(&signature.recover_ecdsa(digest).ok()?))
+    })
 }
 
 impl Decodable for SignedHeader {

@@ -7,6 +7,7 @@
 mod access_list;
 mod block;
 mod changes;
+mod chunks;
 mod header;
 mod network;
 pub mod rlp;
@@ -16,6 +17,7 @@ mod validators;
 pub use access_list::{AccessList, BadBlock, MAX_LIST_CHANGES};
 pub use block::{AccountChange, AccountState, Block, EncodedBlock, MAX_BLOCK_BYTES};
 pub use changes::{AccountEdit, AccountPatch, AccountUpdate, BlockBody, BlockChanges};
+pub use chunks::{ChunkList, Chunking, MAX_CHUNKS, MIN_CHUNK_BYTES, TrustedChunkList};
 pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};
 pub use network::{Epoch, EthChain, Genesis, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;
