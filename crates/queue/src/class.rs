@@ -1,8 +1,8 @@
 //! How urgent a message is.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use larkspur_wire::{Raw, Request};
+use larkspur_wire::{ChunkSet, MAX_CHUNKS, Raw, Request};
 
 /// A block is new while it is one of this many newest. A peer that needs older ones is no longer synced.
 const NEW_BLOCKS: u64 = 8;
@@ -12,7 +12,7 @@ const NEW_BLOCKS: u64 = 8;
 pub enum Class {
     /// Pings, gossip and our own requests.
     Control,
-    /// A peer's first copy of a new block.
+    /// A peer's first copy of a new block, or of its chunks.
     Block,
     /// All other answers.
     State,
@@ -29,18 +29,27 @@ impl Class {
     }
 }
 
-/// The new blocks that one peer has been sent.
+/// What one peer has been sent of each new block.
 #[derive(Debug, Default)]
-pub(crate) struct SentBlocks(BTreeSet<u64>);
+pub(crate) struct SentBlocks(BTreeMap<u64, ChunkSet>);
 
 impl SentBlocks {
     /// Notes an answer with the blocks of these `numbers`, and returns its class.
     pub(crate) fn add(&mut self, numbers: impl IntoIterator<Item = u64>, head: u64) -> Class {
-        let is_new = |number: u64| number.abs_diff(head) < NEW_BLOCKS;
-        self.0.retain(|number| is_new(*number));
-        let class = |number| {
-            if is_new(number) && self.0.insert(number) { Class::Block } else { Class::State }
-        };
+        let class = |number| self.add_chunks(number, (0..MAX_CHUNKS).collect(), head);
         numbers.into_iter().map(class).max().unwrap_or(Class::State)
+    }
+
+    /// Notes an answer with these chunks of block `number`, and returns its class.
+    pub(crate) fn add_chunks(&mut self, number: u64, indices: ChunkSet, head: u64) -> Class {
+        let is_new = |number: u64| number.abs_diff(head) < NEW_BLOCKS;
+        self.0.retain(|number, _| is_new(*number));
+        if !is_new(number) {
+            return Class::State;
+        }
+        let sent = self.0.entry(number).or_default();
+        let is_first_copy = (*sent & indices).is_empty();
+        *sent = *sent | indices;
+        if is_first_copy { Class::Block } else { Class::State }
     }
 }

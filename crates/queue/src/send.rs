@@ -181,6 +181,11 @@ impl SendQueue {
 
     /// Notes that `peer` is being sent `response`, and returns its class.
     pub fn classify(&mut self, peer: PeerId, response: &Response) -> Class {
+        if let Response::Chunks(chunks) = response
+            && let Some(connection) = self.connections.get_mut(&peer)
+        {
+            return connection.blocks.add_chunks(chunks.number, chunks.indices, self.head);
+        }
         let Response::Blocks(blocks) = response else { return Class::State };
         let whole = blocks.iter().filter(|(_, block)| !block.is_empty());
         self.classify_blocks(peer, whole.map(|(signed, _)| signed.header.number))

@@ -8,7 +8,7 @@ use larkspur_chain::rlp::put_list;
 
 use crate::raw::Code;
 use crate::reader::Reader;
-use crate::{Malformed, Raw};
+use crate::{ChunkSet, MAX_CHUNKED_BLOCKS, Malformed, Raw};
 
 /// The most headers in one message. It bounds the signature checks that one message can cause.
 pub const MAX_HEADERS: usize = 16;
@@ -32,6 +32,9 @@ pub enum Gossip {
         /// About how large its state is. A joiner uses this only to estimate its time left.
         state_bytes: Option<u64>,
     },
+    /// The chunks that the sender has of blocks which its `Holding` does not name, by block number. It replaces
+    /// the one before. Even an empty one says that the sender answers `GetChunks`. Only lark/2 carries it.
+    HaveChunks(Vec<(u64, ChunkSet)>),
 }
 
 impl Gossip {
@@ -49,6 +52,12 @@ impl Gossip {
                     bytes.encode(out);
                 }
             }),
+            Self::HaveChunks(blocks) => Raw::build(Code::HaveChunks, 0, |out| {
+                for (number, indices) in blocks {
+                    number.encode(out);
+                    indices.encode(out);
+                }
+            }),
         }
     }
 
@@ -63,6 +72,9 @@ impl Gossip {
                 blocks: numbers(fields.list()?)?,
                 state_bytes: fields.take(1, Reader::item)?.pop(),
             },
+            Code::HaveChunks => Self::HaveChunks(
+                fields.take(MAX_CHUNKED_BLOCKS, |it| Ok((it.item()?, it.item()?)))?,
+            ),
             Code::Request(_) | Code::Response(_) => return Err(Malformed),
         };
         fields.finish(gossip)

@@ -119,6 +119,7 @@ pub(crate) enum Subject {
     Nodes,
     Diffs,
     Blocks,
+    Chunks,
     Handovers,
     AccessLists,
 }
@@ -130,7 +131,12 @@ impl Subject {
             Self::Accounts(encoding) | Self::Storage(encoding) | Self::Codes(encoding) => {
                 Some(encoding)
             }
-            Self::Nodes | Self::Diffs | Self::Blocks | Self::Handovers | Self::AccessLists => None,
+            Self::Nodes
+            | Self::Diffs
+            | Self::Blocks
+            | Self::Chunks
+            | Self::Handovers
+            | Self::AccessLists => None,
         }
     }
 }
@@ -143,6 +149,7 @@ pub(crate) enum Code {
     Status,
     Headers,
     Holding,
+    HaveChunks,
 }
 
 /// The messages of snap/1, each with its code.
@@ -174,6 +181,9 @@ const LARK: &[(u8, Code)] = &[
     (12, Code::Response(Subject::Handovers)),
     (13, Code::Request(Subject::Codes(Encoding::Packed))),
     (14, Code::Response(Subject::Codes(Encoding::Packed))),
+    (16, Code::HaveChunks),
+    (17, Code::Request(Subject::Chunks)),
+    (18, Code::Response(Subject::Chunks)),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -191,7 +201,7 @@ impl Raw {
         Ok(match self.open()? {
             (Code::Request(_), _) => Class::Request,
             (Code::Response(_), mut fields) => Class::Response { id: fields.item()? },
-            (Code::Status | Code::Headers | Code::Holding, _) => Class::Gossip,
+            (Code::Status | Code::Headers | Code::Holding | Code::HaveChunks, _) => Class::Gossip,
         })
     }
 
@@ -210,11 +220,16 @@ impl Raw {
         self.payload.len().max(stated().unwrap_or(0))
     }
 
-    /// Whether it is a request for blocks, access lists or handovers, which are not read from the store.
+    /// Whether it is a request for blocks, chunks, access lists or handovers, which are not read from the store.
     pub fn asks_for_blocks(&self) -> bool {
         matches!(
             self.open(),
-            Ok((Code::Request(Subject::Blocks | Subject::AccessLists | Subject::Handovers), _))
+            Ok((
+                Code::Request(
+                    Subject::Blocks | Subject::Chunks | Subject::AccessLists | Subject::Handovers
+                ),
+                _
+            ))
         )
     }
 

@@ -7,7 +7,7 @@ use larkspur_trie::{Path, Span, Tree};
 
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw};
+use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw, WantedChunks};
 
 /// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
 /// nodes, diffs or blocks in a reply. This many trees of one slot fill a reply of the usual size.
@@ -102,6 +102,13 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// Chunks of one block, by lark/2.
+    GetChunks {
+        /// Which.
+        wanted: WantedChunks,
+        /// The soft limit.
+        bytes: u64,
+    },
     /// Consecutive handovers: the headers by which each set of validators appointed the next.
     GetHandovers {
         /// The epoch that the first one ended.
@@ -136,6 +143,7 @@ impl Request {
             | Self::GetTrieDiffs { root, .. } => Some(*root),
             Self::GetByteCodes { .. }
             | Self::GetBlocks { .. }
+            | Self::GetChunks { .. }
             | Self::GetHandovers { .. }
             | Self::GetAccessLists { .. } => None,
         }
@@ -149,6 +157,7 @@ impl Request {
         | Self::GetTrieNodes { bytes, .. }
         | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }
+        | Self::GetChunks { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes
@@ -199,6 +208,7 @@ impl Request {
         | Self::GetTrieNodes { bytes, .. }
         | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }
+        | Self::GetChunks { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes = limit;
@@ -213,6 +223,7 @@ impl Request {
             Self::GetTrieNodes { .. } => Subject::Nodes,
             Self::GetTrieDiffs { .. } => Subject::Diffs,
             Self::GetBlocks { .. } => Subject::Blocks,
+            Self::GetChunks { .. } => Subject::Chunks,
             Self::GetHandovers { .. } => Subject::Handovers,
             Self::GetAccessLists { .. } => Subject::AccessLists,
         };
@@ -237,6 +248,7 @@ impl Request {
                     salt.encode(out);
                     put_list(out, |out| put_sketch_sets(sketches, out));
                 }
+                Self::GetChunks { wanted, .. } => wanted.encode(out),
                 Self::GetHandovers { first, .. } => first.encode(out),
                 Self::GetAccessLists { hashes, .. } => return hashes.encode(out),
                 Self::GetBlocks { first, count, .. } => {
@@ -291,6 +303,7 @@ impl Request {
                 sketches: sketch_sets(fields.list()?, &raw.payload)?,
                 bytes: fields.item()?,
             },
+            Subject::Chunks => Self::GetChunks { wanted: fields.item()?, bytes: fields.item()? },
             Subject::Handovers => {
                 Self::GetHandovers { first: fields.item()?, bytes: fields.item()? }
             }

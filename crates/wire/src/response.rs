@@ -13,7 +13,9 @@ use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
 use crate::request::{MAX_ACCESS_LISTS, MAX_SOFT_BYTES};
-use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, codes, packed};
+use crate::{
+    Chunks, Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, codes, packed,
+};
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
 const MAX_PROOF_NODES: usize = 1 + 2 * 64;
@@ -63,6 +65,8 @@ pub enum Response {
     /// Consecutive headers, each with its encoded block. The last may come without, if its block is
     /// [large](LARGE_ITEM_BYTES) and the request had no room for it: the header says how large.
     Blocks(Vec<(SignedHeader, Bytes)>),
+    /// Chunks of one block.
+    Chunks(Chunks),
     /// The handovers of consecutive epochs.
     Handovers(Vec<SignedHeader>),
     /// Encoded access lists in the order asked for. No bytes say that the sender lacks that one.
@@ -94,6 +98,7 @@ impl Response {
             Request::GetTrieNodes { .. } => Self::TrieNodes(Vec::new()),
             Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
+            Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
             Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
             Request::GetAccessLists { .. } => Self::AccessLists(Vec::new()),
         }
@@ -153,6 +158,7 @@ impl Response {
                 blobs.is_empty()
             }
             Self::Blocks(blocks) => blocks.is_empty(),
+            Self::Chunks(chunks) => chunks.indices.is_empty(),
             Self::Handovers(handovers) => handovers.is_empty(),
             Self::AccessLists(lists) => lists.iter().all(|list| list.is_empty()),
         }
@@ -170,6 +176,7 @@ impl Response {
             | Self::TrieNodes(blobs)
             | Self::TrieDiffs(blobs)
             | Self::AccessLists(blobs) => sum(blobs),
+            Self::Chunks(chunks) => chunks.bytes(),
             Self::Handovers(handovers) => handovers.iter().map(Encodable::length).sum(),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
@@ -190,6 +197,7 @@ impl Response {
             Self::TrieNodes(nodes) => (Subject::Nodes, 0, nodes.len()),
             Self::TrieDiffs(diffs) => (Subject::Diffs, 0, diffs.len()),
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
+            Self::Chunks(chunks) => (Subject::Chunks, 0, chunks.chunks.len()),
             Self::Handovers(_) => (Subject::Handovers, 0, 0),
             Self::AccessLists(lists) => (Subject::AccessLists, 0, lists.len()),
         };
@@ -210,6 +218,7 @@ impl Response {
                     blobs.encode(out)
                 }
                 Self::Blocks(blocks) => put_blocks(blocks, out),
+                Self::Chunks(chunks) => chunks.put(out),
                 Self::Handovers(handovers) => handovers.encode(out),
                 Self::AccessLists(lists) => put_access_lists(lists, out),
             }
@@ -240,6 +249,7 @@ impl Response {
             Subject::Codes(Encoding::Snap) => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Chunks => Self::Chunks(Chunks::read(&mut fields, &raw.payload)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),
             Subject::AccessLists => {
                 Self::AccessLists(fields.list()?.all(MAX_ACCESS_LISTS, |lists| {

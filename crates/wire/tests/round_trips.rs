@@ -1,9 +1,11 @@
 //! Every message decodes to what was encoded, in both encodings.
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
-use larkspur_chain::{Header, Signature, SignedHeader};
+use larkspur_chain::{ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Span, Tree};
-use larkspur_wire::{Class, Encoding, Gossip, Inline, Request, Response};
+use larkspur_wire::{
+    ChunkSet, Chunks, Class, Encoding, Gossip, Inline, Request, Response, WantedChunks,
+};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -54,7 +56,7 @@ fn requests() -> impl Strategy<Value = Request> {
     let storage = (0..2u8).prop_map(|byte| Tree::Storage(B256::repeat_byte(byte)));
     let path = (keys(), 0..=64usize).prop_map(|(key, len)| Path::new(&key, len));
     let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
-    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..7).prop_map(
+    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..8).prop_map(
         |(root, span, hashes, paths, bytes, kind)| match kind {
             0 => Request::GetAccountRange { root, span, bytes, known: bytes as u8 % 4 },
             1 => Request::GetStorageRanges {
@@ -70,6 +72,12 @@ fn requests() -> impl Strategy<Value = Request> {
                 let sketch = |(tree, path): (Tree, Path)| (tree, path.to_compact().into());
                 let sketches = paths.into_iter().flatten().map(sketch).collect();
                 Request::GetTrieDiffs { root, salt: bytes as u8, sketches, bytes }
+            }
+            6 => {
+                let indices = root.iter().map(|byte| usize::from(*byte)).collect();
+                let with_list = bytes % 2 == 0;
+                let wanted = WantedChunks { number: !bytes, block_hash: root, indices, with_list };
+                Request::GetChunks { wanted, bytes }
             }
             5 => Request::GetHandovers { first: !bytes, bytes },
             _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
@@ -101,7 +109,14 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
     let (codes, nodes) =
         (blobs().prop_map(Response::ByteCodes), blobs().prop_map(Response::TrieNodes));
     let handovers = vec(headers(), 0..4).prop_map(Response::Handovers);
+    let list = (vec(keys(), 0..4), headers())
+        .prop_map(|(hashes, signed)| ChunkList { hashes, signatures: signed.signatures });
+    let chunks = (any::<u64>(), blobs(), option::of(list)).prop_map(|(number, chunks, list)| {
+        let indices = (0..MAX_CHUNKS).rev().step_by(3).take(chunks.len()).collect();
+        Response::Chunks(Chunks { number, indices, chunks, list })
+    });
     prop_oneof![
+        chunks,
         accounts,
         storage,
         codes,
@@ -116,6 +131,8 @@ fn gossip() -> impl Strategy<Value = Gossip> {
     let numbers = || option::of(any::<[u64; 2]>().prop_map(|[a, b]| a.min(b)..=a.max(b)));
     prop_oneof![
         any::<u64>().prop_map(|network| Gossip::Status { network }),
+        vec((any::<u64>(), vec(0..MAX_CHUNKS, 0..9).prop_map(ChunkSet::from_iter)), 0..4)
+            .prop_map(Gossip::HaveChunks),
         vec(headers(), 0..=16).prop_map(Gossip::Headers),
         (numbers(), numbers(), any::<Option<u64>>()).prop_map(|(roots, blocks, state_bytes)| {
             Gossip::Holding { roots, blocks, state_bytes }

@@ -78,6 +78,7 @@ impl Chain {
             retained_roots: setup.store.retained_roots,
             validators: setup.signers.count,
             handover_every: setup.signers.handovers.map(|(every, _)| every),
+            sign_chunks: setup.signers.sign_chunks,
             ..spec::Chain::default()
         };
         let validators = Validators::new(setup.seed, &chain);

@@ -317,7 +317,12 @@ impl Setup {
         let handovers = handover_every.map(|every| (every, SCENARIO_TRUST_PERIOD));
         Self {
             root_interval,
-            signers: Signers { count: validators, handovers, ..Signers::ONE },
+            signers: Signers {
+                count: validators,
+                handovers,
+                sign_chunks: chain.sign_chunks,
+                ..Signers::ONE
+            },
             store: Options { network: NETWORK_ID, retained_roots, ..Options::default() },
             ..Self::timed(seed, timed)
         }

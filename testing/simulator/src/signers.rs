@@ -19,6 +19,8 @@ pub(crate) struct Signers {
     pub(crate) count: u32,
     /// After how many roots they hand over, and for how long a set is trusted.
     pub(crate) handovers: Option<(u32, Duration)>,
+    /// Whether they sign the lists of blocks' chunks.
+    pub(crate) sign_chunks: bool,
     /// Whether they sign headers with impossible times: stray ones, which bad peers pass on, and
     /// now and then a real handover.
     pub(crate) misdate: bool,
@@ -30,8 +32,14 @@ pub(crate) struct Signers {
 
 impl Signers {
     /// One validator who never changes. Signatures would otherwise take most of a run's time.
-    pub(crate) const ONE: Self =
-        Self { count: 1, handovers: None, misdate: false, late_roots: 0, equivocations: 0.0 };
+    pub(crate) const ONE: Self = Self {
+        count: 1,
+        handovers: None,
+        sign_chunks: true,
+        misdate: false,
+        late_roots: 0,
+        equivocations: 0.0,
+    };
 
     pub(super) fn draw(rng: &mut SeededRng) -> Self {
         let mut signers = Self::ONE;

@@ -110,6 +110,8 @@ pub struct Chain {
     pub validators: u32,
     /// After how many roots a third of the validators is replaced, each time.
     pub handover_every: Option<u32>,
+    /// Whether the validators also sign the list of each block's chunks.
+    pub sign_chunks: bool,
 }
 
 /// A while in which blocks have a multiple of their usual changes.
@@ -174,6 +176,7 @@ impl Default for Chain {
             // The fewest of which one can be absent.
             validators: 4,
             handover_every: None,
+            sign_chunks: true,
         }
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, keccak256};
 use larkspur_chain::{
-    Block, Epoch, Genesis, Header, Network, SecretKey, SignedHeader, TrustedHeader, Untrusted,
-    address_of,
+    Block, ChunkList, Epoch, Genesis, Header, Network, SecretKey, SignedHeader, TrustedHeader,
+    Untrusted, address_of,
 };
 use parking_lot::Mutex;
 
@@ -30,6 +30,7 @@ pub struct Validators {
     seed: u64,
     count: u64,
     handover_every: Option<u64>,
+    signs_chunks: bool,
     network: Network,
     /// By the index of the key. Working one out costs as much as a signature.
     addresses: Arc<Mutex<BTreeMap<u64, Address>>>,
@@ -54,8 +55,14 @@ impl Validators {
         };
         let (count, handover_every) =
             (chain.validators.into(), chain.handover_every.map(u64::from));
-        let mut validators =
-            Self { seed, count, handover_every, network, addresses: Arc::default() };
+        let mut validators = Self {
+            seed,
+            count,
+            handover_every,
+            signs_chunks: chain.sign_chunks,
+            network,
+            addresses: Arc::default(),
+        };
         validators.network.validators = validators.addresses(0);
         validators
     }
@@ -114,10 +121,20 @@ impl Validators {
     pub fn sign_in_epoch(&self, header: Header, hands_over: bool) -> TrustedHeader {
         let epoch = header.epoch;
         let next = if hands_over { self.addresses(epoch + 1) } else { Vec::new() };
-        let signers = self.indexes(epoch).cycle().skip((header.number % self.count) as usize);
-        let signers = signers.take(self.count as usize * 2 / 3 + 1).map(|index| self.key(index));
-        let signed = SignedHeader::sign_handover(header, next, &Vec::from_iter(signers));
+        let signed = SignedHeader::sign_handover(header, next, &self.quorum(&header));
         self.trust(signed).expect("more than two thirds have signed")
+    }
+
+    /// The signed list of the chunks of the encoded `block` that `header` names, if they sign those.
+    pub fn sign_chunks(&self, header: &Header, block: &[u8]) -> Option<ChunkList> {
+        self.signs_chunks.then(|| ChunkList::sign(header, block, &self.quorum(header)))
+    }
+
+    /// The keys that sign `header`.
+    fn quorum(&self, header: &Header) -> Vec<SecretKey> {
+        let signers =
+            self.indexes(header.epoch).cycle().skip((header.number % self.count) as usize);
+        signers.take(self.count as usize * 2 / 3 + 1).map(|index| self.key(index)).collect()
     }
 
     /// Checks a header of any epoch. The lab needs no handovers for that, as it knows every set.

@@ -2,6 +2,7 @@
 //! spreads them.
 
 mod blocks;
+mod chunks;
 mod claims;
 mod early;
 mod equivocations;
@@ -27,6 +28,7 @@ use larkspur_store::NextBlock;
 use larkspur_wire::PeerId;
 
 pub(crate) use self::blocks::Blocks;
+use self::chunks::ServedChunks;
 use self::claims::Claims;
 pub use self::equivocations::Equivocations;
 pub(crate) use self::fetcher::Fetcher;

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::blocks::Blocks;
 use super::standing::Standing;
-use super::{Equivocations, Freshness, Headers};
+use super::{Equivocations, Freshness, Headers, ServedChunks};
 
 /// All that is known of the chain besides its blocks, at one moment.
 #[derive(Clone, Debug)]
@@ -27,6 +27,7 @@ pub(super) struct Snapshot {
 #[derive(Clone, Debug)]
 pub struct ChainReader {
     blocks: Blocks,
+    chunks: ServedChunks,
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
     /// The first block that each peer has been sent since the engine's last step.
@@ -36,7 +37,17 @@ pub struct ChainReader {
 impl ChainReader {
     pub(super) fn new(blocks: Blocks, freshness: Freshness, snapshot: Snapshot) -> Self {
         let snapshot = Arc::new(RwLock::new(snapshot));
-        Self { blocks, freshness, snapshot, sent_blocks: Arc::default() }
+        Self {
+            blocks,
+            chunks: ServedChunks::default(),
+            freshness,
+            snapshot,
+            sent_blocks: Arc::default(),
+        }
+    }
+
+    pub(crate) fn chunks(&self) -> &ServedChunks {
+        &self.chunks
     }
 
     pub(super) fn publish(&self, snapshot: Snapshot) {
@@ -47,11 +58,14 @@ impl ChainReader {
         self.snapshot.write().unix_ms = unix_ms;
     }
 
-    /// The answer to a request for blocks, access lists or handovers. Other requests are the store's to answer.
+    /// The answer to a request for blocks, chunks, access lists or handovers. Other requests are the store's to answer.
     pub fn answer(&self, request: &Request) -> Option<Response> {
         match *request {
             Request::GetBlocks { first, count, bytes } => {
                 Some(self.blocks.answer(first, count, bytes))
+            }
+            Request::GetChunks { ref wanted, bytes } => {
+                Some(self.chunks.answer(wanted, bytes, &self.blocks))
             }
             Request::GetAccessLists { ref hashes, bytes } => {
                 Some(self.blocks.answer_with_lists(hashes, bytes))

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedHeader};
+use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedChunkList, TrustedHeader};
 
 use crate::chain::Chain;
 use crate::jobs::{Change, Held};
@@ -77,6 +77,7 @@ pub enum Rejection {
 pub struct Submission {
     header: TrustedHeader,
     block: Bytes,
+    chunk_list: Option<TrustedChunkList>,
     answer: SyncSender<Result<(), Rejection>>,
 }
 
@@ -94,13 +95,21 @@ impl Submission {
             return Err(Rejection::Malformed);
         }
         let (answer, receiver) = sync_channel(1);
-        Ok((Self { header, block, answer }, receiver))
+        Ok((Self { header, block, chunk_list: None, answer }, receiver))
+    }
+
+    /// The same with the signed list of its block's chunks, with which peers can pass those on early.
+    pub fn with_chunk_list(self, list: TrustedChunkList) -> Self {
+        Self { chunk_list: Some(list), ..self }
     }
 
     /// Gives the chain the block if it was applied, or the header if it is an equivocation, and then answers.
     pub(crate) fn finish(self, outcome: Result<(), Rejection>, chain: &mut Chain) {
         match outcome {
             Ok(()) => {
+                if let Some(list) = self.chunk_list {
+                    chain.reader().chunks().insert_list(&self.header, list);
+                }
                 chain.insert(self.header.clone());
                 chain.insert_block(self.header.clone(), self.block.clone());
                 chain.on_confirmed(self.header, self.block);

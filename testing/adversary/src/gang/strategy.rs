@@ -183,7 +183,7 @@ impl Kind {
             Request::GetBlocks { count, .. } => (Self::Blocks, *count),
             Request::GetAccessLists { hashes, .. } => (Self::Blocks, hashes.len() as u32),
             // A node that lacks a handover can take no block, so a gang treats them alike.
-            Request::GetHandovers { .. } => (Self::Blocks, 1),
+            Request::GetChunks { .. } | Request::GetHandovers { .. } => (Self::Blocks, 1),
         }
     }
 }

@@ -22,6 +22,9 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
         }
         (GetBlocks { first: a, .. }, GetBlocks { first: b, .. })
         | (GetHandovers { first: a, .. }, GetHandovers { first: b, .. }) => a == b,
+        (GetChunks { wanted: a, .. }, GetChunks { wanted: b, .. }) => {
+            a.number == b.number && !(a.indices & b.indices).is_empty()
+        }
         _ => false,
     }
 }
@@ -47,6 +50,7 @@ pub fn first_item(request: &Request) -> Request {
         Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),
         Request::GetAccountRange { .. }
         | Request::GetBlocks { .. }
+        | Request::GetChunks { .. }
         | Request::GetHandovers { .. } => {}
     }
     short

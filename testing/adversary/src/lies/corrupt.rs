@@ -2,14 +2,14 @@
 
 use alloy_primitives::{B256, Bytes, U256};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind};
-use larkspur_wire::Response;
+use larkspur_wire::{Chunks, Response};
 use rand::Rng;
 use rand::seq::{IndexedMutRandom, IteratorRandom};
 
 use super::draft::{Draft, place};
 use super::{Misbehaviour, SeededRng};
 
-/// Alters a value, key, proof node, trie node, diff, code, block or handover, if the answer has any.
+/// Alters a value, key, proof node, trie node, diff, code, block, chunk or handover, if the answer has any.
 pub(super) fn alter(
     mut response: Response,
     rng: &mut SeededRng,
@@ -22,6 +22,13 @@ pub(super) fn alter(
         Response::Blocks(blocks) => {
             flip(&mut blocks.choose_mut(rng)?.1, rng);
             "altered blocks"
+        }
+        Response::Chunks(Chunks { list: Some(list), .. }) if rng.random() => {
+            list.hashes.choose_mut(rng)?[0] ^= 1;
+            "altered lists of chunks"
+        }
+        Response::Chunks(Chunks { chunks, .. }) => {
+            flip_any(chunks, rng).map(|()| "altered chunks")?
         }
         Response::Handovers(handovers) => {
             handovers.choose_mut(rng)?.next_validators.choose_mut(rng)?[0] ^= 1;

@@ -53,6 +53,7 @@ impl Draft {
             | Response::TrieDiffs(_)
             | Response::Blocks(_)
             | Response::AccessLists(_)
+            | Response::Chunks(_)
             | Response::Handovers(_) => None,
         }
     }

@@ -45,6 +45,7 @@ fn edit_items(
         | Response::ByteCodes(blobs)
         | Response::AccessLists(blobs) => shuffle(blobs, rng)?,
         Response::Blocks(blocks) => shuffle(blocks, rng)?,
+        Response::Chunks(reply) => shuffle(&mut reply.chunks, rng)?,
         Response::Handovers(handovers) => shuffle(handovers, rng)?,
         Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,
     };

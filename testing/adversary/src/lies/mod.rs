@@ -31,7 +31,7 @@ use crate::SeededRng;
 pub use joiners::Appetite;
 pub use laggard::Lag;
 pub use leech::KnownContracts;
-pub use replica::Replica;
+pub use replica::{Replica, answer_with_chunks};
 pub use waster::{Chatter, unknown_header};
 
 /// A `slow` peer's delay: from one that is merely annoying to one that outlasts a timeout.

@@ -7,7 +7,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
 use larkspur_state::Validators;
 use larkspur_store::{Reader, Result, Store, View};
-use larkspur_wire::{Encoding, Gossip, Request, Response};
+use larkspur_wire::{Chunks, Encoding, Gossip, Request, Response, WantedChunks};
 
 use super::forger;
 
@@ -136,6 +136,10 @@ impl Replica {
             let known = (first..=u64::MAX).map_while(|epoch| self.handovers.get(&epoch));
             return Response::handovers(known, bytes);
         }
+        if let Request::GetChunks { wanted, bytes } = request {
+            let recent = self.recent.iter().map(|(signed, block)| (&signed.header, block));
+            return answer_with_chunks(wanted, *bytes, recent, &self.validators);
+        }
         let Request::GetBlocks { first, count, bytes } = *request else {
             let answer = larkspur_serve::answer(&self.reader, request, encoding);
             return answer.unwrap_or_else(|_| Response::refusal(request));
@@ -177,5 +181,21 @@ impl Replica {
     /// Those blocks, oldest first.
     pub(super) fn recent(&self) -> impl Iterator<Item = &(SignedHeader, Bytes)> {
         self.recent.iter()
+    }
+}
+
+/// The honest answer in about `bytes` of one who has the `recent` blocks, whose lists `validators` may sign.
+pub fn answer_with_chunks<'a>(
+    wanted: &WantedChunks,
+    bytes: u64,
+    mut recent: impl Iterator<Item = (&'a Header, &'a Bytes)>,
+    validators: &Validators,
+) -> Response {
+    let name = (wanted.number, wanted.block_hash);
+    match recent.find(|(header, _)| (header.number, header.block_hash) == name) {
+        Some((header, block)) => {
+            wanted.answer_from(bytes, block, || validators.sign_chunks(header, block))
+        }
+        None => Response::Chunks(Chunks::default()),
     }
 }

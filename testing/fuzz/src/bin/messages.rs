@@ -67,6 +67,7 @@ fn assert_proves_nothing(response: Response) {
         | Response::TrieNodes(_)
         | Response::Blocks(_)
         | Response::AccessLists(_)
+        | Response::Chunks(_)
         | Response::Handovers(_) => {}
     }
 }

@@ -5,11 +5,13 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use larkspur_adversary::lies::answer_with_chunks;
 use larkspur_chain::TrustedHeader;
 use larkspur_net::{Contact, Event, NetworkHandle, PeerId};
 use larkspur_state::recipients::{Recipients, Role, Step};
-use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response};
+use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response, WantedChunks};
 
+use super::Validators;
 use super::producer::Made;
 use crate::scenario;
 
@@ -36,6 +38,7 @@ pub(super) struct Announcer {
     /// Consecutive blocks, oldest first.
     recent: VecDeque<Made>,
     retained: usize,
+    validators: Validators,
     /// The handover that ended each epoch.
     handovers: Vec<TrustedHeader>,
 }
@@ -45,6 +48,7 @@ impl Announcer {
         network: NetworkHandle,
         guests: Vec<(Role, Contact)>,
         chain: &scenario::Chain,
+        validators: Validators,
     ) -> Self {
         let roles = guests.iter().map(|(role, _)| *role);
         Self {
@@ -55,6 +59,7 @@ impl Announcer {
             recent: VecDeque::new(),
             handovers: Vec::new(),
             retained: chain.retained_roots as usize,
+            validators,
         }
     }
 
@@ -130,6 +135,7 @@ impl Announcer {
                 };
                 self.peers.insert(peer, node);
                 self.recipients.seen(node, Instant::now());
+                self.network.send(peer, Gossip::HaveChunks(Vec::new()).encode());
                 self.announce(peer, MAX_HEADERS);
             }
             Event::Message { peer, raw, .. } => {
@@ -150,6 +156,11 @@ impl Announcer {
         }
     }
 
+    fn chunks(&self, wanted: &WantedChunks, bytes: u64) -> Response {
+        let recent = self.recent.iter().map(|(header, block)| (&**header, block));
+        answer_with_chunks(wanted, bytes, recent, &self.validators)
+    }
+
     /// Answers a request. Returns the newest block that the message shows its sender to have.
     fn answer(&self, peer: PeerId, raw: &Raw) -> Option<u64> {
         if let Ok(Gossip::Holding { blocks, .. }) = Gossip::decode(raw) {
@@ -164,6 +175,7 @@ impl Announcer {
                 Request::GetHandovers { first, bytes } => {
                     Response::handovers(self.handovers.iter().skip(first as usize), bytes)
                 }
+                Request::GetChunks { wanted, bytes } => self.chunks(&wanted, bytes),
                 _ => Response::refusal(&request),
             };
             self.network.send(peer, answer.encode(id, encoding));
@@ -189,7 +201,7 @@ mod tests {
     use larkspur_wire::Encoding;
 
     use super::*;
-    use crate::chain::{NETWORK_ID, Validators};
+    use crate::chain::NETWORK_ID;
 
     fn start(on_event: impl Fn(Event) + Send + Sync + 'static) -> NetworkHandle {
         let config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
@@ -213,7 +225,7 @@ mod tests {
         let network = start(move |event| {
             news.send(News::Net(event)).ok();
         });
-        let announcer = Announcer::new(network.clone(), guests, &chain);
+        let announcer = Announcer::new(network.clone(), guests, &chain, validators);
         std::thread::spawn(move || announcer.run(&heard));
 
         let Ok(Event::Connected { peer, .. }) = inbox.recv() else { panic!("nobody called") };

@@ -61,7 +61,8 @@ pub fn main(args: Args) -> Result<(), Error> {
     let network = NetworkHandle::start(config, move |event| {
         events.send(News::Net(event)).ok();
     })?;
-    let announcer = Announcer::new(network, guests, &scenario.chain);
+    let validators = super::Validators::new(scenario.seed, &scenario.chain);
+    let announcer = Announcer::new(network, guests, &scenario.chain, validators);
     thread::spawn(move || announcer.run(&heard));
 
     let was_paused = Arc::default();

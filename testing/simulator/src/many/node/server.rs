@@ -52,6 +52,7 @@ pub(in crate::many) struct Leeched(BTreeMap<(u64, u32), Rc<Made>>);
 pub(in crate::many) fn block_bytes(response: &Response) -> usize {
     match response {
         Response::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
+        Response::Chunks(chunks) => chunks.bytes(),
         _ => 0,
     }
 }

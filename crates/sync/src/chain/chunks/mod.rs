@@ -1,0 +1,5 @@
+//! Blocks in chunks.
+
+mod served;
+
+pub(crate) use self::served::ServedChunks;

@@ -1,0 +1,49 @@
+//! The chunks that are passed on before their block is whole, and the signed lists of recent blocks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{ChunkList, Header, TrustedChunkList};
+use larkspur_wire::{MAX_CHUNKED_BLOCKS, Response, WantedChunks};
+use parking_lot::RwLock;
+
+use crate::chain::Blocks;
+
+/// By block number. Clones share them, so that serving threads can answer.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ServedChunks(Arc<RwLock<BTreeMap<u64, Listed>>>);
+
+#[derive(Debug)]
+struct Listed {
+    block_hash: B256,
+    list: TrustedChunkList,
+    /// Those that match the list, by index, while the block is being fetched.
+    chunks: BTreeMap<usize, Bytes>,
+}
+
+impl ServedChunks {
+    /// The answer in about `bytes`, from the whole block if `blocks` has that.
+    pub(crate) fn answer(&self, wanted: &WantedChunks, bytes: u64, blocks: &Blocks) -> Response {
+        // A block enters `blocks` before its chunks leave here, so under this lock it is in one or the other.
+        let all = self.0.read();
+        let listed = all.get(&wanted.number).filter(|it| it.block_hash == wanted.block_hash);
+        let list = || listed.map(|it| ChunkList::clone(&it.list));
+        match blocks.run(wanted.number, 1, 0).pop() {
+            Some((header, block)) if header.block_hash == wanted.block_hash => {
+                wanted.answer_from(bytes, &block, list)
+            }
+            _ => wanted.answer(bytes, |index| listed?.chunks.get(&index).cloned(), list),
+        }
+    }
+
+    /// Keeps the `list` of the block that `header` names, in the place of the oldest if need be.
+    pub(crate) fn insert_list(&self, header: &Header, list: TrustedChunkList) {
+        let mut all = self.0.write();
+        if all.len() >= MAX_CHUNKED_BLOCKS {
+            all.pop_first();
+        }
+        let listed = Listed { block_hash: header.block_hash, list, chunks: BTreeMap::new() };
+        all.insert(header.number, listed);
+    }
+}
