@@ -33,14 +33,28 @@ pub(crate) struct Floor {
     pub declared: Option<TrustedHeader>,
     /// The newest that has been confirmed to a validator, or has won against one that had.
     pub confirmed: Option<TrustedHeader>,
+    /// One that the store has been complete at too, whose validators are not those of `declared`. Only the
+    /// network file can tell which of the two counts. It stays until a write gets past `declared`.
+    pub other: Option<TrustedHeader>,
 }
 
 impl Floor {
+    /// Takes in the header at which an opening has found the store.
+    pub(super) fn raise_to(&mut self, base: &TrustedHeader) {
+        let is_higher = self.declared.as_ref().is_none_or(|it| base.number > it.number);
+        if is_higher && self.apart_from(base).is_none() {
+            let earlier = self.declared.replace(base.clone());
+            self.other = self.other.take().or(earlier.filter(|it| it.handover != base.handover));
+        }
+    }
+
     /// The declared header, if `base` has at least its number and yet does not go on from it. A network can
     /// be restarted at a lower number, and damage can then take a store back to the chain that it had left.
     pub(crate) fn apart_from(&self, base: &Header) -> Option<&TrustedHeader> {
         self.declared.as_ref().filter(|it| {
-            let has_heirs = base.epoch > it.epoch && base.timestamp_ms >= it.timestamp_ms;
+            let has_heirs = base.number > it.number
+                && base.epoch > it.epoch
+                && base.timestamp_ms >= it.timestamp_ms;
             base.number >= it.number && base.handover != it.handover && !has_heirs
         })
     }

@@ -45,8 +45,11 @@ pub(super) fn read_into(
                 let Some(Submitted { header, block }) = submitted(&bytes) else { continue };
                 let signed = header.signed().clone();
                 if contents.ending.floor == Floor::default() {
-                    contents.ending.floor =
-                        Floor { declared: Some(header.clone()), confirmed: Some(header) };
+                    contents.ending.floor = Floor {
+                        declared: Some(header.clone()),
+                        confirmed: Some(header),
+                        other: None,
+                    };
                 }
                 vec![SavedBlock { signed, block }]
             }

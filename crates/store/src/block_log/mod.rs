@@ -63,10 +63,8 @@ impl BlockLog {
             }
 
             let mut floor = state.contents.ending.floor.clone();
-            if declared.map(|it| it.number) > floor.declared.as_ref().map(|it| it.number)
-                && declared.is_some_and(|it| floor.apart_from(it).is_none())
-            {
-                floor.declared = declared.cloned();
+            if let Some(declared) = declared {
+                floor.raise_to(declared);
             }
             // A new mark keeps out the version that would miss its files.
             if let Some(blocks) = imported

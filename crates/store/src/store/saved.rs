@@ -107,9 +107,12 @@ impl Store {
         self.block_log().floor().declared.filter(|declared| Some(declared.number) > base)
     }
 
-    /// The last header that it has declared, if damage has taken it back to a longer chain that it had left.
-    pub fn lost_chain(&self) -> Option<TrustedHeader> {
-        self.block_log().floor().apart_from(self.position().base()?).cloned()
+    /// The headers that it has declared under other validators than the base's, and which the base is not known
+    /// to go on from. Damage may have taken it back to a chain that it had left.
+    pub fn lost_chains(&self) -> Vec<TrustedHeader> {
+        let floor = self.block_log().floor();
+        let apart = self.position().base().and_then(|base| floor.apart_from(base)).cloned();
+        [apart, floor.other].into_iter().flatten().collect()
     }
 
     /// The number of a confirmed block that is later than the base, as only damage can bring about.
@@ -141,14 +144,17 @@ impl Store {
     /// The floor of a store that has just got to its base. What damage has cost stays, unless the base
     /// contradicts it.
     fn floor_at_base(&self) -> Result<Floor> {
-        let declared = match self.lost_base() {
-            Some(lost) if self.may_follow_base(&lost)? => Some(lost),
-            _ => self.base(),
+        let Floor { confirmed, other, .. } = self.block_log().floor();
+        let (declared, other) = match self.lost_base() {
+            Some(lost) if self.may_follow_base(&lost)? => {
+                let base = self.base().filter(|base| base.handover != lost.handover);
+                (Some(lost), [other, base].into_iter().flatten().max_by_key(|it| it.number))
+            }
+            _ => (self.base(), None),
         };
         let reached = self.lost_block()?.or(self.base().map(|base| base.number));
-        let confirmed = self.block_log().floor().confirmed;
         let confirmed = confirmed.filter(|it| reached.is_none_or(|reached| it.number <= reached));
-        Ok(Floor { declared, confirmed })
+        Ok(Floor { declared, confirmed, other })
     }
 
     /// Lowers the floor if `header` is to replace the base, and not to follow it. If the two have one
@@ -163,7 +169,8 @@ impl Store {
             Some(confirmed) if confirmed.number == header.number => Some(header.clone()),
             _ => None,
         };
-        self.block_log().save_floor(&[], &Floor { declared: Some(header.clone()), confirmed })
+        let floor = Floor { declared: Some(header.clone()), confirmed, other: None };
+        self.block_log().save_floor(&[], &floor)
     }
 
     fn block_log(&self) -> &BlockLog {

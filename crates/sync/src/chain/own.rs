@@ -31,13 +31,13 @@ impl Chain {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
         }
         let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
-        self.known.standing.lost = resume.lost_base.as_ref().map(judged);
+        self.known.standing.lost = resume.lost.iter().map(judged).collect();
         self.recover_handovers(&resume.handovers);
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
         }
-        if self.vouched_base().or_else(|| vouched(&self.known.standing.lost)).is_some() {
+        if self.known.standing.declared().any(|it| vouched(it).is_some()) {
             self.saved_blocks.splice(..0, resume.applied_blocks.clone());
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
@@ -81,7 +81,7 @@ impl Chain {
             _ => self.known.validators.verdict(header),
         };
         if header.number >= self.known.lost_number(self.known.unix_ms) {
-            self.known.standing.lost = None;
+            self.known.standing.lost.clear();
         }
         self.known.standing.base = Some((header.clone(), verdict));
         self.known.standing.base_since_ms = self.known.unix_ms;
@@ -123,7 +123,7 @@ impl Chain {
     /// Judges the declared headers again, since more is known of the validators.
     pub(super) fn review_base(&mut self) {
         let Standing { base, lost, .. } = &mut self.known.standing;
-        for (header, verdict) in [base, lost].into_iter().flatten() {
+        for (header, verdict) in base.iter_mut().chain(lost) {
             *verdict = self.known.validators.verdict(header);
         }
     }
@@ -134,14 +134,14 @@ impl Chain {
     }
 
     pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {
-        vouched(&self.known.standing.base)
+        self.known.standing.base.as_ref().and_then(vouched)
     }
 
     /// Takes in those of them that are missing. One that was stale beside a fresh head comes back
     /// when that head is stale too.
     pub(crate) fn restore_own_headers(&mut self) {
-        let declared = [self.vouched_base(), vouched(&self.known.standing.lost)];
-        let declared = declared.into_iter().flatten().map(|header| (header, Bytes::new()));
+        let declared = Vec::from_iter(self.known.standing.declared().filter_map(vouched));
+        let declared = declared.into_iter().map(|header| (header, Bytes::new()));
         for (header, block) in self.confirmed.clone().into_iter().chain(declared) {
             let is_missing = self.headers().get(header.number).is_none()
                 && header.number >= self.headers().oldest_number();
@@ -219,15 +219,14 @@ impl Chain {
 }
 
 /// A declared header, if validators whom the network file vouches for have signed it.
-fn vouched(declared: &Option<(TrustedHeader, Verdict)>) -> Option<TrustedHeader> {
-    let (header, verdict) = declared.as_ref()?;
+fn vouched((header, verdict): &(TrustedHeader, Verdict)) -> Option<TrustedHeader> {
     (*verdict == Verdict::Vouched && header.is_signed()).then(|| header.clone())
 }
 
 /// How many of the saved blocks need not wait for any peer: those that the store had applied
 /// before it was damaged, and those that go on from there, or from its base.
 fn count_next_blocks(resume: &Resume) -> usize {
-    let Some(last) = resume.lost_base.as_ref().or(resume.held.position.base()) else { return 0 };
+    let Some(last) = resume.lost.first().or(resume.held.position.base()) else { return 0 };
     let mut count = resume.saved_blocks.partition_point(|saved| saved.number() <= last.number);
     let mut hash = last.hash();
     while let Some(next) = resume.saved_blocks.get(count)

@@ -18,8 +18,8 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// Since when that has been known to be the base, in Unix time. It is never later than the clock.
     pub base_since_ms: u64,
-    /// A later header that it had declared until damage took it back, and what the network file says of that.
-    pub lost: Option<(TrustedHeader, Verdict)>,
+    /// The headers that it had declared until damage took it back, and what the network file says of each.
+    pub lost: Vec<(TrustedHeader, Verdict)>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
     /// The headers that it has only from its own disk.
@@ -30,6 +30,12 @@ pub(super) struct Standing {
     pub opened_at: [Option<u64>; 2],
     /// The network's, which says how many of the base's ancestors can be fresh.
     pub root_interval: Duration,
+}
+
+impl Standing {
+    pub(super) fn declared(&self) -> impl Iterator<Item = &(TrustedHeader, Verdict)> {
+        self.base.iter().chain(&self.lost)
+    }
 }
 
 impl Snapshot {
@@ -55,16 +61,19 @@ impl Snapshot {
     /// The number of the header that damage has cost the store, or zero. It does not count once its validators
     /// are no longer trusted and later ones are: whatever those sign is past it, or contradicts it.
     pub(super) fn lost_number(&self, unix_ms: u64) -> u64 {
-        let Some((lost, _)) = &self.standing.lost else { return 0 };
-        let oldest_epoch = self.validators.oldest_trusted_epoch(unix_ms);
-        let is_outlived =
-            lost.is_signed() && oldest_epoch.is_some_and(|oldest| lost.epoch < oldest);
-        if is_outlived || self.is_contradicted(lost, unix_ms) { 0 } else { lost.number }
+        let is_outlived = |lost: &TrustedHeader| {
+            let oldest_epoch = self.validators.oldest_trusted_epoch(unix_ms);
+            lost.is_signed() && oldest_epoch.is_some_and(|oldest| lost.epoch < oldest)
+        };
+        let lost = self.standing.lost.iter().map(|(lost, _)| lost);
+        let counted =
+            lost.filter(|lost| !is_outlived(lost) && !self.is_contradicted(lost, unix_ms));
+        counted.map(|lost| lost.number).max().unwrap_or(0)
     }
 
     /// What the network file says of `header`, if the store has declared it.
     fn verdict_on_declared(&self, header: &TrustedHeader) -> Option<Verdict> {
-        let mut declared = [&self.standing.base, &self.standing.lost].into_iter().flatten();
+        let mut declared = self.standing.declared();
         declared.find(|(own, _)| own.hash() == header.hash()).map(|(_, verdict)| *verdict)
     }
 

@@ -23,20 +23,24 @@ pub struct Resume {
     pub(crate) applied_blocks: Vec<SavedBlock>,
     /// The headers of all saved blocks that are handovers.
     pub(crate) handovers: Vec<SignedHeader>,
-    /// See [`Store::lost_base`] and [`Store::lost_chain`].
-    pub(crate) lost_base: Option<TrustedHeader>,
+    /// See [`Store::lost_base`] and [`Store::lost_chains`].
+    pub(crate) lost: Vec<TrustedHeader>,
     pub(crate) submitted: Option<Submitted>,
 }
 
 impl Resume {
     /// Where `store` stands. After an error it must be opened again.
     pub fn of(store: &Store) -> Result<Self> {
-        let lost_chain = store.lost_chain();
-        let applied_blocks = match (&lost_chain, &store.base()) {
-            (None, None) => Vec::new(),
-            (None, Some(base)) if store.has_base() => store.blocks_up_to(base, OFFERED_BLOCKS)?,
-            (Some(last), _) | (None, Some(last)) => store.blocks_up_to(last, u64::MAX)?,
+        let lost_chains = store.lost_chains();
+        let mut applied_blocks = match &store.base() {
+            None => Vec::new(),
+            Some(base) if store.has_base() => store.blocks_up_to(base, OFFERED_BLOCKS)?,
+            Some(base) => store.blocks_up_to(base, u64::MAX)?,
         };
+        // The blocks of a chain are dropped when it is given up.
+        if let Some(last) = lost_chains.first().filter(|_| applied_blocks.is_empty()) {
+            applied_blocks = store.blocks_up_to(last, u64::MAX)?;
+        }
         Ok(Self {
             root: store.root(),
             held: Held::of(store),
@@ -46,7 +50,7 @@ impl Resume {
             saved_blocks: store.reader().waiting_blocks()?,
             applied_blocks,
             handovers: store.saved_handovers()?.into_iter().map(|saved| saved.signed).collect(),
-            lost_base: store.lost_base().or(lost_chain),
+            lost: store.lost_base().into_iter().chain(lost_chains).collect(),
             submitted: store.submitted()?,
         })
     }

@@ -253,10 +253,33 @@ fn the_first_block_of_a_restart_is_saved_though_later_numbers_were_confirmed_and
 
 #[test]
 fn damage_that_brings_back_a_longer_chain_which_was_given_up_leaves_the_floor_and_the_blocks() {
-    let (mut joiner, mut chain) = left_behind();
+    let (mut joiner, chain) = left_behind();
     (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    restart_the_network_and_lose_the_new_chain(joiner, chain);
+}
+
+#[test]
+fn so_does_damage_that_brings_back_one_with_more_handovers_and_later_dates() {
+    let (mut joiner, chain) = left_behind();
+    let trust_period = Some(Duration::from_secs(1_000));
+    start_under(&mut joiner, &Network { trust_period, ..chain.network.clone() });
+    let key = |number: usize| SecretKey::from_secret_bytes([number as u8; 32]).unwrap();
+    let mut last = chain.headers[0].clone();
+    for number in 1..=4 {
+        let header = last.child(number as u64, chain.headers[number].root, &chain.blocks[number]);
+        let heirs = vec![address_of(&key(number + 1))];
+        let signed = SignedHeader::sign_handover(header, heirs, &[key(number)]);
+        last = joiner.engine.chain().validators().verify(signed, joiner.unix_ms).unwrap();
+        submit(&mut joiner, &chain, last.clone()).unwrap();
+    }
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    restart_the_network_and_lose_the_new_chain(joiner, chain);
+}
+
+fn restart_the_network_and_lose_the_new_chain(mut joiner: Joiner, mut chain: Chain) {
     let (network, kept) = (restarted_at(&chain, 0), log_files(&joiner.disk));
-    let given_up = chain.headers.pop();
+    let given_up = joiner.store().base();
+    chain.headers.pop();
     for number in 1..=3 {
         let (root, block) = (chain.headers[number].root, &chain.blocks[number]);
         let header = network.child(&chain.headers[number - 1], 0, root, block);
