@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{Network, SignedHeader, TrustedHeader};
+use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
 
 use crate::{Reason, Status};
@@ -44,6 +44,16 @@ pub trait Backend: Send + Sync {
 
     /// Applies a block from a validator durably, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError>;
+
+    /// The same, with the validators' signatures of the block's chunks, which let it spread sooner.
+    fn submit_with_chunk_signatures(
+        &self,
+        header: SignedHeader,
+        block: Bytes,
+        _signatures: Vec<Signature>,
+    ) -> Result<(), SubmitError> {
+        self.submit(header, block)
+    }
 
     /// A network file with which a new node can join at `head`, its newest root.
     fn network_file(&self, _head: &TrustedHeader) -> Option<Network> {

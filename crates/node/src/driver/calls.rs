@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{Network, SignedHeader, TrustedHeader};
+use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Rejection, TICK};
@@ -118,8 +118,17 @@ impl Backend for Node {
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError> {
+        self.submit_with_chunk_signatures(header, block, Vec::new())
+    }
+
+    fn submit_with_chunk_signatures(
+        &self,
+        header: SignedHeader,
+        block: Bytes,
+        signatures: Vec<Signature>,
+    ) -> Result<(), SubmitError> {
         let chain = &self.shared.chain;
-        let submission = self.trust.submission(chain, header, block, Now::unix_ms());
+        let submission = self.trust.submission(chain, header, block, signatures, Now::unix_ms());
         let (submission, answer) = submission.map_err(SubmitError::Refused)?;
         // After a crash there may be no peer to fetch a handover from again. The store keeps one only
         // while it is the newest block, so it is saved before the next is applied.

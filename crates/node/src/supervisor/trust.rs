@@ -11,7 +11,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Epoch, Equivocation, Network, SignedHeader, ValidatorHistory};
+use larkspur_chain::{
+    ChunkList, Epoch, Equivocation, Network, Signature, SignedHeader, Untrusted, ValidatorHistory,
+};
 use larkspur_store::FileSystem;
 use larkspur_sync::{ChainReader, Rejection, Submission};
 use parking_lot::{Condvar, Mutex};
@@ -100,6 +102,7 @@ impl Trust {
         chain: &ChainReader,
         header: SignedHeader,
         block: Bytes,
+        chunk_signatures: Vec<Signature>,
         unix_ms: u64,
     ) -> Result<(Submission, Receiver<Result<(), Rejection>>), String> {
         if self.network.validators.is_empty() {
@@ -108,12 +111,27 @@ impl Trust {
                     .into(),
             );
         }
-        let header = chain.validators().verify(header, unix_ms);
+        let validators = chain.validators();
+        let header = validators.verify(header, unix_ms);
         let header = header.map_err(|untrusted| untrusted.to_string())?;
         if header.is_handover() && self.network.trust_period.is_none() {
             return Err("it is a handover, and no node follows one without a trust_period".into());
         }
-        Submission::new(header, block).map_err(|why| why.to_string())
+        let (submission, answer) =
+            Submission::new(header.clone(), block.clone()).map_err(|why| why.to_string())?;
+        if chunk_signatures.is_empty() {
+            return Ok((submission, answer));
+        }
+        let signers = validators.signers(&header, unix_ms).map_err(|why| why.to_string())?;
+        match ChunkList::of(&block, chunk_signatures).verify(&header, signers) {
+            Ok(list) => Ok((submission.with_chunk_list(list), answer)),
+            // Each validator is free to sign only the header.
+            Err(Untrusted::TooFewSignatures { .. }) => Ok((submission, answer)),
+            Err(_) => Err(
+                "its chunks have a signature that is not a validator's, or two of one validator"
+                    .into(),
+            ),
+        }
     }
 
     /// The slack with which to [save](Self::save). Without a trust period there is no trust to renew.

@@ -143,3 +143,26 @@ fn a_key_is_private_and_never_overwritten_and_a_wrong_network_file_is_never_prin
     place.refuses(&format!("{new} --validator {address}"), 1, &["twice"]);
     place.refuses(&format!("{new} --bootnode enode://no"), 1, &["bootnodes"]);
 }
+
+#[test]
+fn the_chunks_of_a_large_block_are_signed_and_only_a_wrong_signature_has_it_refused() {
+    let (place, node) = network();
+    for (number, kept) in [(1, 2), (2, 1)] {
+        let code = format!("0x{}", format!("0{number}").repeat(20_000));
+        make_block(&place, &json!([{"address": KEPT, "code": code}]), "--key a.key");
+        let signed = place.output("sign block.json --key a.key --key b.key");
+        let mut file: serde_json::Value = serde_json::from_str(&signed).unwrap();
+        let signatures = file["chunk_signatures"].as_array().unwrap().clone();
+        assert_eq!(signatures.len(), 2);
+
+        file["chunk_signatures"] = json!([signatures[0], signatures[0]]);
+        place.write("block.json", &file.to_string());
+        place.refuses(SUBMIT, 1, &["its chunks have a signature"]);
+
+        file["chunk_signatures"] = json!(signatures[..kept]);
+        place.write("block.json", &file.to_string());
+        place.output(SUBMIT);
+        node.wait_for_block(number);
+        assert_eq!(node.call("eth_getCode", json!([KEPT]))["result"], code);
+    }
+}

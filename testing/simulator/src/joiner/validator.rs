@@ -130,7 +130,7 @@ impl Joiner {
         }
         let clock_ms = self.active_faults.clock_ms(now);
         if let Ok((submission, answer)) =
-            trust.submission(known, header.signed().clone(), block, clock_ms)
+            trust.submission(known, header.signed().clone(), block, Vec::new(), clock_ms)
             && trust.save_handovers(known).is_ok()
         {
             env.time.trace(format_args!("{} is submitted", name(&header)));

@@ -13,7 +13,8 @@ use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
 use larkspur::units;
 use larkspur_chain::{
-    Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, TrustedHeader, address_of,
+    ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
+    SignedHeader, TrustedHeader, address_of,
 };
 use larkspur_store::Store;
 use serde::de::DeserializeOwned;
@@ -44,19 +45,37 @@ pub(crate) struct Args {
     next_validators: Vec<Address>,
 }
 
-/// The two parameters of `larkspur_submitBlock`.
+/// The parameters of `larkspur_submitBlock`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct BlockFile {
     /// The RLP of the signed header.
     pub header: Bytes,
     pub block: Bytes,
+    /// Of the block's [`ChunkList`]. A block of one chunk needs none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chunk_signatures: Vec<Signature>,
 }
 
 impl BlockFile {
-    pub(crate) fn print(header: &SignedHeader, block: Bytes) -> Result<()> {
-        let file = Self { header: alloy_rlp::encode(header).into(), block };
-        crate::print(serde_json::to_string_pretty(&file)? + "\n")
+    pub(crate) fn new(header: &SignedHeader, block: Bytes) -> Self {
+        Self { header: alloy_rlp::encode(header).into(), block, chunk_signatures: Vec::new() }
+    }
+
+    /// Signs its chunks with those of `keys` that have not yet. `header` is its own, decoded.
+    pub(crate) fn sign_chunks(mut self, header: &Header, keys: &[SecretKey]) -> Self {
+        if Chunking::of(header).count() > 1 {
+            for signature in ChunkList::sign(header, &self.block, keys).signatures {
+                if !self.chunk_signatures.contains(&signature) {
+                    self.chunk_signatures.push(signature);
+                }
+            }
+        }
+        self
+    }
+
+    pub(crate) fn print(&self) -> Result<()> {
+        crate::print(serde_json::to_string_pretty(self)? + "\n")
     }
 }
 
@@ -110,7 +129,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
-    BlockFile::print(&signed, block)
+    BlockFile::new(&signed, block).sign_chunks(&header, &keys).print()
 }
 
 fn ensure_has_not_gone_back(store: &Store) -> Result<()> {

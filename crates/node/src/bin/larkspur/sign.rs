@@ -27,11 +27,13 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         let signed = keys.into_iter().fold(header, sign);
         return crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(signed))));
     }
-    let BlockFile { header, block } = read_json(args.input.as_ref())?;
+    let BlockFile { header, block, chunk_signatures } = read_json(args.input.as_ref())?;
     let signed = decode(&header)?;
     let is_its_block = signed.header == signed.header.with_block(&block);
     ensure!(is_its_block, "the block is not the one that the header names");
-    BlockFile::print(&keys.into_iter().fold(signed, sign), block)
+    let signed = keys.iter().copied().fold(signed, sign);
+    let file = BlockFile { chunk_signatures, ..BlockFile::new(&signed, block) };
+    file.sign_chunks(&signed.header, &keys).print()
 }
 
 fn sign(mut signed: SignedHeader, key: SecretKey) -> SignedHeader {

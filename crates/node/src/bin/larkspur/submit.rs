@@ -23,8 +23,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let BlockFile { header, block } = read_json(&args.file)?;
-    let answer = args.node.client()?.call("larkspur_submitBlock", json!([header, block]));
+    let BlockFile { header, block, chunk_signatures } = read_json(&args.file)?;
+    let params = json!([header, block, chunk_signatures]);
+    let answer = args.node.client()?.call("larkspur_submitBlock", params);
     let hash = answer.map_err(|error| {
         // The node's own answers say what became of the block.
         if error.is::<CallError>() { error.context(NO_ANSWER) } else { error }
