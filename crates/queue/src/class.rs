@@ -10,7 +10,7 @@ const NEW_BLOCKS: u64 = 8;
 /// How urgent a message is, most urgent first. On one connection, messages of one class keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// Pings, gossip and our own requests.
+    /// Pings, gossip, `Busy` and our own requests.
     Control,
     /// A peer's first copy of a new block, or of its chunks.
     Block,
@@ -25,7 +25,7 @@ impl Class {
         let is_probe = raw.asks_for_blocks()
             && Request::decode(raw).is_ok_and(|(_, _, request)| request == Request::PROBE);
         let is_answer = matches!(raw.class(), Ok(larkspur_wire::Class::Response { .. }));
-        if is_answer || is_probe { Self::State } else { Self::Control }
+        if (is_answer && !raw.is_busy()) || is_probe { Self::State } else { Self::Control }
     }
 }
 

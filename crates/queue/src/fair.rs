@@ -166,12 +166,7 @@ impl<T> FairQueue<T> {
     pub fn pop(&mut self, mut ready: impl FnMut(PeerId) -> bool) -> Option<(Turn, T)> {
         let peer = self.first_ready(&self.subnets, &mut ready)?;
         let turn = Turn { peer, host: self.hosts[&peer] };
-        let lane = self.lanes.get_mut(&peer)?;
-        let (bytes, message) = lane.waiting.pop_front()?;
-        lane.waiting_bytes -= bytes;
-        if lane.waiting.is_empty() {
-            self.lanes.remove(&peer);
-        }
+        let message = self.take_from_lane(peer, |_| true)?;
         // A party that was idle has saved up nothing.
         self.update(&turn, |usage, floor| {
             *floor = usage.charged.max(*floor);
@@ -188,6 +183,17 @@ impl<T> FairQueue<T> {
             usage.in_service = usage.in_service.saturating_sub(1);
             usage.charged = usage.charged.saturating_add(cost);
         });
+    }
+
+    /// Takes the oldest message of `peer` out of turn, if `which` picks it. That costs the peer nothing.
+    pub(crate) fn take_first_if(
+        &mut self,
+        peer: PeerId,
+        which: impl FnOnce(&T) -> bool,
+    ) -> Option<T> {
+        let message = self.take_from_lane(peer, which)?;
+        self.update(&Turn { peer, host: self.hosts[&peer] }, |_, _| {});
+        Some(message)
     }
 
     /// Drops the messages of `peer`, and takes `refund` off what it has been charged.
@@ -211,6 +217,16 @@ impl<T> FairQueue<T> {
     /// Whether no message waits, not even of a peer that is not ready.
     pub fn is_empty(&self) -> bool {
         self.lanes.is_empty()
+    }
+
+    fn take_from_lane(&mut self, peer: PeerId, which: impl FnOnce(&T) -> bool) -> Option<T> {
+        let lane = self.lanes.get_mut(&peer)?;
+        let (bytes, message) = lane.waiting.pop_front_if(|(_, message)| which(message))?;
+        lane.waiting_bytes -= bytes;
+        if lane.waiting.is_empty() {
+            self.lanes.remove(&peer);
+        }
+        Some(message)
     }
 
     fn first_ready(&self, level: &Level, ready: &mut impl FnMut(PeerId) -> bool) -> Option<PeerId> {

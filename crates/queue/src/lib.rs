@@ -1,6 +1,7 @@
 //! Whose turn is next, and how fast the node sends. Nothing here has a socket, a thread or a clock.
 //!
 //! - [`FairQueue`] shares any kind of work by subnet, host and connection.
+//! - [`Requests`] are those that wait for a server, and says which get `Busy`.
 //! - [`SendQueue`] decides which connection may write how many bytes, by their [`Class`] and by what the
 //!   peer has done for us. It sends no faster than the uplink carries, so that bytes wait where they can be
 //!   overtaken, and not in a modem.
@@ -15,9 +16,11 @@ mod flight;
 mod lanes;
 mod pacer;
 mod rate;
+mod requests;
 mod send;
 
 pub use class::Class;
 pub use fair::{FairQueue, MAX_REQUEST_BYTES, Turn};
 pub use flight::Ack;
+pub use requests::{RequestTurn, Requests, Service};
 pub use send::{Grant, SendQueue};

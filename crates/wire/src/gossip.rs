@@ -75,7 +75,7 @@ impl Gossip {
             Code::HaveChunks => Self::HaveChunks(
                 fields.take(MAX_CHUNKED_BLOCKS, |it| Ok((it.item()?, it.item()?)))?,
             ),
-            Code::Request(_) | Code::Response(_) => return Err(Malformed),
+            Code::Request(_) | Code::Response(_) | Code::Busy => return Err(Malformed),
         };
         fields.finish(gossip)
     }

@@ -99,7 +99,7 @@ pub struct Raw {
 pub enum Class {
     /// A [`Request`](crate::Request).
     Request,
-    /// A [`Response`](crate::Response).
+    /// A [`Response`](crate::Response), or [`Busy`](Raw::is_busy).
     Response {
         /// The id of the request that it claims to answer.
         id: u64,
@@ -146,6 +146,7 @@ impl Subject {
 pub(crate) enum Code {
     Request(Subject),
     Response(Subject),
+    Busy,
     Status,
     Headers,
     Holding,
@@ -181,6 +182,7 @@ const LARK: &[(u8, Code)] = &[
     (12, Code::Response(Subject::Handovers)),
     (13, Code::Request(Subject::Codes(Encoding::Packed))),
     (14, Code::Response(Subject::Codes(Encoding::Packed))),
+    (15, Code::Busy),
     (16, Code::HaveChunks),
     (17, Code::Request(Subject::Chunks)),
     (18, Code::Response(Subject::Chunks)),
@@ -200,7 +202,7 @@ impl Raw {
         }
         Ok(match self.open()? {
             (Code::Request(_), _) => Class::Request,
-            (Code::Response(_), mut fields) => Class::Response { id: fields.item()? },
+            (Code::Response(_) | Code::Busy, mut fields) => Class::Response { id: fields.item()? },
             (Code::Status | Code::Headers | Code::Holding | Code::HaveChunks, _) => Class::Gossip,
         })
     }

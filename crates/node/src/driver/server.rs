@@ -1,7 +1,4 @@
 //! The threads that answer other nodes' requests, in the fair queue's order.
-//!
-//! Blocks have a queue and a thread of their own. A block crosses several nodes on its way, and each
-//! is asked for it just when it is busiest, applying it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation};
-use larkspur_queue::{FairQueue, Turn};
+use larkspur_queue::{RequestTurn, Requests, Service};
 use larkspur_serve::{RequestLog, cost};
 use larkspur_wire::{Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
@@ -33,13 +30,6 @@ const IDLE_TIME: Duration = Duration::from_millis(500);
 /// Beside one busy thread it still gets a tenth.
 const NICENESS: i32 = 10;
 
-/// What a thread serves.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Service {
-    Blocks,
-    State,
-}
-
 /// The service of each thread.
 pub(super) fn threads() -> impl Iterator<Item = Service> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
@@ -49,7 +39,7 @@ pub(super) fn threads() -> impl Iterator<Item = Service> {
 /// The requests that wait for one service, and its threads that wait for requests.
 struct Pending {
     /// A request's permit keeps it charged to its sender while it waits.
-    queue: Mutex<FairQueue<(Raw, Permit)>>,
+    queue: Mutex<Requests<(Raw, Permit)>>,
     /// The thread that worked last is woken first. If they took turns, each would fault in
     /// megabytes of buffers.
     idle: Mutex<Vec<Thread>>,
@@ -86,9 +76,9 @@ impl Server {
         Self {
             shared,
             log,
-            pending: [(); 2].map(|()| {
+            pending: [Service::Blocks, Service::State].map(|service| {
                 Arc::new(Pending {
-                    queue: Mutex::new(FairQueue::bounded()),
+                    queue: Mutex::new(Requests::new(service)),
                     idle: Mutex::default(),
                 })
             }),
@@ -111,15 +101,11 @@ impl Server {
         }
     }
 
-    /// A request beyond the peer's share of the queue is dropped. It is not refused, because the
-    /// peer would conclude that we lack the root.
     pub(super) fn enqueue(&self, peer: PeerId, request: Raw, permit: Permit) {
-        let service = if request.asks_for_blocks() { Service::Blocks } else { Service::State };
-        let pending = &self.pending[service as usize];
-        let queued = pending.queue.lock().push(peer, request.payload.len(), (request, permit));
-        if queued.is_ok() {
-            pending.wake_by_ref();
-        }
+        let pending = &self.pending[Service::of(&request) as usize];
+        let (bytes, allows_busy) = (request.payload.len(), request.allows_busy());
+        pending.queue.lock().push(peer, bytes, allows_busy, (request, permit), self.now());
+        pending.wake_by_ref();
     }
 
     pub(super) fn served_bytes(&self) -> u64 {
@@ -140,7 +126,7 @@ impl Server {
             rustix::process::nice(NICENESS).ok();
         }
         let pending = &self.pending[service as usize];
-        while let Some((turn, (raw, _permit))) = self.next(pending, net) {
+        while let Some((turn, (raw, _permit))) = self.next(service, net) {
             let (peer, mut charge) = (turn.peer(), 0);
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
@@ -178,7 +164,9 @@ impl Server {
         response
     }
 
-    fn next(&self, pending: &Arc<Pending>, net: &NetworkHandle) -> Option<(Turn, (Raw, Permit))> {
+    /// Waits for a request whose answer has room, and meanwhile says `Busy` to those that have waited too long.
+    fn next(&self, service: Service, net: &NetworkHandle) -> Option<(RequestTurn, (Raw, Permit))> {
+        let pending = &self.pending[service as usize];
         let waker = Waker::from(pending.clone());
         let (this, began, mut is_idle) = (thread::current(), Instant::now(), false);
         loop {
@@ -187,17 +175,32 @@ impl Server {
             if self.shared.is_stopping() {
                 return None;
             }
-            if let Some(next) = queue.pop(|peer| net.has_room(peer, &waker)) {
+            let now = self.now();
+            while let Some((peer, (raw, _permit))) = queue.poll_expired(now) {
+                if let Ok((id, ..)) = Request::decode(&raw) {
+                    net.send(peer, Raw::busy(id));
+                }
+            }
+            if let Some(next) = queue.pop(|peer, _| net.has_room(peer, &waker)) {
                 return Some(next);
             }
+            let timeout = queue.poll_timeout();
             pending.idle.lock().push(this.clone());
             drop(queue);
             if !is_idle && began.elapsed() >= IDLE_TIME {
                 is_idle = true;
                 release_spare_memory();
             }
-            if is_idle { thread::park() } else { thread::park_timeout(IDLE_TIME) }
+            match timeout {
+                Some(at) => thread::park_timeout(at.saturating_sub(now)),
+                None if is_idle => thread::park(),
+                None => thread::park_timeout(IDLE_TIME),
+            }
         }
+    }
+
+    fn now(&self) -> Duration {
+        self.shared.now().monotonic
     }
 
     fn record(&self, peer: PeerId, request: &Request, response: &Response) {

@@ -9,6 +9,9 @@ use std::time::Duration;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 
+/// The longest rest of a peer that keeps saying `Busy`. Its uplink must not be idle for long once it is free.
+const MAX_REST: Duration = Duration::from_secs(2);
+
 /// A peer that keeps us waiting this long, for a reply or for a root, may as well be replaced.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -27,6 +30,9 @@ pub(crate) struct Conduct {
     failures: u32,
     failed_at: Duration,
     backoff_until: Duration,
+    /// When it last said `Busy`, and for how long it is asked for nothing after that.
+    busy_at: Duration,
+    rest: Duration,
     /// Since when a request that it has not answered has been late, by its own usual speed.
     late_since: Option<Duration>,
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
@@ -63,6 +69,20 @@ impl Conduct {
 
     pub(crate) fn on_success(&mut self) {
         (self.failures, self.backoff_until) = (0, Duration::ZERO);
+        self.rest = Duration::ZERO;
+    }
+
+    /// Notes that a request sent at `sent` was answered `Busy`. That is no failure, but the peer rests, for
+    /// twice as long each time until it delivers.
+    pub(crate) fn on_busy(&mut self, sent: Duration, now: Duration) {
+        if sent >= self.busy_at {
+            self.rest = (2 * self.rest).clamp(FIRST_BACKOFF, MAX_REST);
+            self.busy_at = now;
+        }
+    }
+
+    pub(super) fn is_resting(&self, now: Duration) -> bool {
+        now < self.busy_at + self.rest
     }
 
     /// Notes the failure of a request sent at `sent`. Requests that were on their way together fail

@@ -278,7 +278,11 @@ impl Peer {
     /// time. So does one that has been asked for more than it has delivered so far, since the
     /// allowance cannot stop junk in answers that are on their way.
     pub(crate) fn has_room(&self, now: Duration) -> bool {
-        if self.conduct.is_good() && self.pace.expected_bytes() as u64 <= self.delivered_bytes {
+        if self.conduct.is_resting(now) {
+            false
+        } else if self.conduct.is_good()
+            && self.pace.expected_bytes() as u64 <= self.delivered_bytes
+        {
             self.pace.has_room(now)
         } else {
             self.pace.is_idle() && !self.conduct.is_backing_off(now)

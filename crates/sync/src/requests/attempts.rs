@@ -36,6 +36,8 @@ pub(super) enum RequestOutcome {
     Partial,
     /// It refused, lied, barely advanced the task, left or timed out.
     Failed,
+    /// It said in time that it could not begin soon.
+    Busy,
 }
 
 /// One task, with the peers that have it now.
@@ -115,13 +117,20 @@ impl Attempt {
         self.holders.values().any(|holder| *holder == Holder::Ended(RequestOutcome::Partial))
     }
 
+    /// Its holders, without those that gave it back by saying `Busy`.
+    pub(super) fn answerable(&self) -> impl Iterator<Item = PeerId> {
+        let kept =
+            self.holders.iter().filter(|(_, it)| **it != Holder::Ended(RequestOutcome::Busy));
+        kept.map(|(peer, _)| *peer)
+    }
+
     /// The history for the next attempt at whatever this one leaves open.
     pub(super) fn history(&self) -> PastAttempts {
         if self.has_advanced() {
             return PastAttempts { tried: self.holders().collect(), failures: 0 };
         }
         let tried = self.earlier.tried.iter().copied().chain(self.holders()).collect();
-        PastAttempts { tried, failures: self.earlier.failures + self.holders.len() }
+        PastAttempts { tried, failures: self.earlier.failures + self.answerable().count() }
     }
 }
 

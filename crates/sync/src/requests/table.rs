@@ -25,6 +25,8 @@ pub(super) struct Request {
     pub known: Vec<(B256, Bytes)>,
     /// A larger reply is a lie.
     pub max_reply_bytes: usize,
+    /// Whether it may be answered `Busy`.
+    pub allows_busy: bool,
     pub sent: Duration,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
@@ -84,10 +86,14 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub(super) fn insert(&mut self, request: Request) -> RequestId {
-        self.last_id += 1;
+    /// The id of the next request that is inserted.
+    pub(super) fn next_id(&self) -> RequestId {
+        self.last_id + 1
+    }
+
+    pub(super) fn insert(&mut self, request: Request) {
+        self.last_id = self.next_id();
         self.unanswered.insert(self.last_id, request);
-        self.last_id
     }
 
     pub(super) fn unanswered(&self) -> impl Iterator<Item = &Request> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Network, ValidatorHistory};
 use larkspur_trie::{Leaves, Span};
-use larkspur_wire::{Class, Encoding, PeerId, Response, Subnet};
+use larkspur_wire::{Class, Encoding, PeerId, Raw, Response, Subnet};
 
 use super::{REPLY_TIMEOUT, Scheduler};
 use crate::chain::Chain;
@@ -106,6 +106,14 @@ impl Bench {
         self.scheduler.on_verified(id, &Verdict::Refusal, &mut self.peers, self.now).unwrap();
     }
 
+    /// Answers `Busy`, as if the request had been of a kind that allows that.
+    fn say_busy(&mut self, (peer, id): Sent) {
+        self.scheduler.table.unanswered_mut().for_each(|request| request.allows_busy = true);
+        self.scheduler
+            .on_reply((peer, &mut self.peers[peer]), id, Raw::busy(id), self.now)
+            .unwrap();
+    }
+
     /// Makes `peer` look as if it had delivered at `rate`.
     fn measure(&mut self, peer: PeerId, rate: f64) {
         let pace = self.peers[peer].pace_mut();
@@ -149,6 +157,41 @@ fn slow_holders_do_not_lengthen_the_deadline_even_if_they_alone_offer_the_data()
     };
     assert_eq!(second_round_at(10), second_round_at(0));
     assert!(second_round_at(29) < second_round_at(0) * 2);
+}
+
+#[test]
+fn a_task_that_gets_busy_goes_at_once_to_one_other_peer_and_nobody_is_blamed() {
+    let (mut bench, mut asked) = (Bench::with_peers(10), BTreeSet::new());
+    for _ in 0..10 {
+        let [request] = bench.next_round()[..] else { panic!("it was duplicated") };
+        assert!(asked.insert(request.0));
+        bench.say_busy(request);
+        assert!(bench.peers[request.0].conduct().is_good());
+    }
+    assert_eq!((bench.now, bench.stalls), (Duration::ZERO, Vec::new()));
+}
+
+#[test]
+fn a_peer_that_keeps_saying_busy_is_asked_ever_more_seldom() {
+    let mut bench = Bench::with_peers(1);
+    let asked_at = [(); 8].map(|()| {
+        let request = bench.next_round()[0];
+        bench.say_busy(request);
+        bench.now.as_millis()
+    });
+    assert_eq!(asked_at, [0, 100, 300, 700, 1500, 3100, 5100, 7100]);
+}
+
+#[test]
+fn busy_is_a_failure_if_it_comes_late_and_a_lie_if_the_request_does_not_allow_it() {
+    let mut bench = Bench::with_peers(10);
+    let request = bench.next_round()[0];
+    bench.now += REPLY_TIMEOUT;
+    bench.say_busy(request);
+    let [(peer, id), _] = bench.next_round()[..] else { panic!("the round is no wider") };
+    bench.scheduler.on_reply((peer, &mut bench.peers[peer]), id, Raw::busy(id), bench.now).unwrap();
+    let job = bench.scheduler.next_to_verify(Backlog::new(1, TICK).usage()).unwrap();
+    assert!(matches!(job.run().verdict, Verdict::Lie(_)));
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl Running {
             self.check_is_bad(socket, "dropped for what it sent unasked", env);
             env.wires.close(socket, &mut env.time);
         } else if raw.class() == Ok(larkspur_wire::Class::Request) {
-            self.enqueue(peer, raw);
+            self.enqueue(peer, raw, now);
         } else {
             let verdict = self.refetch.on_message((peer, is_honest), &raw, &env.chain, now);
             env.judge(self.place, verdict);

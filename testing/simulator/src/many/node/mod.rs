@@ -10,15 +10,14 @@ mod watch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_queue::FairQueue;
+use larkspur_queue::{Requests, Service};
 use larkspur_simfs::SimFs;
 use larkspur_sync::{Report, TICK};
-use larkspur_wire::PeerId;
+use larkspur_wire::{PeerId, Raw};
 use rand::Rng;
 
 use self::costs::Work;
 use self::sender::Sender;
-use self::server::Requests;
 pub(super) use self::server::{Leeched, block_bytes};
 use self::threads::{Kind, Outcome};
 use super::wires::{Message, Socket};
@@ -60,7 +59,8 @@ pub(super) struct Running {
     disk: SimFs,
     process: Process,
     sender: Sender,
-    requests: Requests,
+    /// By [`Service`].
+    requests: [Requests<Raw>; 2],
     /// What waits for the network's thread, and what that has sent since its last task.
     unread: Vec<(Socket, Option<Message>)>,
     unpaid: Work,
@@ -137,7 +137,7 @@ impl Node {
             setup,
             disk: self.disk.clone(),
             sender: Sender::new(place),
-            requests: [FairQueue::bounded(), FairQueue::bounded()],
+            requests: [Service::Blocks, Service::State].map(Requests::new),
             unread: Vec::new(),
             unpaid: Work::default(),
             tasks: Vec::new(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
 use larkspur_adversary::lies::Asked;
-use larkspur_queue::{FairQueue, Turn};
+use larkspur_queue::{Class, RequestTurn, Service};
 use larkspur_wire::{PeerId, Raw, Reputation, Request, Response};
 use rand::Rng;
 
@@ -19,20 +19,10 @@ use crate::promises::answers_truly;
 /// One answer in this many is compared with that of a store which was built another way.
 const CHECK_DIVISOR: u32 = 100;
 
-/// What a thread serves. Blocks have a queue and a thread of their own, as in the node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Service {
-    Blocks,
-    State,
-}
-
-/// The requests that wait, by [`Service`].
-pub(super) type Requests = [FairQueue<Raw>; 2];
-
 /// An answer whose thread has yet to finish it.
 pub(super) struct Answer {
     service: Service,
-    turn: Turn,
+    turn: RequestTurn,
     made: Rc<Made>,
 }
 
@@ -58,16 +48,20 @@ pub(in crate::many) fn block_bytes(response: &Response) -> usize {
 }
 
 impl Running {
-    /// A request beyond the peer's share of the queue is dropped.
-    pub(super) fn enqueue(&mut self, peer: PeerId, raw: Raw) {
-        let service = if raw.asks_for_blocks() { Service::Blocks } else { Service::State };
-        self.requests[service as usize].push(peer, raw.payload.len(), raw).ok();
+    pub(super) fn enqueue(&mut self, peer: PeerId, raw: Raw, now: Duration) {
+        let requests = &mut self.requests[Service::of(&raw) as usize];
+        requests.push(peer, raw.payload.len(), raw.allows_busy(), raw, now);
     }
 
     /// Works out the next answer, if a peer that has room for one has asked.
     pub(super) fn answer(&mut self, service: Service, env: &mut Env) -> Option<(Work, Answer)> {
+        while let Some((peer, raw)) = self.requests[service as usize].poll_expired(env.time.now()) {
+            if let Ok((id, ..)) = Request::decode(&raw) {
+                self.send(peer, Class::Control, Message::Data(Raw::busy(id), 0), env);
+            }
+        }
         let requests = &mut self.requests[service as usize];
-        let (turn, raw) = requests.pop(|peer| self.sender.has_room(peer))?;
+        let (turn, raw) = requests.pop(|peer, _| self.sender.has_room(peer))?;
         let Ok((id, encoding, mut request)) = Request::decode(&raw) else {
             let liar = turn.peer();
             requests.charge(turn, 0);

@@ -1,11 +1,12 @@
 //! A node's threads. Each takes its next task when it is free, and does the real work at once. What
 //! comes of that is held back until the processor has had the time that the [work costs](super::costs).
 
+use larkspur_queue::Service;
 use larkspur_sync::{Action, Event as EngineEvent, Now};
 
 use super::Running;
 use super::costs::Work;
-use super::server::{Answer, Service};
+use super::server::Answer;
 use crate::many::Env;
 use crate::many::processor::Niceness;
 use crate::many::wires::{Message, Socket};
