@@ -38,6 +38,7 @@ pub struct Changes(Vec<Change>);
 #[derive(Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 struct Change {
+    #[serde(deserialize_with = "crate::address::deserialize")]
     address: Address,
     #[serde(default, deserialize_with = "balance")]
     balance: Option<U256>,

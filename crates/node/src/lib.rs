@@ -1,5 +1,6 @@
 //! The Larkspur node: joins a network, follows it, serves other nodes and answers reads.
 
+mod address;
 mod advertised;
 mod allocator;
 mod backend;
@@ -18,6 +19,7 @@ mod status;
 pub mod supervisor;
 pub mod units;
 
+pub use address::parse_address;
 pub use advertised::Advertised;
 pub use backend::{Backend, SubmitError};
 pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};

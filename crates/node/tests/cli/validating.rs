@@ -166,3 +166,40 @@ fn the_chunks_of_a_large_block_are_signed_and_only_a_wrong_signature_has_it_refu
         assert_eq!(node.call("eth_getCode", json!([KEPT]))["result"], code);
     }
 }
+
+#[test]
+fn a_mistyped_address_is_refused_wherever_it_would_be_signed_or_trusted() {
+    let (place, _node) = network();
+    let right = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+    let wrong = right.replace('6', "7");
+    for address in [right, &wrong.to_lowercase(), &wrong] {
+        place.write("changes.json", &json!([{"address": address, "balance": 5}]).to_string());
+        place.write("none.json", "[]");
+        for line in [
+            "block changes.json --datadir data".to_owned(),
+            format!("block none.json --datadir data --next-validator {address}"),
+            format!("network new --id 5 --validator {address}"),
+        ] {
+            if address == wrong {
+                let output = place.command(&line).output().unwrap();
+                assert!(!output.status.success(), "{line}");
+                assert!(
+                    String::from_utf8_lossy(&output.stderr).contains("wrong checksum"),
+                    "{line}"
+                );
+            } else {
+                place.output(&line);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_proof_names_a_slot_in_full_only_if_it_was_given_in_32_bytes() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    let slots = ["0x".to_owned(), "0x01".to_owned(), format!("0x{:063}", 1)];
+    let proofs = &node.call("eth_getProof", json!([KEPT, slots]))["result"]["storageProof"];
+    assert_eq!([&proofs[0]["key"], &proofs[1]["key"]], ["0x0", "0x1"]);
+    assert_eq!(proofs[2]["key"], format!("0x{:064}", 1));
+}

@@ -42,6 +42,7 @@ pub(crate) struct Args {
 
     /// Make the block hand over to new validators, with this address among them; may be repeated
     #[arg(long = "next-validator", value_name = "ADDRESS", value_delimiter = ',')]
+    #[arg(value_parser = larkspur::parse_address)]
     next_validators: Vec<Address>,
 }
 

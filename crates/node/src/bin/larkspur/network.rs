@@ -49,6 +49,7 @@ pub(crate) struct Restart {
 
     /// A validator from now on; may be repeated [default: those who were to sign the next block]
     #[arg(long = "validator", value_name = "ADDRESS", value_delimiter = ',')]
+    #[arg(value_parser = larkspur::parse_address)]
     validators: Vec<Address>,
 
     #[command(flatten)]
@@ -92,6 +93,7 @@ pub(crate) struct New {
 
     /// A validator's address, as `larkspur key` prints it; may be repeated
     #[arg(long = "validator", value_name = "ADDRESS", value_delimiter = ',', required = true)]
+    #[arg(value_parser = larkspur::parse_address)]
     validators: Vec<Address>,
 
     /// A node through which others are found, as an enode URL or a record; may be repeated

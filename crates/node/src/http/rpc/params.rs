@@ -50,7 +50,7 @@ pub(in crate::http) enum BlockId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct StorageSlot {
     pub number: U256,
-    /// Whether it was written with all 64 digits; a proof names it in the same way.
+    /// Whether it was written with all 32 bytes; a proof names it in the same way.
     pub padded: bool,
 }
 
@@ -177,8 +177,11 @@ fn bytes(json: &str) -> Option<Bytes> {
 }
 
 fn slot(json: &str) -> Option<StorageSlot> {
-    let digits = digits(from_str(json).ok()?).filter(|digits| (1..=64).contains(&digits.len()))?;
-    Some(StorageSlot { number: U256::from_str_radix(digits, 16).ok()?, padded: digits.len() == 64 })
+    let digits = digits(from_str(json).ok()?).filter(|digits| digits.len() <= 64)?;
+    Some(StorageSlot {
+        number: U256::from_str_radix(digits, 16).ok()?,
+        padded: digits.len().div_ceil(2) == 32,
+    })
 }
 
 /// A tag, a number, a hash, or one of EIP-1898's objects.
