@@ -1,6 +1,6 @@
 # The loss of the snapshot and of both inventories costs the root
 
-Narrowed, and still open: [deletions in the log](deletions-in-the-log.md) replace the inventories, and the search stays. The root is lost only if `index` and every copy of a deletion are, and a tree has more dead pages than the search finds. The code and tests named below are those of `c6ddbc0f`.
+Overturned: [live records name the holes](holes-named-by-live-records.md), and only a folder of format 10 still needs the search. The code and tests named below are those of `c6ddbc0f`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Deletions are kept in the log
 
-Partly overturned: deleting the search by hashes was a [wrong guess](#wrong-guesses), and it is back.
+Overturned for emptied pages, which [live records now name](holes-named-by-live-records.md). The record keeps only where each file has its last live record.
 
 ## Problem
 

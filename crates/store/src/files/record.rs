@@ -171,6 +171,34 @@ impl Records {
         self.earlier_bytes + start..self.len()
     }
 
+    /// Puts bytes before the bodies of some records, which must ascend. All that follows moves on by as much.
+    pub(crate) fn prepend(&mut self, additions: &[(Range<usize>, Vec<u8>)]) {
+        let mut additions = additions.iter().peekable();
+        let mut start = 0;
+        for part in self.earlier.iter_mut().chain([&mut self.last]) {
+            let end = start + part.len();
+            let mut new = Self::default();
+            let mut copied = 0;
+            while let Some((record, bytes)) = additions.next_if(|(record, _)| record.start < end) {
+                let record = record.start - start..record.end - start;
+                new.reserve(part.len() - copied + bytes.len());
+                new.last.extend_from_slice(&part[copied..record.start]);
+                copied = record.end;
+                let payload = &part[record][FRAME_BYTES..];
+                new.push(RecordKind::from_byte(payload[0]).expect("it is a record"), |out| {
+                    out.extend_from_slice(bytes);
+                    out.extend_from_slice(&payload[1..]);
+                });
+            }
+            if copied > 0 {
+                new.last.extend_from_slice(&part[copied..]);
+                *part = new.last;
+            }
+            start = end;
+        }
+        self.earlier_bytes = self.earlier.iter().map(Vec::len).sum();
+    }
+
     /// Adds at least so many bytes that say nothing.
     pub(crate) fn pad(&mut self, bytes: usize) {
         if bytes > 0 {

@@ -13,7 +13,7 @@ use larkspur_trie::{Path, Tree};
 use crate::Result;
 use crate::files::{Location, RecordKind};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
-use crate::pages::{RawPage, read_delta};
+use crate::pages::RawPage;
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
 
@@ -132,10 +132,8 @@ impl Cleaning {
             let page = IndexedPage { tree, path, node, stored };
             if is_inside(&stored.base()) {
                 whole.push(page);
-            } else if let Some(delta) = stored.delta().filter(is_inside) {
-                let body = read_delta(&shared.log, &page, delta)?;
-                let record = out.records.push(RecordKind::Delta, |out| out.extend(body));
-                out.moved(tree, path, Content::Page { node, base: Some(stored.base()), record });
+            } else if stored.delta().as_ref().is_some_and(is_inside) {
+                out.renew_delta(&shared.log, &page)?;
             }
         }
         let mut drafts = Vec::new();

@@ -7,6 +7,7 @@
 mod changes;
 mod entry;
 mod hashes;
+mod holes;
 mod large;
 mod overhead;
 mod page;
@@ -19,6 +20,7 @@ mod stored;
 pub(crate) use self::changes::encode_changes;
 pub(crate) use self::entry::{Entry, pack_slots};
 pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small_subtrees};
+pub(crate) use self::holes::Holes;
 pub(crate) use self::large::LargePatch;
 pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};
 pub(crate) use self::page::{Edit, Page};

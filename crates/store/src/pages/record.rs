@@ -27,6 +27,7 @@ use larkspur_trie::{
 use super::changes::apply_changes;
 use super::entry::{TYPICAL_LEAF_BYTES, lie_under, pack_accounts, pack_slots, unpack};
 use super::hashes::Piece;
+use super::holes::Holes;
 use super::page::{Edit, Page};
 use super::reshape::{Base, overlay};
 use super::stored::{IndexedPage, Stored};
@@ -60,6 +61,7 @@ impl Heading {
     }
 
     pub(crate) fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Holes::skip(input)?;
         let (tree, path) = Self::take_place(input)?;
         Ok(Self { tree, path, node: take_node(input)?, base: take_location(input)? })
     }
@@ -253,6 +255,10 @@ impl RawPage {
         self.buffer.resize(len.max(self.buffer.len()), 0);
         let (base, delta) = self.buffer[..len].split_at_mut(split);
         self.base = log.read(stored.base(), RecordKind::Page, base)?;
+        // A copy of the base must not name the holes of an earlier time.
+        let mut body = &base[self.base.clone()];
+        Holes::skip(&mut body)?;
+        self.base.start = self.base.end - body.len();
         let body = stored.delta().map(|at| log.read(at, RecordKind::Delta, delta)).transpose()?;
         self.delta = body.map(|body| split + body.start..split + body.end);
         Ok(())

@@ -1,7 +1,5 @@
 //! Which records a replay without a snapshot passes over, though what deleted them has been cleaned away.
 
-use larkspur_trie::{Path, Tree};
-
 use super::inventory::Inventory;
 use crate::files::{Position, RecordKind};
 use crate::write::Deletions;
@@ -38,11 +36,6 @@ impl Dead {
             Self::Deleted(deletions) => deletions.last_in(record.file) < Some(record),
             Self::Unlisted(inventory) => !inventory.lists(record),
         }
-    }
-
-    /// The same, by the place of its page in a tree.
-    pub(super) fn has_page(&self, tree: Tree, path: &Path) -> bool {
-        matches!(self, Self::Deleted(deletions) if deletions.has_cleared(tree, path))
     }
 
     /// Where the last record of a file starts that was live.

@@ -13,7 +13,7 @@ use crate::code::take_code;
 use crate::files::{File, Folder, Found, Location, Position, RecordKind, Scanner};
 use crate::index::Cell;
 use crate::meta::{Commit, Meta};
-use crate::pages::{Heading, Stored};
+use crate::pages::{Heading, Holes, Stored};
 use crate::{Error, Result};
 
 /// About how much of the log is read again at a time.
@@ -21,7 +21,7 @@ const STRETCH_BYTES: u32 = 256 << 10;
 
 /// What a record of the log says.
 pub(super) enum Logged {
-    Cell(Tree, Path, Cell),
+    Cell(Tree, Path, Cell, Holes),
     Code(B256, Location),
     /// The end of a write, all of which is in the file with this number.
     Commit(u32, Box<Commit>),
@@ -41,16 +41,14 @@ impl Logged {
         }
         Ok(Some(match kind {
             RecordKind::Page | RecordKind::Delta => {
+                let holes = Holes::take(&mut body)?;
                 let Heading { tree, path, node, base } = Heading::take(&mut body)?;
-                if dead.is_some_and(|it| it.has_page(tree, &path)) {
-                    return Ok(None);
-                }
                 let stored = Stored::of_record(location, base);
-                Self::Cell(tree, path, Cell::Page { node, stored })
+                Self::Cell(tree, path, Cell::Page { node, stored }, holes)
             }
             RecordKind::Clear => {
                 let (tree, path) = Heading::take_place(&mut body)?;
-                Self::Cell(tree, path, Cell::Empty)
+                Self::Cell(tree, path, Cell::Empty, Holes::default())
             }
             RecordKind::Code => Self::Code(take_code(body)?.0, location),
             RecordKind::Commit => {

@@ -20,10 +20,10 @@ use crate::files::{Folder, Location};
 use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
-use crate::pages::{Heading, RawPage, Stored, put_empty_delta};
+use crate::pages::{Heading, RawPage, Stored};
 use crate::position::Step;
 use crate::shared::Shared;
-use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
+use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
 use crate::{Error, Options, Result};
 
 /// A report names at most this many lost pages, and as many faults in the log.
@@ -107,9 +107,10 @@ pub(crate) fn repair(
     if !writer.shared().blocks.load(&writer.shared().log, declared)? && noted_base.is_some() {
         return Err(Error::Full);
     }
-    let mut changes = hide_lost_deltas(&writer, &repair);
+    let mut changes = hide_lost_deltas(&writer, &repair)?;
     move_up(&writer, &lone, &mut changes)?;
     writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
+    writer.name_all_holes(&repair.lost_pages)?;
     let shared = writer.shared().clone();
     rehash(&mut shared.index.write())?;
 
@@ -265,17 +266,15 @@ fn drop_bad_pages(
 
 /// Gives each page that has gone back to its base a delta that changes nothing. Without one, a replay of
 /// the log alone would find its earlier deltas.
-fn hide_lost_deltas(writer: &Writer, repair: &Repair) -> Changes {
+fn hide_lost_deltas(writer: &Writer, repair: &Repair) -> Result<Changes> {
     let index = writer.shared().index.read();
     let mut changes = Changes::default();
     for &(tree, path) in &repair.lost_pages {
         if let Cell::Page { node, stored } = index.cell(tree, &path) {
-            let base = Some(stored.base());
-            let record = put_empty_delta(&Heading { tree, path, node, base }, &mut changes.records);
-            changes.moved(tree, path, Content::Page { node, base, record });
+            changes.renew_delta(&writer.shared().log, &IndexedPage { tree, path, node, stored })?;
         }
     }
-    changes
+    Ok(changes)
 }
 
 /// Adds the changes that put in the place of each of these branches the one page that is left under it.

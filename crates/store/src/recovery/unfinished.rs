@@ -90,7 +90,7 @@ impl Unfinished {
         for stretch in self.pending.stretches {
             for logged in folder.read_until_sure(|| stretch.read(folder, salt, None))? {
                 match logged {
-                    Logged::Cell(tree, path, cell) => {
+                    Logged::Cell(tree, path, cell, _) => {
                         let mut content = Content::Empty;
                         if let Cell::Page { node, stored } = cell {
                             if !shared.index.read().has_base_of(tree, &path, &stored) {
@@ -115,6 +115,8 @@ impl Unfinished {
         if index.root_hash(Tree::Accounts) != writer.meta().root {
             return Err(Error::Damaged("its last heal does not give the root it recorded".into()));
         }
+        drop(index);
+        writer.find_holed_trees();
         Ok(resumed)
     }
 }

@@ -1,16 +1,16 @@
 //! A write that has been worked out and not yet made.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Tree};
 
-use crate::DebtChange;
 use crate::code::put_code;
-use crate::files::{Location, Position, RecordKind, Records};
-use crate::index::{Cell, HeldPage, Index};
-use crate::pages::{RawPage, Stored, put_clear};
+use crate::files::{Location, Log, Position, RecordKind, Records};
+use crate::index::{Cell, HeldPage, IndexedPage};
+use crate::pages::{Heading, Holes, RawPage, Stored, put_clear, put_empty_delta, read_delta};
+use crate::{DebtChange, Result};
 
 /// What a path holds after a write. A `record` is a place in [`Changes::records`].
 #[derive(Clone, Debug)]
@@ -22,6 +22,10 @@ pub(crate) enum Content {
 }
 
 impl Content {
+    pub(super) fn record(&self) -> Option<Range<usize>> {
+        if let Self::Page { record, .. } = self { Some(record.clone()) } else { None }
+    }
+
     /// Its cell in the index, once the records have been written at `start`.
     pub(super) fn cell(&self, start: Position) -> Cell {
         let Self::Page { node, base, record } = self else { return Cell::Empty };
@@ -102,29 +106,64 @@ impl Changes {
 
     /// What goes before its records: a copy of each clear record, at least `gap_bytes` from that.
     /// So one bad sector cannot bring pages back, and thereby cost a root that is sound.
-    ///
-    /// A tree that gets its first pages is cleared too, unless one page covers it. Its account no longer says
-    /// that the pages which it once had are gone.
-    pub(super) fn spare_clears(&self, index: &Index, gap_bytes: usize) -> Records {
-        let new = self.pages.iter().filter(|page| page.revert.is_none() && page.path != Path::ROOT);
-        let mut born = Vec::from_iter(new.map(|page| page.tree));
-        born.dedup();
-        born.retain(|tree| index.root(*tree) == Cell::Empty);
+    pub(super) fn spare_clears(&self, gap_bytes: usize) -> Records {
         let mut records = Records::default();
+        let Some(first_clear) = self.first_clear else { return records };
         for page in self.pages.iter().filter(|page| matches!(page.content, Content::Empty)) {
             put_clear(page.tree, &page.path, &mut records);
         }
-        for tree in &born {
-            put_clear(*tree, &Path::ROOT, &mut records);
-        }
-        let first_clear = if born.is_empty() { self.first_clear } else { Some(0) };
-        if let Some(first_clear) = first_clear {
-            records.pad(gap_bytes.saturating_sub(first_clear));
-        }
-        for tree in &born {
-            put_clear(*tree, &Path::ROOT, &mut records);
-        }
+        records.pad(gap_bytes.saturating_sub(first_clear));
         records
+    }
+
+    /// Has the records of some of [`Self::pages`] name holes.
+    pub(super) fn put_holes(&mut self, holes: &BTreeMap<usize, Holes>) {
+        if holes.is_empty() {
+            return;
+        }
+        let mut additions = Vec::from_iter(holes.iter().map(|(at, holes)| {
+            let mut bytes = Vec::new();
+            holes.put(&mut bytes);
+            (self.pages[*at].content.record().expect("it is a page"), bytes)
+        }));
+        additions.sort_by_key(|(record, _)| record.start);
+        self.records.prepend(&additions);
+
+        let mut added_bytes = vec![0];
+        for (at, (_, bytes)) in additions.iter().enumerate() {
+            added_bytes.push(added_bytes[at] + bytes.len());
+        }
+        let moved = |at: usize| at + added_bytes[additions.partition_point(|it| it.0.start < at)];
+        let shift = |record: &mut Range<usize>| *record = moved(record.start)..moved(record.end);
+        for page in &mut self.pages {
+            if let Content::Page { record, .. } = &mut page.content {
+                shift(record);
+            }
+        }
+        for copy in &mut self.held_copies {
+            shift(&mut copy.base);
+            if let Some(delta) = &mut copy.delta {
+                shift(delta);
+            }
+        }
+        for (_, record) in &mut self.codes {
+            shift(record);
+        }
+        self.first_clear = self.first_clear.map(moved);
+    }
+
+    /// Writes the delta of `page` again, or one that changes nothing if it has none.
+    pub(crate) fn renew_delta(&mut self, log: &Log, page: &IndexedPage) -> Result<()> {
+        let IndexedPage { tree, path, node, stored } = *page;
+        let base = Some(stored.base());
+        let record = if let Some(delta) = stored.delta() {
+            let body = read_delta(log, page, delta)?;
+            self.records.push(RecordKind::Delta, |out| out.extend(body))
+        } else {
+            put_empty_delta(&Heading { tree, path, node, base }, &mut self.records)
+        };
+        self.moved(tree, path, Content::Page { node, base, record });
+        Ok(())
     }
 
     /// Notes that a page has a new record and the same leaves.

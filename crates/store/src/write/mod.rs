@@ -16,6 +16,7 @@ mod deletions;
 mod draft;
 mod flat;
 mod fresh;
+mod holes;
 mod locate;
 mod loss;
 mod plan;

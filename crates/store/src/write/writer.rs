@@ -13,6 +13,7 @@ use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 use super::changes::{Changes, HeldCopy, PageChange};
 use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
+use super::holes::HoledTrees;
 use super::space::Space;
 use crate::debts::Debts;
 use crate::files::{Note, Position};
@@ -25,6 +26,9 @@ use crate::{DebtChange, Error, Options, Result};
 
 /// Cells that are set under one lock of the index. A reader waits for at most this many.
 const SET_TOGETHER: usize = 64;
+
+/// Deltas that one write renews, so that it takes a few megabytes at most.
+const RENEWED_TOGETHER: usize = 1024;
 
 /// When a write becomes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +51,9 @@ pub(crate) struct Writer {
     debts: Debts,
     space: Space,
     deletions: CarriedDeletions,
+    holed_trees: HoledTrees,
+    /// Whether [`Self::name_all_holes`] has been done in this opening.
+    has_named_all_holes: bool,
     /// The newest version, and those before it from the oldest that a view may still be reading.
     versions: VecDeque<Arc<Version>>,
     /// While code is being collected, the code that writes have named since that last took note.
@@ -76,6 +83,7 @@ impl Writer {
         let follows_torn_write = space
             .files()
             .any(|(number, file)| number == end.file && file.bytes > end.offset.into());
+        let holed_trees = HoledTrees::of(&shared.index.read());
         let shared = Arc::new(shared);
         Ok(Self {
             options,
@@ -85,6 +93,8 @@ impl Writer {
             debts,
             space,
             deletions: CarriedDeletions::default(),
+            holed_trees,
+            has_named_all_holes: false,
             versions,
             named_codes: None,
             released_codes: B256Set::default(),
@@ -182,8 +192,8 @@ impl Writer {
             ));
         }
         let log = &self.shared.log;
-        let mut records =
-            changes.spare_clears(&self.shared.index.read(), self.options.sector_bytes());
+        self.holed_trees.name_holes((log, &self.shared.index.read()), &mut changes)?;
+        let mut records = changes.spare_clears(self.options.sector_bytes());
         let spare_bytes = records.len() as u64;
         records.append(std::mem::take(&mut changes.records));
         // Among a repair's commits, a copy says that its snapshot was begun.
@@ -333,6 +343,30 @@ impl Writer {
             }
         })?;
         meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
+        Ok(())
+    }
+
+    /// Finds out afresh which trees have holes.
+    pub(crate) fn find_holed_trees(&mut self) {
+        self.holed_trees = HoledTrees::of(&self.shared.index.read());
+    }
+
+    /// Has records name the holes that none does: those of format 10, and those of the pages that a repair has `lost`.
+    /// Writes keep that true, so it is done once in an opening.
+    pub(crate) fn name_all_holes(&mut self, lost: &[(Tree, Path)]) -> Result<()> {
+        if self.has_named_all_holes {
+            return Ok(());
+        }
+        let lacking =
+            self.holed_trees.lacking((&self.shared.log, &self.shared.index.read()), lost)?;
+        for pages in lacking.chunks(RENEWED_TOGETHER) {
+            let mut changes = Changes::default();
+            for page in pages {
+                changes.renew_delta(&self.shared.log, page)?;
+            }
+            self.apply(changes, self.meta.clone(), Durability::Later)?;
+        }
+        self.has_named_all_holes = true;
         Ok(())
     }
 

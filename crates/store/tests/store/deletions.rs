@@ -14,6 +14,8 @@ use crate::snapshots::rebuilt;
 use crate::world::Summary;
 
 const FIRST: &str = "/state/00000001.log";
+pub(crate) const CLEAR: u8 = 3;
+const DELETIONS: u8 = 32;
 const CONTRACT: B256 = B256::ZERO;
 
 /// A store whose first file has a tree of 16 pages, and so much else that it is never cleaned.
@@ -43,9 +45,20 @@ fn assert_log_is_enough(disk: &SimFs, mut store: Store) -> Store {
     rebuilt
 }
 
+/// A copy of `sound` with a flipped bit in every record of these kinds.
+pub(crate) fn without_records(sound: &SimFs, kinds: &[u8]) -> SimFs {
+    let disk = sound.copy();
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(&disk, &path).records;
+        for record in records.iter().filter(|it| kinds.contains(&it.payload[0])) {
+            disk.flip_bit(&path, record.at.end - 1);
+        }
+    }
+    disk
+}
+
 /// Every record of deletions, with its file.
 pub(crate) fn copies(disk: &SimFs) -> Vec<(PathBuf, Record)> {
-    const DELETIONS: u8 = 32;
     let mut copies = Vec::new();
     for path in disk.files().into_iter().filter(|path| is_log(path)) {
         let mut records = StoreFile::read(disk, &path).records;
@@ -126,34 +139,29 @@ fn endless_wipes_add_nothing_to_what_is_carried_forward() {
     assert_eq!(Summary::of(&rebuilt(&disk, &layout::options())), Summary::of(&store));
 }
 
-/// Empties pages of a tree that lives on, and loses the snapshot and all copies of that but so many.
-fn assert_root_outlasts_all_copies_but(left: usize) {
-    let disk = with_old_tree();
-    let mut store = open(&disk);
-    commit(&mut store, [change(CONTRACT, (0..800).map(key).filter(|it| it[0] < 128), &[])]);
-    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
-    commit(&mut store, [change(key(2), (0..2_000).map(key), &[9; 32])]);
-    // Those from before the deletion name no tree.
-    let mut copies = copies(&disk);
-    copies.retain(|(_, record)| record.payload.windows(32).any(|it| it == CONTRACT));
-    assert!(copies.len() > 3, "only the snapshot has written any");
-    for first_left in 0..copies.len() {
-        let disk = disk.copy();
-        for (path, record) in copies[..first_left].iter().chain(&copies[first_left + left..]) {
-            disk.flip_bit(path, record.at.end - 1);
-        }
-        let rebuilt = rebuilt(&disk, &layout::options());
-        crate::world::assert_consistent(&rebuilt);
-        assert!(rebuilt.head() == store.head(), "pages that were deleted have come back");
-    }
-}
-
-#[test]
-fn any_one_copy_of_a_deletion_is_enough() {
-    assert_root_outlasts_all_copies_but(1);
-}
-
+/// Empties pages of a tree that lives on. Then all that could say so is lost, but for the pages and deltas.
 #[test]
 fn the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion() {
-    assert_root_outlasts_all_copies_but(0);
+    let disk = with_old_tree();
+    let mut store = open(&disk);
+    let assert_pages_are_enough = |store: &Store| {
+        let rebuilt = rebuilt(&without_records(&disk, &[CLEAR, DELETIONS]), &layout::options());
+        crate::world::assert_consistent(&rebuilt);
+        assert!(rebuilt.head() == store.head(), "pages that were deleted have come back");
+    };
+    // The later steps change, empty and fill the pages that named the holes, and the holes themselves.
+    let steps: [(_, &[u8]); 6] =
+        [(0..8, &[]), (8..9, &[8; 32]), (8..9, &[]), (2..3, &[9; 32]), (14..16, &[]), (2..3, &[])];
+    for (nibbles, value) in steps {
+        let keys = (0..800).map(key).filter(|it| nibbles.contains(&(it[0] >> 4)));
+        commit(&mut store, [change(CONTRACT, keys, value)]);
+        assert_pages_are_enough(&store);
+        for round in 1..8 {
+            commit(&mut store, [change(key(2), (0..2_000).map(key), &[round; 32])]);
+        }
+        assert!(disk.files().contains(&FIRST.into()), "nothing is left that could come back");
+        assert_pages_are_enough(&store);
+    }
+    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    assert_pages_are_enough(&store);
 }

@@ -343,7 +343,11 @@ fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_cleaned
     disk.link(Path::new("/state/00000001.log"), Path::new("/backup")).unwrap();
     let mut store = open("aged", &disk);
     let (_, moments) = disk.record(|| while store.maintain().unwrap() {});
+    let deletions = crate::deletions::copies(&disk);
     damage_inventories(&disk);
+    for (path, record) in deletions {
+        disk.flip_bit(&path, record.at.end - 1);
+    }
     assert!(disk.files().contains(&"/state/00000001.log".into()), "the deleted pages are gone");
     for (at, moment) in moments.iter().chain([&disk]).enumerate() {
         let rebuilt = rebuilt(&crashed(moment, at % CRASHES.len(), at), &options());

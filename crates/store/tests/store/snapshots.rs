@@ -13,7 +13,7 @@ use larkspur_trie::Proven;
 use rayon::prelude::*;
 
 use crate::crashes::{is_log, without_unsynced};
-use crate::deletions::copies;
+use crate::deletions::{CLEAR, copies, without_records};
 use crate::world::{Summary, World, in_case, open_checked, options, sweep_seeds};
 
 const SNAPSHOT: &str = "/state/index";
@@ -157,6 +157,9 @@ fn finds_deleted_among_old_pages(deleted: u8, choose: impl Fn(usize, &[&Path]) -
         let block = world.large_block(0, 0, 0);
         world.commit(&mut store, block).unwrap();
     }
+    assert!(sound.files().contains(&"/state/00000001.log".into()), "the deleted pages are gone");
+    // The delta that names the holes can keep the clear records' file from being cleaned.
+    let sound = without_records(&sound, &[CLEAR]);
     rebuilt(&without_deletions(&sound, choose), &options).head() == Some(world.header())
 }
 
@@ -177,12 +180,28 @@ fn the_hashes_tell_which_two_of_hundreds_of_old_pages_were_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "pages that were deleted have come back")]
-fn known_issue_the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
+fn the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted() {
     assert!(
         finds_deleted_among_old_pages(8, |_, _| true),
         "pages that were deleted have come back"
     );
+}
+
+/// A copy of `sound` without clear records or holes, as format 10 may be. Each record says that its branches have all children.
+fn without_holes(sound: &SimFs) -> SimFs {
+    let disk = sound.copy();
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        let mut file = StoreFile::read(&disk, &path);
+        for record in &mut file.records {
+            let holes = record.holes();
+            for fork in record.payload[holes].chunks_mut(4) {
+                fork[0] = fork[1];
+                fork[2..].fill(0xff);
+            }
+        }
+        file.write(&disk, &path);
+    }
+    without_records(&disk, &[CLEAR])
 }
 
 /// A repair asks whether to go on once for each equal share of a search's work.
@@ -211,7 +230,7 @@ fn a_search_for_deleted_pages_gives_up_no_later_in_a_deep_tree() {
         let block = world.set(&[], &[]);
         world.commit(&mut store, block).unwrap();
     }
-    let (disk, asked) = (without_deletions(&sound, |_, _| true), Cell::new(0));
+    let (disk, asked) = (without_deletions(&without_holes(&sound), |_, _| true), Cell::new(0));
     disk.replace(Path::new(SNAPSHOT), None);
     let go_on = || {
         asked.set(asked.get() + 1);

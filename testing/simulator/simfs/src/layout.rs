@@ -112,11 +112,21 @@ fn frame(salt: u64, path: &Path, offset: usize, payload: &[u8]) -> Vec<u8> {
 }
 
 impl Record {
+    /// Where in its payload the holes are that a page or a delta names, in four bytes each. Its heading follows.
+    pub fn holes(&self) -> Range<usize> {
+        match self.payload[..] {
+            [1 | 2, 1, len @ ..128, ..] => 3..3 + usize::from(len),
+            [1 | 2, 1, low, high, ..] => 4..4 + usize::from(low - 128) + 128 * usize::from(high),
+            _ => 1..1,
+        }
+    }
+
     /// What it is about.
     pub fn holds(&self) -> Holds {
         match &self.payload[..] {
-            [1..=3, owner_len, rest @ ..] => {
-                let (owner, path) = rest.split_at((*owner_len).into());
+            [1..=3, ..] => {
+                let heading = &self.payload[self.holes().end..];
+                let (owner, path) = heading[1..].split_at(heading[0].into());
                 let tree = B256::try_from(owner).map_or(Tree::Accounts, Tree::Storage);
                 let depth = usize::from(path[0]);
                 let key = B256::right_padding_from(&path[1..][..depth.div_ceil(2)]);
