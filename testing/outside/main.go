@@ -211,6 +211,12 @@ func (n *node) submit(signed []any, body []byte) reply {
 // offer hands a node one of the chain's blocks, and records it if the node confirms.
 func (n *node) offer(c *chain, b block) bool { return n.offerWith(web, c, b).Result != nil }
 
+// getsPast is the same, but is also content if the node has come by that block in another way.
+func (n *node) getsPast(client *http.Client, c *chain, b block) bool {
+	got := n.offerWith(client, c, b)
+	return got.Result != nil || got.isPassed()
+}
+
 func (n *node) offerWith(client *http.Client, c *chain, b block) (r reply) {
 	sent := now()
 	_, answer := n.fetchWith(client, "/", request("larkspur_submitBlock", hexutil.Bytes(encode(c.sign(b.header)...)), hexutil.Bytes(b.body)))
@@ -228,7 +234,7 @@ func (n *node) offerWith(client *http.Client, c *chain, b block) (r reply) {
 func feed(c *chain, n *node) {
 	next := 1
 	repeat(10, func() {
-		if blocks := c.all(); next < len(blocks) && n.offer(c, blocks[next]) {
+		if blocks := c.all(); next < len(blocks) && n.getsPast(web, c, blocks[next]) {
 			next++
 		}
 	})

@@ -304,6 +304,11 @@ type reply struct {
 // isRefusal tells a block that will never take effect from one of which that is not known yet.
 func (r reply) isRefusal() bool { return r.Error != nil && r.Error.Code == -32003 }
 
+// isPassed tells a block that the node has got to or past without checking it. A validator goes on with the next.
+func (r reply) isPassed() bool {
+	return r.Error != nil && r.Error.Code == -32020 && strings.Contains(r.Error.Message, "already at block")
+}
+
 func request(method string, params ...any) []byte { return numberedRequest(1, method, params...) }
 
 func numberedRequest(id int, method string, params ...any) []byte {

@@ -65,12 +65,13 @@ func confirmations() []story {
 	)
 }
 
-// hand gives a node the blocks of c from `first` to the head, each until it is confirmed or a peer has brought a later one.
+// hand gives a node the blocks of c from `first` to the head, each until it is confirmed or a peer has brought its root or a later one.
 func (n *node) hand(c *chain, first uint64) {
 	for _, b := range c.all()[first:] {
 		taken := false
 		n.until("recovers", "it takes a block whose parent it has", func(s status) bool {
-			taken = n.offerWith(patient, c, b).Result != nil || s.isPast(c, b)
+			got := n.offerWith(patient, c, b)
+			taken = got.Result != nil || s.isPast(c, b) || got.isPassed() && s.Root != nil && *s.Root == b.Root
 			return taken
 		})
 		if !taken {

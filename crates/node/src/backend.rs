@@ -8,6 +8,9 @@ use larkspur_store::{Reader, View};
 
 use crate::{Reason, Status};
 
+/// How the answer to a block ends if it names the block to submit next.
+pub const GO_ON: &str = "Go on with that one";
+
 /// Why a submitted block is not confirmed.
 #[derive(Debug, thiserror::Error)]
 pub enum SubmitError {
@@ -19,8 +22,8 @@ pub enum SubmitError {
         "not confirmed yet: {0}. The block may still take effect, so submit the same one again"
     )]
     Undecided(String),
-    /// It is kept, and this node cannot check it against its parent.
-    #[error("not confirmed yet: {0}. Go on with that one")]
+    /// This node cannot check it against its parent, and names the block that it needs next.
+    #[error("neither confirmed nor refused: {0}. {GO_ON}")]
     Unchecked(String),
 }
 

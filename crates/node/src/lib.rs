@@ -21,7 +21,7 @@ pub mod units;
 
 pub use address::parse_address;
 pub use advertised::Advertised;
-pub use backend::{Backend, SubmitError};
+pub use backend::{Backend, GO_ON, SubmitError};
 pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};

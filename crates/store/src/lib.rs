@@ -24,6 +24,7 @@
 
 mod block_log;
 mod bodies;
+mod checked;
 mod code;
 mod codec;
 mod debts;
@@ -46,6 +47,7 @@ mod write;
 
 pub use block_log::SavedBlock;
 pub use bodies::decode_block;
+pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder};

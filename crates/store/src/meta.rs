@@ -9,7 +9,7 @@ use twox_hash::XxHash3_64;
 use crate::debts::Debts;
 use crate::files::{RecordKind, Records};
 use crate::position::{Position, Step};
-use crate::{Debt, Gaps};
+use crate::{CheckedBlocks, Debt, Gaps};
 
 /// What the store knows about itself, beside its leaves, code and debts.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
@@ -35,6 +35,8 @@ pub(crate) struct Meta {
     pub unlisted: Gaps,
     /// Set in the commits of a repair, which count only once its snapshot is complete.
     pub repairing: bool,
+    /// This must come just before the position, since format 10 lacks it.
+    pub checked: CheckedBlocks,
     /// This must end the commit record, since format 10 does not say where it ends.
     pub position: Position,
 }
@@ -51,6 +53,7 @@ impl Default for Meta {
             orphans: Vec::new(),
             unlisted: Gaps::default(),
             repairing: false,
+            checked: CheckedBlocks::default(),
             position: Position::default(),
         }
     }

@@ -138,7 +138,9 @@ impl Backend for Node {
             Ok(()) => self.save_handovers(),
             // This very block may be among those that wait.
             Err(open @ Rejection::Busy) => Err(SubmitError::Undecided(open.to_string())),
-            Err(open @ Rejection::Unchecked(_)) => Err(SubmitError::Unchecked(open.to_string())),
+            Err(open @ (Rejection::Unchecked(_) | Rejection::Passed(_))) => {
+                Err(SubmitError::Unchecked(open.to_string()))
+            }
             Err(rejection) => {
                 if matches!(rejection, Rejection::Equivocation(_)) {
                     // The thread that saves the validators reports a failure, and tries again.

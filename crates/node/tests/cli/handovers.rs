@@ -27,7 +27,7 @@ pub(crate) fn extend(place: &Place, datadir: &str, signers: &str, heir: Option<&
     place.output(&format!("submit block.json --datadir {datadir}"));
 }
 
-fn join(place: &Place, datadir: &str, file: &str, peer: &Running) -> Running {
+pub(crate) fn join(place: &Place, datadir: &str, file: &str, peer: &Running) -> Running {
     place.start(&format!("{RUN} --datadir {datadir} --network {file} --peer {}", peer.enode()))
 }
 

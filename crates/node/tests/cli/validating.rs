@@ -203,3 +203,17 @@ fn a_proof_names_a_slot_in_full_only_if_it_was_given_in_32_bytes() {
     assert_eq!([&proofs[0]["key"], &proofs[1]["key"]], ["0x0", "0x1"]);
     assert_eq!(proofs[2]["key"], format!("0x{:064}", 1));
 }
+
+#[test]
+fn a_node_that_has_joined_at_a_block_neither_confirms_nor_refuses_it_and_confirms_the_next() {
+    let (place, first) = network();
+    set_balance(&place, "data", KEPT, 8);
+    make_block(&place, &json!([{ "address": KEPT, "balance": 9 }]), "--key a.key --key b.key");
+    place.output(SUBMIT);
+    let joiner = crate::handovers::join(&place, "joiner", "network.toml", &first);
+    joiner.wait_for_block(2);
+    let words = ["neither confirmed nor refused", "needs block 3 next"];
+    place.refuses("submit block.json --datadir joiner", 3, &words);
+    place.output(SUBMIT);
+    set_balance(&place, "joiner", KEPT, 10);
+}

@@ -15,7 +15,7 @@ use super::pieces::Goal;
 use super::{Store, Written};
 use crate::position::{NextBlock, Step};
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
-use crate::{Error, Gaps, Result, decode_block};
+use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
 /// Who has brought blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +58,11 @@ impl Store {
         }
     }
 
+    /// The blocks that it may confirm.
+    pub fn checked_blocks(&self) -> &CheckedBlocks {
+        &self.writer.meta().checked
+    }
+
     /// The root that consecutive blocks would give, if the store would be complete at it. This writes
     /// nothing, and holds a few pages at a time however many the blocks change.
     pub fn root_after(&self, blocks: &[impl BlockChanges]) -> Result<Option<B256>> {
@@ -90,7 +95,7 @@ impl Store {
             }
             self.take_back()?;
         }
-        let written = self.write_to_root(&blocks, header)?;
+        let written = self.write_to_root(&blocks, Goal::Checked(header))?;
         Ok(match sender {
             _ if self.head().is_some() => Applied::Checked,
             Sender::Validator => Applied::MustReopen,
@@ -112,12 +117,10 @@ impl Store {
             return self.let_wait(run).map(Applied::Waiting);
         }
         if sender == Sender::Validator {
-            // No crash may leave the header declared, and nothing to say that its block is unchecked.
-            self.set_unchecked(
-                [&run[..run.len() - 1], &[(header.clone(), Bytes::new())]].concat(),
-            )?;
+            // After a crash, a block that this one replaces must not be waiting still.
+            self.set_unchecked(run[..run.len() - 1].to_vec())?;
         }
-        let written = self.write_to_root(&blocks, header)?;
+        let written = self.write_to_root(&blocks, Goal::Complete(header))?;
         Ok(if self.head().is_some() {
             Applied::Unchecked(written)
         } else {
@@ -125,15 +128,17 @@ impl Store {
         })
     }
 
-    /// Writes blocks that are known to give the root of `header`, and declares that. It is left undeclared
+    /// Writes blocks that are known to give the root of `goal`, and declares that. It is left undeclared
     /// only if they name code that they do not bring, and that has been collected meanwhile.
     pub(super) fn write_to_root(
         &mut self,
         blocks: &[BlockBody],
-        header: &TrustedHeader,
+        goal: Goal<'_>,
     ) -> Result<Written> {
-        let written = self.write_blocks(blocks, StorageRoots::Computed, Goal::Complete(header))?;
-        if written.root != header.root {
+        let written = self.write_blocks(blocks, StorageRoots::Computed, goal)?;
+        if let Goal::Complete(header) | Goal::Checked(header) = goal
+            && written.root != header.root
+        {
             return Err(Error::Damaged("its pages have given two roots for one block".into()));
         }
         Ok(written)
@@ -168,7 +173,11 @@ impl Store {
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
             // A root is worked out from all changes, also those to accounts that are still to be fetched.
-            let gaps = if matches!(goal, Goal::Complete(_)) { &no_gaps } else { self.gaps() };
+            let gaps = if matches!(goal, Goal::Complete(_) | Goal::Checked(_)) {
+                &no_gaps
+            } else {
+                self.gaps()
+            };
             let batch = portions.take(gaps, owed);
             let set = batch.write_set(roots).with_layout(self.layout());
             if portions.is_done() {

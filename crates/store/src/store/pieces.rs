@@ -29,6 +29,8 @@ pub(super) enum Goal<'a> {
     Past(&'a TrustedHeader),
     /// To all of this header's root, which its last piece declares.
     Complete(&'a TrustedHeader),
+    /// The same, by blocks that are known to lead there from all of the base's state.
+    Checked(&'a TrustedHeader),
 }
 
 impl Goal<'_> {
@@ -36,7 +38,7 @@ impl Goal<'_> {
         match self {
             Self::Toward(number) => number,
             Self::Before(next_block) => next_block.number.saturating_sub(1),
-            Self::Past(header) | Self::Complete(header) => header.number,
+            Self::Past(header) | Self::Complete(header) | Self::Checked(header) => header.number,
         }
     }
 
@@ -50,7 +52,7 @@ impl Goal<'_> {
         match self {
             Self::Before(next_block) => Progress { next_block: Some(next_block), ..progress },
             Self::Past(header) => Progress { written_to: Some(header.clone()), ..progress },
-            Self::Toward(_) | Self::Complete(_) => progress,
+            Self::Toward(_) | Self::Complete(_) | Self::Checked(_) => progress,
         }
     }
 }
@@ -107,7 +109,7 @@ impl Store {
             self.make_room_to_heal()?;
         }
         loop {
-            let (changes, meta) = self.plan_next(set, &mut piece)?;
+            let (changes, mut meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
             if !is_large && self.clean_beside_base(bytes)? {
                 continue;
@@ -127,9 +129,12 @@ impl Store {
                 }
             }
             let mut written = match if piece.is_last() { goal } else { goal.partly() } {
-                Goal::Complete(header)
+                Goal::Complete(header) | Goal::Checked(header)
                     if meta.root == header.root && self.leaves_no_debt(&changes) =>
                 {
+                    if matches!(goal, Goal::Checked(_)) {
+                        meta.checked.add(self.position().base(), header);
+                    }
                     self.write_complete(changes, meta, header.clone())?
                 }
                 goal if is_proven => self.write_proven(changes, meta, goal.progress())?,

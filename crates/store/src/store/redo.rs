@@ -7,6 +7,7 @@
 use larkspur_chain::{BlockBody, TrustedHeader};
 
 use super::Store;
+use super::pieces::Goal;
 use crate::error::unless_damaged;
 use crate::pages::{RawPage, Stored};
 use crate::scrub::Live;
@@ -61,7 +62,7 @@ impl Store {
                     "applying {} saved blocks again, in place of lost records",
                     blocks.len()
                 );
-                return self.write_to_root(&blocks, header).map(drop);
+                return self.write_to_root(&blocks, Goal::Complete(header)).map(drop);
             }
             if (blocks.len() as u64) < count {
                 break;

@@ -22,7 +22,6 @@ const MOST_WAITING: usize = 128;
 /// The blocks that have been taken and not checked, ascending.
 #[derive(Default)]
 pub(super) struct Unchecked {
-    /// The last may be a header alone. A validator's block was about to be written for it, over a heal.
     pub blocks: Vec<(TrustedHeader, Bytes)>,
     /// The hash of the last header that peers have brought in this opening.
     last_fetched: Option<B256>,
@@ -35,17 +34,9 @@ impl Store {
         waiting.or_else(|| self.position().progress().written_to).or_else(|| self.base())
     }
 
-    /// Whether a validator's block has made the store complete at its base, and was
-    /// [not checked](super::Applied::Unchecked) against its parent.
-    pub fn is_base_unchecked(&self) -> bool {
-        let last = self.unchecked.blocks.last().zip(self.base());
-        last.is_some_and(|((last, block), base)| block.is_empty() && **last == *base)
-    }
-
     /// Those of the unchecked blocks that go on from what is in the log.
     fn waiting_blocks(&self) -> &[(TrustedHeader, Bytes)] {
-        let all = &self.unchecked.blocks;
-        let blocks = &all[..all.partition_point(|(_, block)| !block.is_empty())];
+        let blocks = &self.unchecked.blocks;
         // After two headers for one number, peers' blocks may name the other as their parent.
         let after = |parent: &TrustedHeader| {
             blocks
@@ -98,11 +89,9 @@ impl Store {
         Ok(written)
     }
 
-    /// Forgets the unchecked blocks of a store that has become complete, but for the header of its base.
+    /// Forgets the unchecked blocks of a store that has become complete.
     pub(super) fn forget_unchecked(&mut self) -> Result<()> {
-        let mut kept = self.unchecked.blocks.clone();
-        kept.retain(|(_, block)| block.is_empty() && self.is_base_unchecked());
-        if kept == self.unchecked.blocks { Ok(()) } else { self.set_unchecked(kept) }
+        if self.unchecked.blocks.is_empty() { Ok(()) } else { self.set_unchecked(Vec::new()) }
     }
 
     pub(super) fn set_unchecked(&mut self, run: Vec<(TrustedHeader, Bytes)>) -> Result<()> {

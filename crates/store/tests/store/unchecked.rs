@@ -6,7 +6,7 @@ use std::path::Path;
 use alloy_primitives::B256;
 use larkspur_chain::Block;
 use larkspur_simfs::SimFs;
-use larkspur_store::{Applied, Options, Result, Store};
+use larkspur_store::{Applied, CheckedBlocks, Options, Result, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed};
@@ -85,7 +85,7 @@ impl Story {
         }
         let store = disk.open_store(self.options.clone()).unwrap();
         assert_eq!(store.head(), head, "the wrong block has stayed");
-        assert!(store.is_base_unchecked());
+        assert_eq!(*store.checked_blocks(), CheckedBlocks::default());
         store.audit(|_| {}).unwrap();
     }
 }

@@ -75,18 +75,6 @@ impl Headers {
             && child.is_none_or(|child| child.parent != header.hash())
     }
 
-    /// Whether parent hashes lead from `last` to `first`, by headers that are known.
-    pub(crate) fn links(&self, first: &TrustedHeader, last: &TrustedHeader) -> bool {
-        let mut header = last;
-        while header.number > first.number {
-            match self.get(header.number - 1) {
-                Some(parent) if parent.hash() == header.parent => header = parent,
-                _ => return false,
-            }
-        }
-        header.hash() == first.hash()
-    }
-
     /// The least number within the window.
     pub(crate) fn oldest_number(&self) -> u64 {
         self.newest().map_or(0, |newest| newest.number.saturating_sub(self.retained - 1))

@@ -4,7 +4,7 @@
 //! announced, since no peer may have them. But they say nothing of where the network is, so they are
 //! not the *heard* head until somebody else has shown them too.
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, Submitted};
 
@@ -107,12 +107,29 @@ impl Chain {
         self.confirmed = Some((header, block));
     }
 
-    /// Whether `header` is that of the newest such block, or is before it. A header that was saved
-    /// without its block does not count.
-    pub(crate) fn has_confirmed(&self, header: &TrustedHeader) -> bool {
+    /// Whether `header` is that of the newest such block. A header that was saved without its block
+    /// does not count: it may only have won against a confirmed one.
+    pub(crate) fn is_last_confirmed(&self, header: &TrustedHeader) -> bool {
         let last = self.confirmed.as_ref().filter(|(_, block)| !block.is_empty());
-        self.has_confirmed_after(header)
-            || last.is_some_and(|(last, _)| last.hash() == header.hash())
+        last.is_some_and(|(last, _)| last.hash() == header.hash())
+    }
+
+    /// The hash that the chain of `base` has at `number`, if the headers after that are known or saved.
+    pub(crate) fn hash_at(&self, number: u64, base: &TrustedHeader) -> Option<B256> {
+        if number >= base.number {
+            return (number == base.number).then(|| base.hash());
+        }
+        let mut hash = base.parent;
+        for later in (number + 1..base.number).rev() {
+            hash = match self.headers().get(later).filter(|known| known.hash() == hash) {
+                Some(known) => known.parent,
+                None => {
+                    let mut saved = self.saved_blocks.iter().map(|saved| &saved.signed.header);
+                    saved.find(|saved| saved.number == later && saved.hash() == hash)?.parent
+                }
+            };
+        }
+        Some(hash)
     }
 
     /// Whether `header` is before the newest such block.

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
-    Applied, Debt, DebtChange, NextBlock, Position, Reader, Result, Sender, Store, Submitted,
-    Written, decode_block,
+    Applied, CheckedBlocks, Debt, DebtChange, NextBlock, Position, Reader, Result, Sender, Store,
+    Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -37,7 +37,7 @@ pub(crate) enum Change {
         /// Whether no later one has been confirmed. Damage may have taken the store back behind that.
         is_newest: bool,
     },
-    /// A validator's block that the store already has. It is only saved.
+    /// A validator's block that the store has already checked. It is only saved.
     Confirmed(Bytes, TrustedHeader),
 }
 
@@ -59,8 +59,7 @@ pub(crate) struct Held {
     pub position: Position,
     /// See [`Store::tip`].
     pub tip: Option<TrustedHeader>,
-    /// See [`Store::is_base_unchecked`].
-    pub is_base_unchecked: bool,
+    pub checked: CheckedBlocks,
 }
 
 impl Held {
@@ -72,7 +71,7 @@ impl Held {
             stored_bytes: store.head().map(|_| store.stored_bytes()),
             position: store.position().clone(),
             tip: store.tip(),
-            is_base_unchecked: store.is_base_unchecked(),
+            checked: store.checked_blocks().clone(),
         }
     }
 }

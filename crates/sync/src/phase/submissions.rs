@@ -2,13 +2,14 @@
 //!
 //! A submitted block succeeds only once the store is complete, durable and declared at its root, and
 //! only then is it passed on to peers. So a block with a wrong root goes no further than the node that
-//! it was given to. A node that cannot check a root neither confirms the block nor blames it.
+//! it was given to. A node that has not applied a block to its parent's state neither confirms nor blames it.
 
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedChunkList, TrustedHeader};
+use larkspur_store::CheckedBlocks;
 
 use crate::chain::Chain;
 use crate::jobs::{Change, Held};
@@ -19,7 +20,7 @@ const PARENT_WAIT: Duration = Duration::from_secs(5);
 /// The most blocks that wait, as they do while the disk is stalled: 64 MiB if all are the largest.
 const MAX_WAITING: usize = 8;
 
-/// Why a submitted block was not applied.
+/// Why a submitted block was not confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     /// It is over the network's limit.
@@ -56,10 +57,12 @@ pub enum Rejection {
     /// The header is dated later than any fresh one can be.
     #[error("its timestamp is in the future: check the clocks of this node and of its maker")]
     FromFuture,
-    /// The store is at this number, and knows no headers that lead from there to the block.
+    /// The store is at this number, which is the block's or a later one. It has healed past the block,
+    /// applied it together with others, or no longer knows.
     #[error(
-        "this node does not need it: it is already at block {0}, and no longer has the headers that \
-         would link the two"
+        "this node cannot check it: it is already at block {0}, and has no record of applying this \
+         block to its parent's state, so it needs block {next} next",
+        next = .0.saturating_add(1)
     )]
     Passed(u64),
     /// The pages that it writes again do not fit on the disk beside the old ones.
@@ -116,7 +119,7 @@ impl Submission {
             }
             Err(Rejection::Equivocation(_)) => chain.insert(self.header),
             // The store has been declared at it, so the node must know that somebody else has it.
-            Err(Rejection::Unchecked(_)) if chain.is_base(&self.header) => {
+            Err(Rejection::Unchecked(_) | Rejection::Passed(_)) if chain.is_base(&self.header) => {
                 chain.insert(self.header)
             }
             Err(_) => {}
@@ -135,8 +138,7 @@ impl Submission {
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
             Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
             _ if number <= base.number && !target.has_base => Rejection::NoState,
-            // A header that was only heard of may have a wrong root, or be of another branch.
-            _ if chain.headers().links(header, base) => return Some(Ok(())),
+            _ if target.has_checked(header, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
             _ if target.is_parent_of(header) && chain.is_impossible(header) => {
@@ -153,8 +155,7 @@ pub(super) struct Target<'a> {
     /// The last header that the store was complete at, and whether it still has all of that state.
     base: &'a TrustedHeader,
     has_base: bool,
-    /// Whether the block of that header could not be checked. To submit it again does not confirm it.
-    is_unchecked: bool,
+    checked: &'a CheckedBlocks,
     /// The last header whose block it has taken, checked or not.
     tip: &'a TrustedHeader,
 }
@@ -172,12 +173,15 @@ impl<'a> Target<'a> {
         }
         // If blocks have fallen short of their root, the right ones can follow the base.
         let tip = tip.unwrap_or(base);
-        Some(Self {
-            base,
-            has_base: held.position.has_base(),
-            is_unchecked: held.is_base_unchecked,
-            tip,
-        })
+        Some(Self { base, has_base: held.position.has_base(), checked: &held.checked, tip })
+    }
+
+    /// Whether the block of `header` is in the base's chain, and is known to lead from its parent.
+    fn has_checked(&self, header: &TrustedHeader, chain: &Chain) -> bool {
+        let hash_at = |number| chain.hash_at(number, self.base);
+        // The block log is a second witness, after damage or an upgrade from format 10.
+        hash_at(header.number) == Some(header.hash())
+            && (self.checked.contains(header.number, hash_at) || chain.is_last_confirmed(header))
     }
 
     fn is_parent_of(&self, header: &TrustedHeader) -> bool {
@@ -244,13 +248,11 @@ impl Submissions {
             };
             let is_next = target.is_parent_of(&submission.header);
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
+            let is_saved = chain.has_confirmed_after(&submission.header)
+                || chain.is_last_confirmed(&submission.header);
             match submission.settle(target, chain) {
-                Some(Ok(())) if target.is_unchecked && !chain.has_confirmed(&submission.header) => {
-                    let next = target.base.number.saturating_add(1);
-                    self.finished.push((submission, Err(Rejection::Unchecked(next))));
-                }
                 // No block is confirmed that only the log knows of, since the end of that can be lost.
-                Some(Ok(())) if !chain.has_confirmed(&submission.header) => {
+                Some(Ok(())) if !is_saved => {
                     if self.writing.is_none() {
                         is_applied = true;
                         self.writing = Some(submission);

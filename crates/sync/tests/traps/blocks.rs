@@ -129,7 +129,7 @@ pub(crate) fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
     heal_for(writes, left_behind())
 }
 
-fn left_behind_without_slack() -> (Joiner, Chain) {
+pub(crate) fn left_behind_without_slack() -> (Joiner, Chain) {
     let (mut joiner, chain) = left_behind();
     (joiner.options.heal_bytes, joiner.options.slack_bytes) = (0, 0);
     joiner.crash();
@@ -335,10 +335,10 @@ fn a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought() {
 fn the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed() {
     let (mut joiner, mut chain) = restarted_without_its_root();
     stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
     for _ in 0..2 {
-        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
         assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
-        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(1)));
         joiner.crash();
     }
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
@@ -350,6 +350,20 @@ fn serve_only_blocks(chain: &Chain, last: usize, exchange: &mut Exchange) -> boo
     let all = chain.headers.iter().map(|it| it.signed().clone()).zip(chain.blocks.clone());
     exchange.response = Response::blocks(all.take(last + 1).skip(first as usize), count, bytes);
     true
+}
+
+/// Has a peer with no root bring the blocks up to `last`, and leave.
+pub(crate) fn follow(joiner: &mut Joiner, chain: &Chain, last: usize) {
+    let header = &chain.headers[last];
+    joiner.connect_quietly(7);
+    joiner.gossip(7, &Gossip::Headers(vec![header.signed().clone()]));
+    joiner.gossip(
+        7,
+        &Gossip::Holding { roots: None, blocks: Some(1..=header.number), state_bytes: None },
+    );
+    let is_there = |joiner: &Joiner| joiner.store().head().as_ref() == Some(header);
+    joiner.run(chain, |exchange| serve_only_blocks(chain, last, exchange), is_there);
+    joiner.disconnect(7);
 }
 
 #[test]
@@ -602,9 +616,10 @@ fn a_node_whose_unchecked_block_was_another_asks_for_the_one_after_its_base_agai
 fn a_block_that_is_first_confirmed_in_the_middle_of_a_heal_is_saved_and_the_heal_goes_on() {
     for writes in 1.. {
         let mut chain = Chain::new();
-        chain.change_every(2);
         let mut joiner = Joiner::synced(&chain, Encoding::Packed);
         [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+        chain.change_every(2);
+        follow(&mut joiner, &chain, 1);
         (0..3).for_each(|_| chain.change_every(3));
         let Some((mut joiner, mut chain)) = heal_for(writes, (joiner, chain)) else { break };
 

@@ -129,12 +129,12 @@ fn a_node_that_has_lost_its_handovers_keeps_the_blocks_after_them() {
     assert_eq!(joiner.synced_at(), None);
 }
 
-fn assert_passes_on_block_1(joiner: &mut Joiner, chain: &Chain) {
+fn assert_passes_on(joiner: &mut Joiner, chain: &Chain, number: usize) {
     joiner.connect_quietly(5);
     joiner.turn(chain, |_| false);
-    assert!(joiner.announced.contains(&(5, *chain.headers[1])));
-    let request = Request::GetBlocks { first: 1, count: 1, bytes: u64::MAX };
-    let block = (chain.headers[1].signed().clone(), chain.blocks[1].clone());
+    assert!(joiner.announced.contains(&(5, *chain.headers[number])));
+    let request = Request::GetBlocks { first: number as u64, count: 1, bytes: u64::MAX };
+    let block = (chain.headers[number].signed().clone(), chain.blocks[number].clone());
     assert_eq!(
         joiner.engine.chain().answer(&request),
         Some(Response::blocks([block].into_iter(), 1, u64::MAX))
@@ -146,7 +146,7 @@ fn a_confirmed_block_is_passed_on_after_a_restart() {
     let (mut joiner, chain) = left_behind();
     submit_real(&mut joiner, &chain, 1).unwrap();
     joiner.crash();
-    assert_passes_on_block_1(&mut joiner, &chain);
+    assert_passes_on(&mut joiner, &chain, 1);
 }
 
 #[test]
@@ -160,7 +160,7 @@ fn a_block_that_is_confirmed_only_when_it_is_submitted_again_is_passed_on_after_
     });
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     joiner.crash();
-    assert_passes_on_block_1(&mut joiner, &chain);
+    assert_passes_on(&mut joiner, &chain, 1);
 }
 
 #[test]
@@ -180,20 +180,21 @@ fn a_block_that_came_from_a_peer_with_other_signatures_is_passed_on_once_it_is_c
     chain.headers[1] = ours;
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     joiner.crash();
-    assert_passes_on_block_1(&mut joiner, &chain);
+    assert_passes_on(&mut joiner, &chain, 1);
 }
 
 #[test]
-fn a_winner_that_is_confirmed_after_the_loser_of_its_number_is_passed_on_after_a_restart() {
+fn a_block_that_is_confirmed_on_the_winner_over_a_confirmed_loser_is_passed_on_after_a_restart() {
     let (mut joiner, mut chain) = left_behind();
     let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
     submit(&mut joiner, &chain, loser).unwrap();
     joiner.unix_ms = 100_000;
-    date(&mut chain, &[100_000]);
+    date(&mut chain, &[100_000, 100_001]);
     meet_peer_at(&mut joiner, &mut chain, 1);
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(1)));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
     joiner.crash();
-    assert_passes_on_block_1(&mut joiner, &chain);
+    assert_passes_on(&mut joiner, &chain, 2);
 }
 
 #[test]
@@ -374,7 +375,11 @@ fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_rival_that_was_heard_
     joiner.disconnect(5);
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert!(!joiner.engine.chain().may_read(&confirmed, joiner.unix_ms));
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Passed(2)));
+    chain.blocks[3] = Block::default().encode();
+    let next = chain.headers[2].child(3_000, chain.headers[2].root, &chain.blocks[3]);
+    assert_eq!(submit(&mut joiner, &chain, chain.sign(next)), Ok(()));
 }
 
 #[test]

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use larkspur_chain::Header;
 use larkspur_simfs::{Holds, SimFs, StoreFile, Survives};
 use larkspur_store::Submitted;
+use larkspur_sync::Rejection;
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Request};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::blocks::{left_behind, submit_real};
+use crate::blocks::{follow, left_behind, submit_real};
 use crate::chain::{Chain, GIANT, SMALL};
 use crate::floor::meet_peer_at;
 use crate::joiner::{Exchange, Joiner, options};
@@ -111,7 +112,9 @@ fn a_block_that_was_confirmed_when_the_node_had_passed_it_is_not_forgotten_with_
         let mut joiner = Joiner::synced(&chain, Encoding::Packed);
         joiner.crash();
         let kept = log_files(&joiner.disk);
-        (1..=2).for_each(|step| chain.change_every(step + 10));
+        chain.change_every(11);
+        follow(&mut joiner, &chain, 1);
+        chain.change_every(12);
         joiner.finish(&chain);
         if is_healing {
             chain.change_every(2);
@@ -190,11 +193,17 @@ fn a_confirmed_number_is_not_forgotten_when_its_block_loses_to_another() {
 }
 
 #[test]
-fn a_winner_that_is_confirmed_only_after_a_restart_is_saved_with_its_block() {
-    let (mut joiner, chain, _) = past_a_loser(2);
+fn a_winner_that_was_healed_to_is_not_confirmed_after_a_restart_and_the_next_block_is_saved() {
+    let (mut joiner, mut chain, _) = past_a_loser(2);
     joiner.crash();
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
-    assert_eq!(joiner.store().submitted().unwrap().unwrap().block, chain.blocks[2]);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Passed(2)));
+    chain.headers[3] = chain.sign(Header {
+        parent: chain.headers[2].hash(),
+        timestamp_ms: 100_001,
+        ..*chain.headers[3]
+    });
+    assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
+    assert_eq!(joiner.store().submitted().unwrap().unwrap().block, chain.blocks[3]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The `larkspur` command. Each subcommand is one file.
 //!
-//! The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure.
+//! The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure. `submit` also has 3,
+//! for a block that the node cannot check.
 
 /// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that fails.
 macro_rules! note {
@@ -149,7 +150,7 @@ fn main() -> ExitCode {
     };
     if let Err(error) = outcome {
         note!("error: {error:#}");
-        return ExitCode::FAILURE;
+        return if error.is::<submit::Unchecked>() { ExitCode::from(3) } else { ExitCode::FAILURE };
     }
     ExitCode::SUCCESS
 }

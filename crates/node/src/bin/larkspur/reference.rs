@@ -13,7 +13,7 @@ const OPENING: &str = "\
 Every flag of `run` can also be an environment variable, or a key in the file that `--config` names:
 `--max-peers 25` is `LARKSPUR_MAX_PEERS=25` is `max-peers = 25`. The other commands take `datadir` and
 `http` from the same places. The exit status is 0 for success, 2 for a wrong flag, value or key, and
-1 for any other failure.
+1 for any other failure. `submit` also has 3, for a block that the node cannot check: go on with the one that it names.
 ";
 
 const MANUAL_CLOSING: &str = "\
@@ -22,7 +22,8 @@ Every flag of `run` can also be an environment variable, or a key in the file th
 /etc/larkspur/larkspur.toml, and keeps its data in /var/lib/larkspur. The guides are in \
 /usr/share/doc/larkspur/docs.
 
-The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure.";
+The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure. \
+`submit` also has 3, for a block that the node cannot check: go on with the one that it names.";
 
 pub(crate) fn markdown() -> String {
     let mut command = crate::config::command().term_width(100).disable_help_subcommand(true);

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use larkspur::CallError;
+use larkspur::{CallError, GO_ON};
 use serde_json::json;
 
 use crate::block::{BlockFile, read_json};
@@ -11,6 +11,11 @@ use crate::client::Target;
 
 const NO_ANSWER: &str =
     "it is not known whether the node took the block; submit the same one again";
+
+/// The node neither confirms the block nor refuses it, and the same block would get the same answer.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(crate) struct Unchecked(anyhow::Error);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -28,7 +33,13 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let answer = args.node.client()?.call("larkspur_submitBlock", params);
     let hash = answer.map_err(|error| {
         // The node's own answers say what became of the block.
-        if error.is::<CallError>() { error.context(NO_ANSWER) } else { error }
+        if error.is::<CallError>() {
+            error.context(NO_ANSWER)
+        } else if error.to_string().ends_with(GO_ON) {
+            Unchecked(error).into()
+        } else {
+            error
+        }
     })?;
     crate::print(format!("the node took block {}\n", hash.as_str().unwrap_or_default()))
 }
