@@ -269,7 +269,7 @@ impl Engine {
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
-                Ok(Gossip::Status { .. } | Gossip::HaveChunks(_)) => {}
+                Ok(Gossip::Status { .. } | Gossip::HaveChunks(_) | Gossip::Have(_)) => {}
                 Err(_) => self.on_lie(from, &"malformed gossip"),
             },
             (Ok(_), _) => {}

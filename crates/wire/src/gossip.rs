@@ -8,7 +8,7 @@ use larkspur_chain::rlp::put_list;
 
 use crate::raw::Code;
 use crate::reader::Reader;
-use crate::{ChunkSet, MAX_CHUNKED_BLOCKS, Malformed, Raw};
+use crate::{ChunkSet, Have, MAX_CHUNKED_BLOCKS, Malformed, Raw};
 
 /// The most headers in one message. It bounds the signature checks that one message can cause.
 pub const MAX_HEADERS: usize = 16;
@@ -35,6 +35,8 @@ pub enum Gossip {
     /// The chunks that the sender has of blocks which its `Holding` does not name, by block number. It replaces
     /// the one before. Even an empty one says that the sender answers `GetChunks`. Only lark/2 carries it.
     HaveChunks(Vec<(u64, ChunkSet)>),
+    /// The pieces of the state that the sender can pass on. Only lark/2 carries it.
+    Have(Have),
 }
 
 impl Gossip {
@@ -52,6 +54,7 @@ impl Gossip {
                     bytes.encode(out);
                 }
             }),
+            Self::Have(have) => Raw::build(Code::Have, 0, |out| have.put(out)),
             Self::HaveChunks(blocks) => Raw::build(Code::HaveChunks, 0, |out| {
                 for (number, indices) in blocks {
                     number.encode(out);
@@ -72,6 +75,7 @@ impl Gossip {
                 blocks: numbers(fields.list()?)?,
                 state_bytes: fields.take(1, Reader::item)?.pop(),
             },
+            Code::Have => Self::Have(Have::read(&mut fields)?),
             Code::HaveChunks => Self::HaveChunks(
                 fields.take(MAX_CHUNKED_BLOCKS, |it| Ok((it.item()?, it.item()?)))?,
             ),

@@ -151,6 +151,7 @@ pub(crate) enum Code {
     Headers,
     Holding,
     HaveChunks,
+    Have,
 }
 
 /// The messages of snap/1, each with its code.
@@ -186,6 +187,7 @@ const LARK: &[(u8, Code)] = &[
     (16, Code::HaveChunks),
     (17, Code::Request(Subject::Chunks)),
     (18, Code::Response(Subject::Chunks)),
+    (26, Code::Have),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -203,7 +205,9 @@ impl Raw {
         Ok(match self.open()? {
             (Code::Request(_), _) => Class::Request,
             (Code::Response(_) | Code::Busy, mut fields) => Class::Response { id: fields.item()? },
-            (Code::Status | Code::Headers | Code::Holding | Code::HaveChunks, _) => Class::Gossip,
+            (Code::Status | Code::Headers | Code::Holding | Code::HaveChunks | Code::Have, _) => {
+                Class::Gossip
+            }
         })
     }
 

@@ -4,7 +4,8 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Span, Tree};
 use larkspur_wire::{
-    ChunkSet, Chunks, Class, Encoding, Gossip, Inline, Request, Response, WantedChunks,
+    Cells, ChunkSet, Chunks, Class, Encoding, Gossip, Have, Inline, Part, Request, Response,
+    WantedChunks,
 };
 use proptest::collection::vec;
 use proptest::option;
@@ -131,6 +132,12 @@ fn gossip() -> impl Strategy<Value = Gossip> {
     let numbers = || option::of(any::<[u64; 2]>().prop_map(|[a, b]| a.min(b)..=a.max(b)));
     prop_oneof![
         any::<u64>().prop_map(|network| Gossip::Status { network }),
+        any::<(bool, Option<u64>, [u8; 32])>().prop_map(|(is_joining, pivot, key)| {
+            let part = Part::code(&key.into());
+            let cells = vec![(part, Cells::touching(&[Span::only(key.into())]))];
+            let fetching = vec![(Part::ACCOUNTS, Cells::ALL)];
+            Gossip::Have(Have { is_joining, pivot, cells, whole: vec![part], fetching })
+        }),
         vec((any::<u64>(), vec(0..MAX_CHUNKS, 0..9).prop_map(ChunkSet::from_iter)), 0..4)
             .prop_map(Gossip::HaveChunks),
         vec(headers(), 0..=16).prop_map(Gossip::Headers),
