@@ -48,6 +48,7 @@ fn main() -> Result<()> {
                 Action::ReportPeer(..)
                 | Action::Pardon(_)
                 | Action::Blame(..)
+                | Action::Share { .. }
                 | Action::Stale
                 | Action::NeedPeers(_) => continue,
             });

@@ -2,17 +2,17 @@
 //!
 //! All of an answer is read from one view of one root, which stays complete even if the root leaves
 //! the window meanwhile. A root that is not held is refused. A root that is held never is, however
-//! small the budget: other clients stop asking a peer that refuses.
+//! small the budget: other clients stop asking a peer that refuses. Requests by hash are in `pieces.rs`.
 
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Error, Reader, View};
+use larkspur_store::{Error, Reader, Sources, View};
 use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
 use larkspur_wire::{DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, Request, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
-use crate::ranges;
+use crate::{pieces, ranges};
 
 /// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
 ///
@@ -29,6 +29,30 @@ pub fn answer_within(
     time: Duration,
 ) -> Result<Response, Error> {
     answer_on(Budget::new(request, Instant::now().checked_add(time)), reader, request, encoding)
+}
+
+/// The same for a node that has not caught up. It answers nothing until it [shares](Reader::share) a pivot, and
+/// then only lark's requests by hash. It answers no request for the leaves under a root of the state.
+pub fn answer_while_joining(
+    reader: &Reader,
+    request: &Request,
+    encoding: Encoding,
+    time: Duration,
+) -> Result<Response, Error> {
+    let budget = Budget::new(request, Instant::now().checked_add(time));
+    match request {
+        _ if !reader.is_sharing() || encoding == Encoding::Snap => Ok(Response::refusal(request)),
+        Request::GetPiece { node, .. }
+            if (node.tree, node.path) == (Tree::Accounts, Path::ROOT) =>
+        {
+            Ok(Response::refusal(request))
+        }
+        Request::GetByteCodes { hashes, bytes } => codes(reader, hashes, *bytes, budget),
+        _ => {
+            let sources = Sources { complete: Vec::new(), ..reader.sources() };
+            pieces::answer(&sources, request, encoding, budget)
+        }
+    }
 }
 
 fn answer_on(
@@ -49,6 +73,9 @@ fn answer_on(
             diffs(&view, *salt, sketches, budget)
         }
         (Request::GetByteCodes { hashes, bytes }, _) => codes(reader, hashes, *bytes, budget),
+        _ if request.is_for_pieces() => {
+            pieces::answer(&reader.sources(), request, encoding, budget)
+        }
         _ => Ok(Response::refusal(request)),
     }
 }

@@ -121,6 +121,12 @@ impl Budget {
 pub fn cost(request: &Request, response: &Response, time: Duration) -> u64 {
     let lookups = match (request, response) {
         (Request::GetByteCodes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
+        (Request::GetTrees { trees, .. }, _) if response.is_refusal() => {
+            trees.len().min(MAX_LOOKUPS)
+        }
+        (Request::GetNodes { nodes: asked, .. }, Response::TrieNodes(nodes)) => {
+            nodes.len().max(asked.len().min(MAX_LOOKUPS)) * NODE_LOOKUPS
+        }
         (_, Response::TrieNodes(nodes)) => nodes.len() * NODE_LOOKUPS,
         (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) => {
             let asked: usize = sketches.iter().zip(diffs).map(|((_, it), _)| it.len()).sum();

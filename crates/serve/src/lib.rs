@@ -5,9 +5,11 @@
 
 mod answer;
 mod budget;
+mod finder;
 mod log;
+mod pieces;
 mod ranges;
 
-pub use answer::{answer, answer_within};
+pub use answer::{answer, answer_while_joining, answer_within};
 pub use budget::cost;
 pub use log::{Entry, Piece, RequestLog, Subject};

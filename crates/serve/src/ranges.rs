@@ -5,7 +5,7 @@
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Cursor, Error, InlineSlots, View};
-use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree, precedes};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree, Value, precedes};
 use larkspur_wire::{Encoding, Inline, Response};
 
 use crate::budget::{Budget, CLOCK_BYTES};
@@ -26,51 +26,79 @@ pub(crate) fn accounts(
     mut budget: Budget,
 ) -> Result<Response, Error> {
     let mut cursor = view.cursor();
-    let room = || Leaves::with_capacity(budget.bytes_left());
-    let (mut accounts, mut inline) = (room(), Vec::new());
-    let mut small = SmallTrees { cursor: view.cursor(), slots: room() };
-    let (mut failure, mut rootless) = (None, Vec::new());
+    let mut reply = Accounts::new(encoding, &budget);
+    let mut storage = view.cursor();
+    let mut added = Ok(());
     cursor.scan_accounts(&span.first, |key, value, beside| {
-        let slim = value.as_slice();
-        let wanted = encoding == Encoding::Packed && !precedes(&span.last, key);
-        let mut count = 0;
-        if wanted && Account::has_storage(slim) {
-            match small.take(key, beside, &mut budget) {
-                Ok(slots) => count = slots,
-                Err(error) => failure = Some(error),
-            }
-        }
-        if count > 0 {
-            inline.push(Inline { account: accounts.len() as u32, slots: count as u32 });
-            Account::with_storage_root(slim, &EMPTY_ROOT, &mut rootless);
-            accounts.push(*key, &rootless);
-            budget.add(key.len() + rootless.len());
+        if precedes(&span.last, key) {
+            reply.add_alone(key, value, &mut budget);
         } else {
-            accounts.push_value(*key, value);
-            budget.add(key.len() + slim.len());
+            added = reply.add((key, value, beside), &mut storage, &mut budget);
         }
-        precedes(key, &span.last) && !budget.is_spent() && failure.is_none()
+        precedes(key, &span.last) && !budget.is_spent() && added.is_ok()
     })?;
-    if let Some(error) = failure {
-        return Err(error);
-    }
+    added?;
     // A whole tree would need no proof, but go-ethereum takes no accounts without one.
-    let proof = prove(&mut cursor, Tree::Accounts, span.first, accounts.keys(), known)?;
-    Ok(Response::AccountRange { accounts, inline, slots: small.slots, proof })
+    let proof = prove(&mut cursor, Tree::Accounts, span.first, reply.accounts.keys(), known)?;
+    Ok(reply.with_proof(proof))
 }
 
-/// The storage that travels with a range of accounts.
-struct SmallTrees<'a> {
-    cursor: Cursor<'a>,
-    slots: Leaves,
+/// The accounts of an answer, and the storage that travels with them.
+pub(crate) struct Accounts {
+    pub accounts: Leaves,
+    pub inline: Vec<Inline>,
+    pub slots: Leaves,
+    encoding: Encoding,
+    /// A buffer for an account without its storage root.
+    rootless: Vec<u8>,
 }
 
-impl SmallTrees<'_> {
+impl Accounts {
+    pub(crate) fn new(encoding: Encoding, budget: &Budget) -> Self {
+        let room = || Leaves::with_capacity(budget.bytes_left());
+        Self { accounts: room(), inline: Vec::new(), slots: room(), encoding, rootless: Vec::new() }
+    }
+
+    /// Adds an account as a scan shows it. If its storage is small, that is read through `storage` and added too.
+    #[inline(always)]
+    pub(crate) fn add(
+        &mut self,
+        (key, value, beside): (&B256, Value<'_>, Option<&InlineSlots<'_>>),
+        storage: &mut Cursor<'_>,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
+        let slim = value.as_slice();
+        let is_wanted = self.encoding == Encoding::Packed && Account::has_storage(slim);
+        let count = if is_wanted { self.take(key, beside, storage, budget)? } else { 0 };
+        if count > 0 {
+            self.inline.push(Inline { account: self.accounts.len() as u32, slots: count as u32 });
+            Account::with_storage_root(slim, &EMPTY_ROOT, &mut self.rootless);
+            self.accounts.push(*key, &self.rootless);
+            budget.add(key.len() + self.rootless.len());
+        } else {
+            self.add_alone(key, value, budget);
+        }
+        Ok(())
+    }
+
+    /// Adds an account without its storage.
+    #[inline(always)]
+    pub(crate) fn add_alone(&mut self, key: &B256, value: Value<'_>, budget: &mut Budget) {
+        self.accounts.push_value(*key, value);
+        budget.add(key.len() + value.as_slice().len());
+    }
+
+    pub(crate) fn with_proof(self, proof: Vec<Bytes>) -> Response {
+        let Self { accounts, inline, slots, .. } = self;
+        Response::AccountRange { accounts, inline, slots, proof }
+    }
+
     /// Adds the storage of `account` if it is small, and counts the slots added.
     fn take(
         &mut self,
         account: &B256,
         beside: Option<&InlineSlots<'_>>,
+        storage: &mut Cursor<'_>,
         budget: &mut Budget,
     ) -> Result<usize, Error> {
         let (start, start_bytes) = (self.slots.len(), self.slots.bytes());
@@ -78,9 +106,9 @@ impl SmallTrees<'_> {
             slots.append_to(&mut self.slots)?;
             budget.looked_up_in_page();
         } else {
-            let bytes = self.cursor.small_tree_bytes(Tree::Storage(*account))?;
+            let bytes = storage.small_tree_bytes(Tree::Storage(*account))?;
             if bytes.is_some_and(|bytes| bytes <= MAX_INLINE_PAGE_BYTES) {
-                self.cursor.append_slots(*account, &B256::ZERO, &mut self.slots, |_| true)?;
+                storage.append_slots(*account, &B256::ZERO, &mut self.slots, |_| true)?;
             }
             budget.looked_up();
         }

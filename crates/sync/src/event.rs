@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Result, Store};
+use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
@@ -66,6 +67,14 @@ pub enum Action {
     /// From now until the store is closed, answer peers' requests from it, and answer reads while
     /// [`Ready::synced`] gives a root. Until now, refuse both.
     Ready(Ready),
+    /// From now until the store is closed, answer requests by hash, even before [`Action::Ready`]. It is said
+    /// at each fresh pivot while there are fellow joiners. See [`Reader::share`](larkspur_store::Reader::share).
+    Share {
+        /// The pivot's number.
+        pivot: u64,
+        /// The trie nodes that the engine has verified, and goes on adding to.
+        nodes: VerifiedNodes,
+    },
 }
 
 /// The harm that a peer has done.

@@ -107,6 +107,12 @@ impl Path {
         shared_nibbles(&self.bits, key) >= self.depth()
     }
 
+    /// Whether any of `keys`, which ascend, lies under it.
+    pub fn covers_any(&self, keys: &[B256]) -> bool {
+        let next = keys.partition_point(|key| precedes(key, &self.bits));
+        keys.get(next).is_some_and(|key| self.covers(key))
+    }
+
     /// Whether `other` is this path or lies under it.
     #[inline]
     pub fn leads_to(&self, other: &Self) -> bool {

@@ -6,7 +6,7 @@ use crate::Raw;
 use crate::raw::{Code, Subject};
 
 /// The requests that may be answered so. Several peers can answer each, and all who send them know `Busy`.
-const ALLOW_BUSY: &[Subject] = &[Subject::Chunks];
+const ALLOW_BUSY: &[Subject] = &[Subject::Chunks, Subject::Piece, Subject::Trees];
 
 impl Raw {
     /// `Busy`, in answer to request `id`.

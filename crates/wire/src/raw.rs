@@ -120,6 +120,9 @@ pub(crate) enum Subject {
     Diffs,
     Blocks,
     Chunks,
+    Piece,
+    Trees,
+    NamedNodes,
     Handovers,
     AccessLists,
 }
@@ -135,6 +138,9 @@ impl Subject {
             | Self::Diffs
             | Self::Blocks
             | Self::Chunks
+            | Self::Piece
+            | Self::Trees
+            | Self::NamedNodes
             | Self::Handovers
             | Self::AccessLists => None,
         }
@@ -188,6 +194,9 @@ const LARK: &[(u8, Code)] = &[
     (17, Code::Request(Subject::Chunks)),
     (18, Code::Response(Subject::Chunks)),
     (26, Code::Have),
+    (23, Code::Request(Subject::Piece)),
+    (24, Code::Request(Subject::Trees)),
+    (25, Code::Request(Subject::NamedNodes)),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -237,6 +246,20 @@ impl Raw {
                 _
             ))
         )
+    }
+
+    /// Whether it is one of lark's requests that name no root, which a node may answer before it has synced.
+    pub fn may_ask_a_joiner(&self) -> bool {
+        use Subject::{Blocks, Chunks, Codes, NamedNodes, Piece, Trees};
+        let Ok((Code::Request(subject), _)) = self.open() else { return false };
+        matches!(subject, Piece | Trees | NamedNodes | Codes(Encoding::Packed) | Blocks | Chunks)
+    }
+
+    /// Whether it is lark/2's gossip of the pieces or chunks that its sender has.
+    pub fn is_hint(&self) -> bool {
+        self.protocol == Protocol::Lark
+            && self.code >= Protocol::LARK_MESSAGES
+            && self.class() == Ok(Class::Gossip)
     }
 
     /// A message that is the list of what `fields` appends, in about `bytes`.

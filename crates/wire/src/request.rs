@@ -3,11 +3,11 @@
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Encodable;
 use larkspur_chain::rlp::put_list;
-use larkspur_trie::{Path, Span, Tree};
+use larkspur_trie::{NodeName, Path, Span, Tree};
 
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw, WantedChunks};
+use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw, WantedChunks, pieces};
 
 /// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
 /// nodes, diffs or blocks in a reply. This many trees of one slot fill a reply of the usual size.
@@ -93,6 +93,31 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// A range under a node, by lark/2. The answer is accounts or storage, with a proof from that node down.
+    GetPiece {
+        /// The node.
+        node: NodeName,
+        /// What is wanted. It lies under the node's path.
+        span: Span,
+        /// The soft limit.
+        bytes: u64,
+    },
+    /// Storage trees, by lark/2. The answer skips those that the server lacks.
+    GetTrees {
+        /// The key of each one's account, ascending, and its root.
+        trees: Vec<(B256, B256)>,
+        /// The soft limit.
+        bytes: u64,
+    },
+    /// Trie nodes by their hashes, by lark/2. The answer leaves out those that the server lacks.
+    GetNodes {
+        /// The nodes.
+        nodes: Vec<NodeName>,
+        /// Ascending keys. The nodes on the way from each named node to these are wanted too.
+        keys: Vec<B256>,
+        /// The soft limit.
+        bytes: u64,
+    },
     /// Consecutive blocks with their headers.
     GetBlocks {
         /// The number of the first.
@@ -144,9 +169,17 @@ impl Request {
             Self::GetByteCodes { .. }
             | Self::GetBlocks { .. }
             | Self::GetChunks { .. }
+            | Self::GetPiece { .. }
+            | Self::GetTrees { .. }
+            | Self::GetNodes { .. }
             | Self::GetHandovers { .. }
             | Self::GetAccessLists { .. } => None,
         }
+    }
+
+    /// Whether it names leaves or trie nodes by a hash. A node that is still joining may answer those.
+    pub fn is_for_pieces(&self) -> bool {
+        matches!(self, Self::GetPiece { .. } | Self::GetTrees { .. } | Self::GetNodes { .. })
     }
 
     /// The soft limit on its answer.
@@ -158,6 +191,9 @@ impl Request {
         | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }
         | Self::GetChunks { bytes, .. }
+        | Self::GetPiece { bytes, .. }
+        | Self::GetTrees { bytes, .. }
+        | Self::GetNodes { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes
@@ -209,6 +245,9 @@ impl Request {
         | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }
         | Self::GetChunks { bytes, .. }
+        | Self::GetPiece { bytes, .. }
+        | Self::GetTrees { bytes, .. }
+        | Self::GetNodes { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes = limit;
@@ -224,6 +263,9 @@ impl Request {
             Self::GetTrieDiffs { .. } => Subject::Diffs,
             Self::GetBlocks { .. } => Subject::Blocks,
             Self::GetChunks { .. } => Subject::Chunks,
+            Self::GetPiece { .. } => Subject::Piece,
+            Self::GetTrees { .. } => Subject::Trees,
+            Self::GetNodes { .. } => Subject::NamedNodes,
             Self::GetHandovers { .. } => Subject::Handovers,
             Self::GetAccessLists { .. } => Subject::AccessLists,
         };
@@ -247,6 +289,18 @@ impl Request {
                 Self::GetTrieDiffs { salt, sketches, .. } => {
                     salt.encode(out);
                     put_list(out, |out| put_sketch_sets(sketches, out));
+                }
+                Self::GetPiece { node, span, .. } => {
+                    pieces::put_name(node, out);
+                    span.first.encode(out);
+                    span.last.encode(out);
+                }
+                Self::GetTrees { trees, .. } => {
+                    put_list(out, |out| trees.iter().for_each(|it| pieces::put_root(it, out)));
+                }
+                Self::GetNodes { nodes, keys, .. } => {
+                    put_list(out, |out| nodes.iter().for_each(|it| pieces::put_name(it, out)));
+                    keys.encode(out);
                 }
                 Self::GetChunks { wanted, .. } => wanted.encode(out),
                 Self::GetHandovers { first, .. } => first.encode(out),
@@ -301,6 +355,20 @@ impl Request {
                 root: fields.item()?,
                 salt: fields.item()?,
                 sketches: sketch_sets(fields.list()?, &raw.payload)?,
+                bytes: fields.item()?,
+            },
+            Subject::Piece => Self::GetPiece {
+                node: pieces::name(&mut fields)?,
+                span: Span { first: fields.item()?, last: fields.item()? },
+                bytes: fields.item()?,
+            },
+            Subject::Trees => Self::GetTrees {
+                trees: fields.list()?.take(MAX_ITEMS, pieces::root)?,
+                bytes: fields.item()?,
+            },
+            Subject::NamedNodes => Self::GetNodes {
+                nodes: fields.list()?.take(MAX_ITEMS, pieces::name)?,
+                keys: fields.list()?.take(MAX_ITEMS, Reader::item)?,
                 bytes: fields.item()?,
             },
             Subject::Chunks => Self::GetChunks { wanted: fields.item()?, bytes: fields.item()? },
@@ -393,7 +461,7 @@ fn place(tree: Tree, compact: &[u8]) -> Option<(Tree, Path)> {
 fn put_sketch_sets(sketches: &[(Tree, Bytes)], out: &mut Vec<u8>) {
     for set in sketches.chunk_by(|a, b| a.0 == b.0) {
         put_list(out, |out| {
-            set[0].0.account().as_ref().map_or(&[][..], B256::as_slice).encode(out);
+            pieces::put_tree(set[0].0, out);
             set.iter().for_each(|(_, sketch)| sketch.encode(out));
         });
     }
@@ -403,10 +471,7 @@ fn sketch_sets(mut sets: Reader, payload: &Bytes) -> Result<Vec<(Tree, Bytes)>, 
     let mut sketches = Vec::new();
     while !sets.is_empty() && sketches.len() < MAX_ITEMS {
         let mut set = sets.list()?;
-        let tree = match set.string()? {
-            [] => Tree::Accounts,
-            key => Tree::Storage(B256::try_from(key).map_err(|_| Malformed)?),
-        };
+        let tree = pieces::tree(&mut set)?;
         let sketch = |set: &mut Reader| Ok((tree, payload.slice_ref(set.string()?)));
         sketches.extend(set.take(MAX_ITEMS - sketches.len(), sketch)?);
     }

@@ -7,7 +7,7 @@ use alloy_primitives::Bytes;
 use alloy_rlp::{EMPTY_STRING_CODE, Encodable};
 use larkspur_chain::rlp::put_list;
 use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader, TrustedHeader};
-use larkspur_trie::{Kind, Leaves};
+use larkspur_trie::{Kind, Leaves, NodeName, Tree};
 
 use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
@@ -88,14 +88,15 @@ impl Response {
     pub fn refusal(request: &Request) -> Self {
         let (slots, proof) = (Leaves::default(), Vec::new());
         match request {
-            Request::GetAccountRange { .. } => {
+            Request::GetAccountRange { .. }
+            | Request::GetPiece { node: NodeName { tree: Tree::Accounts, .. }, .. } => {
                 Self::AccountRange { accounts: Leaves::default(), inline: Vec::new(), slots, proof }
             }
-            Request::GetStorageRanges { .. } => {
-                Self::StorageRanges { slots, counts: Vec::new(), proof }
-            }
+            Request::GetStorageRanges { .. }
+            | Request::GetPiece { .. }
+            | Request::GetTrees { .. } => Self::StorageRanges { slots, counts: Vec::new(), proof },
             Request::GetByteCodes { .. } => Self::ByteCodes(Vec::new()),
-            Request::GetTrieNodes { .. } => Self::TrieNodes(Vec::new()),
+            Request::GetTrieNodes { .. } | Request::GetNodes { .. } => Self::TrieNodes(Vec::new()),
             Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
             Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
@@ -248,6 +249,8 @@ impl Response {
             Subject::Codes(Encoding::Packed) => Self::ByteCodes(codes::read(&mut fields)?),
             Subject::Codes(Encoding::Snap) => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
+            // These are answered with the messages above.
+            Subject::Piece | Subject::Trees | Subject::NamedNodes => return Err(Malformed),
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Chunks => Self::Chunks(Chunks::read(&mut fields, &raw.payload)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),

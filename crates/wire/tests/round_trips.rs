@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
-use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Span, Tree};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeName, Path, Span, Tree};
 use larkspur_wire::{
     Cells, ChunkSet, Chunks, Class, Encoding, Gossip, Have, Inline, Part, Request, Response,
     WantedChunks,
@@ -57,7 +57,7 @@ fn requests() -> impl Strategy<Value = Request> {
     let storage = (0..2u8).prop_map(|byte| Tree::Storage(B256::repeat_byte(byte)));
     let path = (keys(), 0..=64usize).prop_map(|(key, len)| Path::new(&key, len));
     let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
-    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..8).prop_map(
+    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..11).prop_map(
         |(root, span, hashes, paths, bytes, kind)| match kind {
             0 => Request::GetAccountRange { root, span, bytes, known: bytes as u8 % 4 },
             1 => Request::GetStorageRanges {
@@ -79,6 +79,20 @@ fn requests() -> impl Strategy<Value = Request> {
                 let with_list = bytes % 2 == 0;
                 let wanted = WantedChunks { number: !bytes, block_hash: root, indices, with_list };
                 Request::GetChunks { wanted, bytes }
+            }
+            8 => {
+                let (tree, path) =
+                    paths.into_iter().flatten().next().unwrap_or((Tree::Accounts, Path::ROOT));
+                Request::GetPiece { node: NodeName { tree, path, hash: root }, span, bytes }
+            }
+            9 => Request::GetTrees { trees: hashes.iter().map(|it| (*it, root)).collect(), bytes },
+            10 => {
+                let nodes = paths.into_iter().flatten().map(|(tree, path)| NodeName {
+                    tree,
+                    path,
+                    hash: root,
+                });
+                Request::GetNodes { nodes: nodes.collect(), keys: hashes, bytes }
             }
             5 => Request::GetHandovers { first: !bytes, bytes },
             _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
@@ -166,7 +180,10 @@ proptest! {
             let refusal = Response::refusal(&request);
             let reply = refusal.encode(id, reply_encoding);
             prop_assert!(refusal.is_refusal());
-            prop_assert_eq!((reply.protocol, reply.code), (raw.protocol, raw.code + 1));
+            // Pieces come in the same messages as other ranges and nodes.
+            if !request.is_for_pieces() {
+                prop_assert_eq!((reply.protocol, reply.code), (raw.protocol, raw.code + 1));
+            }
         }
     }
 

@@ -29,7 +29,7 @@ use crate::event::Event;
 use crate::handle::{ConnectionHandle, Next, Outbox, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{MessageKind, RequestAllowance};
+use crate::limits::{MessageKind, RequestAllowance, Unasked};
 use crate::rlpx::{Breach, PING, PONG, RECORDS};
 
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
@@ -144,6 +144,7 @@ async fn read(
     reader: &mut Reader,
 ) -> Result<Infallible, ConnectionError> {
     let mut requests = RequestAllowance::new(hub.unearned_requests.meter(handle.budget.host()));
+    let mut unasked = Unasked::default();
     loop {
         let (frame, memory) = reader.frame().await?;
         let (payload_bytes, bytes) = (frame.payload.len(), memory.bytes());
@@ -162,10 +163,10 @@ async fn read(
             if kind == MessageKind::Request {
                 manager.on_request(now, peer);
             }
-            match kind {
-                MessageKind::AwaitedReply => Ok(()),
-                MessageKind::Request if manager.has_synced() => Ok(()),
-                _ => manager.on_unasked(now, peer, bytes),
+            let message = (kind, raw.as_ref(), bytes);
+            match unasked.charge(message, handle.traffic.sent(), manager.has_synced()) {
+                0 => Ok(()),
+                bytes => manager.on_unasked(now, peer, bytes),
             }
         })
         .map_err(|_| ConnectionError::Overdrawn)?;

@@ -11,8 +11,10 @@ mod cpu;
 mod memory;
 mod requests;
 mod throttle;
+mod unasked;
 
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
 pub(crate) use self::cap::{Cap, Meter};
 pub use self::memory::Charge;
 pub(crate) use self::requests::{CodeBonus, RequestAllowance, UNEARNED_RATE};
+pub use self::unasked::Unasked;

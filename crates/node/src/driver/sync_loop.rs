@@ -125,7 +125,8 @@ impl SyncLoop<'_> {
                 self.net.on_serving();
                 keep_memory_between_roots();
             }
-            (Action::Run(_) | Action::Ready(_), None) => {}
+            (Action::Share { pivot, nodes }, Some(_)) => self.shared.store.share(pivot, nodes),
+            (Action::Run(_) | Action::Ready(_) | Action::Share { .. }, None) => {}
         }
     }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::TrustedHeader;
-use larkspur_serve::answer_within;
+use larkspur_serve::{answer_while_joining, answer_within};
 use larkspur_store::{Error, Reader, Result, View};
 use larkspur_sync::{ChainReader, Checkpoint, Event, ReadSketches, Ready, Verify};
+use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{Encoding, Request, Response};
 use parking_lot::RwLock;
 use tracing::{info, warn};
@@ -94,15 +95,23 @@ impl Access {
         if let Some(answer) = chain.answer(request) {
             return answer;
         }
-        let reader = {
-            let state = self.state.read();
-            if state.ready.get().is_some() { state.reader.clone() } else { None }
-        };
+        let state = self.state.read();
+        let is_ready = state.ready.get().is_some();
+        let reader = if is_ready || state.is_checked { state.reader.clone() } else { None };
+        drop(state);
         let Some(reader) = reader else { return Response::refusal(request) };
-        answer_within(&reader, request, encoding, time).unwrap_or_else(|error| {
+        let answer = if is_ready { answer_within } else { answer_while_joining };
+        answer(&reader, request, encoding, time).unwrap_or_else(|error| {
             self.read_failed(&error);
             Response::refusal(request)
         })
+    }
+
+    /// Lets peers have pieces of the download. See [`Reader::share`].
+    pub fn share(&self, pivot: u64, nodes: VerifiedNodes) {
+        if let Some(reader) = self.reader() {
+            reader.share(pivot, nodes);
+        }
     }
 
     /// A read that fails for another reason than damage costs only its own answer.

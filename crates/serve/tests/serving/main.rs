@@ -3,6 +3,7 @@
 mod bounds;
 mod logging;
 mod lookups;
+mod pieces;
 mod ranges;
 mod roots;
 mod world;

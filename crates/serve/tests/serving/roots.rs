@@ -17,7 +17,9 @@ fn a_root_that_has_expired_or_never_was_is_refused_and_every_held_one_is_served(
     let mut world = World::new(&[3; 200]);
     let storage_root = larkspur_trie::root(Kind::Slot, &world.storage[&world.keys[0]]);
     let expired = world.root();
-    (0..RETAINED_ROOTS).for_each(|_| world.advance());
+    for _ in 0..RETAINED_ROOTS {
+        world.advance();
+    }
 
     for root in [expired, storage_root, EMPTY_ROOT, B256::ZERO] {
         let (accounts, span, bytes) = (world.keys.clone(), Span::ALL, ROOMY);

@@ -60,12 +60,12 @@ impl World {
 
     /// Applies a block that gives every account its number as nonce, and a first slot of that
     /// value.
-    pub(crate) fn advance(&mut self) {
-        self.set_slot(B256::ZERO);
+    pub(crate) fn advance(&mut self) -> Block {
+        self.set_slot(B256::ZERO)
     }
 
     /// The same, for the slot with this key.
-    pub(crate) fn set_slot(&mut self, slot: B256) {
+    pub(crate) fn set_slot(&mut self, slot: B256) -> Block {
         let parent = self.store.head().unwrap();
         let number = parent.number + 1;
         let state = AccountState { nonce: number, balance: U256::ONE, code_hash: EMPTY_CODE };
@@ -73,9 +73,10 @@ impl World {
         let change =
             |&key| AccountChange { key, wipe: false, state: Some(state), slots: slots.clone() };
         let block = Block { accounts: self.keys.iter().map(change).collect(), codes: Vec::new() };
-        let prepared = self.store.prepare(&[block]).unwrap();
+        let prepared = self.store.prepare(std::slice::from_ref(&block)).unwrap();
         let header = header(number, parent.hash(), prepared.root());
         self.store.commit(prepared, header).unwrap();
+        block
     }
 
     /// Applies a block that brings `codes`.

@@ -185,6 +185,11 @@ impl<'a> Cursor<'a> {
         nodes::node(self.trail(tree)?, path)
     }
 
+    /// The node that the leaves under `path` make there. A partial tree may lack the siblings that would make one start there.
+    pub fn top_node(&mut self, tree: Tree, path: &Path) -> Result<Option<Bytes>> {
+        nodes::top_node(self.trail(tree)?, path)
+    }
+
     /// The nodes that prove what each of `keys` holds, or that it holds nothing: root first,
     /// without repeats, and without those that their parents embed.
     pub fn prove(&mut self, tree: Tree, keys: &[B256]) -> Result<Vec<Bytes>> {

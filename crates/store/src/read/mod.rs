@@ -4,9 +4,11 @@ mod cursor;
 mod nodes;
 mod read_trie;
 mod reader;
+mod sharing;
 mod trail;
 mod view;
 
 pub use self::cursor::Cursor;
 pub use self::reader::{Reader, Sizes};
+pub use self::sharing::Sources;
 pub use self::view::View;

@@ -78,6 +78,10 @@ impl Under {
         nodes.map(|(at, node)| (*at, Bytes::copy_from_slice(node))).collect()
     }
 
+    fn top(&self) -> Option<Bytes> {
+        self.nodes(|at| *at == self.path).into_iter().next().map(|(_, node)| node)
+    }
+
     /// Whether a branch starts at its path, and not a leaf or an extension.
     fn is_branch(&self) -> bool {
         let subtrees = self.subtrees.iter().map(|subtree| subtree.path.first_key());
@@ -93,7 +97,12 @@ pub(super) fn node(trail: &mut Trail<'_>, path: &Path) -> Result<Option<Bytes>> 
     if !(*path == Path::ROOT || under.is_branch() || has_sibling(trail, path)?) {
         return Ok(None);
     }
-    Ok(under.nodes(|at| at == path).into_iter().next().map(|(_, node)| node))
+    Ok(under.top())
+}
+
+/// See [`Cursor::top_node`](super::Cursor::top_node).
+pub(super) fn top_node(trail: &mut Trail<'_>, path: &Path) -> Result<Option<Bytes>> {
+    Ok(Under::of(trail, path)?.top())
 }
 
 /// Whether the parent of `path` has leaves under another child.

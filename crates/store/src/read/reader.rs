@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::Tree;
+use larkspur_trie::{Tree, VerifiedNodes};
 use parking_lot::RwLock;
 
+use super::sharing::{Sharing, Sources};
 use super::view::View;
 use crate::files::{Name, Position};
 use crate::index::{Version, Walk};
@@ -36,6 +37,7 @@ struct Published {
     given_up: VecDeque<u64>,
     /// The local tree as it is, complete or not.
     working: View,
+    sharing: Sharing,
     disk_use: Option<DiskUse>,
     /// How far the files have been checked, and what share of them that is.
     checked: (Position, f64),
@@ -69,6 +71,7 @@ impl Reader {
         let published = Published {
             held: VecDeque::new(),
             given_up: VecDeque::new(),
+            sharing: Sharing::default(),
             disk_use: None,
             checked: Default::default(),
             working,
@@ -82,19 +85,21 @@ impl Reader {
 
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
-        let Published { held, given_up, working, .. } = &mut *self.published.write();
+        let Published { held, given_up, working, sharing, .. } = &mut *self.published.write();
         // A root source's block that is not `header`'s parent has been reorganised away. Whether older
         // ones have is not known here, so readers must ask which of them lead to the head.
         let is_replaced = |old: &TrustedHeader| !header.is_final() && old.contradicts(&header);
         let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
         held.retain(|(old, _)| (oldest..header.number).contains(&old.number) && !is_replaced(old));
         given_up.retain(|number| (oldest..header.number).contains(number));
+        sharing.expire(oldest);
         held.push_back((header, working.clone()));
     }
 
     /// Gives up the roots from before `version`, except the newest.
     pub(crate) fn drop_roots_before(&self, version: Version) {
-        let Published { held, given_up, .. } = &mut *self.published.write();
+        let Published { held, given_up, sharing, .. } = &mut *self.published.write();
+        sharing.drop_views_before(version);
         while held.len() > 1
             && let Some((header, _)) = held.pop_front_if(|(_, view)| view.version() < version)
         {
@@ -109,6 +114,38 @@ impl Reader {
 
     pub(crate) fn drop_held_roots(&self) {
         self.published.write().held.clear();
+        self.drop_pivot_views();
+    }
+
+    pub(crate) fn drop_pivot_views(&self) {
+        self.published.write().sharing.drop_views_before(Version::MAX);
+    }
+
+    /// Notes that peers may ask for pieces of `pivot`, and that these `nodes` help to find and prove them.
+    pub fn share(&self, pivot: u64, nodes: VerifiedNodes) {
+        self.published.write().sharing.add(pivot, nodes);
+    }
+
+    /// Whether a pivot is [shared](Self::share).
+    pub fn is_sharing(&self) -> bool {
+        self.published.read().sharing.nodes().is_some()
+    }
+
+    /// Keeps the local tree as it is now for the shared pivots before `number`, unless they have been left
+    /// before. The writer calls it before it changes leaves to those of that root.
+    pub fn leave_pivots_before(&self, number: u64) {
+        let Published { working, sharing, .. } = &mut *self.published.write();
+        sharing.leave_pivots_before(number, working);
+    }
+
+    /// Where a node that is named by its hash may be.
+    pub fn sources(&self) -> Sources {
+        let Published { held, working, sharing, .. } = &*self.published.read();
+        Sources {
+            complete: held.iter().rev().map(|(_, view)| view.clone()).collect(),
+            partial: [working].into_iter().chain(sharing.views()).cloned().collect(),
+            nodes: sharing.nodes().cloned(),
+        }
     }
 
     /// The headers of the roots that are held, oldest first.
@@ -203,7 +240,8 @@ impl Reader {
 
     /// Whether nobody else has a reader or a view. The writer has one reference itself.
     pub(crate) fn is_only_one(&self) -> bool {
-        let views = self.published.read().held.len() + 1;
+        let published = self.published.read();
+        let views = published.held.len() + published.sharing.views().count() + 1;
         Arc::strong_count(&self.shared) == views + 2
     }
 

@@ -41,6 +41,17 @@ pub(crate) enum Change {
     Confirmed(Bytes, TrustedHeader),
 }
 
+impl Change {
+    /// The first root that it changes stored leaves for. A range only adds to them.
+    fn leads_to(&self) -> Option<u64> {
+        match self {
+            Self::Healed(_, pivot) => Some(*pivot),
+            Self::Blocks(blocks) | Self::RollForward(blocks, _) => Some(blocks.first()?.0.number),
+            _ => None,
+        }
+    }
+}
+
 /// What a [`Write`] did.
 #[derive(Debug)]
 pub struct WriteResult {
@@ -109,6 +120,9 @@ impl Write {
 
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
+        if let Some(number) = self.0.leads_to() {
+            store.reader().leave_pivots_before(number);
+        }
         let outcome = match self.0 {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_toward(pivot, &proven)?),
             Change::Healed(spans, pivot) => {

@@ -435,6 +435,7 @@ impl Joiner {
             }
             Action::Ready(ready) => self.ready = Some(ready),
             Action::NeedPeers(needs_peers) => self.needs_peers = needs_peers,
+            Action::Share { pivot, nodes } => self.store().reader().share(pivot, nodes),
             Action::Stale => self.was_stale = true,
             Action::Blame(..) => {}
             Action::Pardon(peer) => self.judged.push((peer, Reputation::Unknown)),

@@ -6,6 +6,7 @@
 mod diffs;
 mod healed;
 mod nodes;
+mod pieces;
 mod ranges;
 mod target;
 
@@ -16,6 +17,9 @@ use alloy_primitives::{B256, Bytes};
 pub use self::diffs::DiffVerifier;
 pub use self::healed::HealedSpan;
 pub use self::nodes::NodeSet;
+pub use self::pieces::{
+    prove_piece, verify_named_nodes, verify_piece, verify_storage_piece, verify_trees,
+};
 pub use self::ranges::{verify_accounts, verify_range, verify_storage};
 use self::target::ProvenNode;
 pub use self::target::{KnownNode, ProvenDiff, Target};

@@ -3,6 +3,7 @@
 mod diffs;
 mod forgeries;
 mod oracle;
+mod pieces;
 mod properties;
 mod storage;
 mod traps;

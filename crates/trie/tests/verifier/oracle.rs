@@ -7,8 +7,9 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_trie::proof::ProofRetainer;
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_trie::{
-    Account, Diff, Fingerprints, Forgery, Kind, Leaves, Malformed, NodeRef, NodeSet, Path, Proven,
-    ProvenDiff, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree, verify_range,
+    Account, Anchor, Diff, Fingerprints, Forgery, Kind, Leaves, Malformed, NodeRef, NodeSet, Path,
+    Proven, ProvenDiff, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree, VerifiedNodes,
+    prove_piece, verify_piece, verify_range, verify_storage_piece,
 };
 
 pub(crate) type Leaf = (B256, Vec<u8>);
@@ -77,10 +78,56 @@ impl Oracle {
     pub(crate) fn verify(&self, reply: &Reply) -> Result<Span, Forgery> {
         let leaves = reply.leaves.iter().cloned().collect();
         let proven = verify_range(self.tree, self.root, reply.span, leaves, &reply.proof)?;
+        Ok(self.true_span(&proven, reply))
+    }
+
+    fn true_span(&self, proven: &Proven, reply: &Reply) -> Span {
         let [range] = proven.ranges() else { panic!("one reply made {:?}", proven.ranges()) };
         assert!(range.span.first == reply.span.first && reply.span.encloses(&range.span));
-        self.assert_true(&proven, range);
-        Ok(range.span)
+        assert_eq!(range.root, Some(self.root));
+        self.assert_true(proven, range);
+        range.span
+    }
+
+    /// The deepest node that has all of `span` under it.
+    pub(crate) fn anchor(&self, span: Span) -> Anchor {
+        let nodes = VerifiedNodes::default();
+        nodes.insert(self.proof(&[span.first]));
+        nodes.anchor(self.tree, self.root, span)
+    }
+
+    /// The honest piece of at most `most` leaves.
+    pub(crate) fn piece(&self, anchor: &Anchor, span: Span, most: usize) -> Reply {
+        let mut inside = self.leaves.iter().filter(|(key, _)| span.contains(key));
+        let leaves = Vec::from_iter(inside.by_ref().take(most).cloned());
+        let end = inside.next().and(leaves.last()).map_or(span.last, |(key, _)| *key);
+        self.prove_piece(anchor, span, leaves, end)
+    }
+
+    /// Any leaves at all, under the real proof of a piece that goes up to `end`.
+    pub(crate) fn prove_piece(
+        &self,
+        anchor: &Anchor,
+        span: Span,
+        leaves: Vec<Leaf>,
+        end: B256,
+    ) -> Reply {
+        let last_key = leaves.last().map(|(key, _)| key);
+        let proof = prove_piece(&anchor.name(), span, last_key, end, |name| {
+            Ok::<_, Malformed>(self.nodes.get(&name.path).cloned())
+        });
+        Reply { span, proof: proof.unwrap().unwrap_or_default(), leaves }
+    }
+
+    /// Like [`Self::verify`], for a piece.
+    pub(crate) fn verify_piece(&self, anchor: &Anchor, reply: &Reply) -> Result<Span, Forgery> {
+        let Reply { span, proof, .. } = reply;
+        let (leaves, count) = (reply.leaves.iter().cloned().collect(), reply.leaves.len() as u32);
+        let proven = match self.tree {
+            Tree::Accounts => verify_piece(anchor, *span, &leaves, &[], Leaves::default(), proof),
+            Tree::Storage(_) => verify_storage_piece(anchor, *span, leaves, &[count], proof),
+        };
+        Ok(self.true_span(&proven?, reply))
     }
 
     /// The node at `path` as a target of healing, for one who has `local`.

@@ -98,6 +98,27 @@ proptest! {
     }
 
     #[test]
+    fn honest_pieces_under_any_anchor_cover_a_span_exactly_and_gaps_in_them_are_refused(
+        tree in trees(),
+        spans in vec(((Edge::any(), Edge::any()), 1..6usize, any::<bool>(), any::<Index>()), 8),
+    ) {
+        for (edges, replies, is_deep, gap) in spans {
+            let mut rest = Some(span_of(&tree, &edges));
+            for _ in 0..replies {
+                let Some(span) = rest else { break };
+                let anchor = tree.anchor(if is_deep { span } else { Span::ALL });
+                let mut reply = tree.piece(&anchor, span, tree.leaves.len().div_ceil(replies));
+                rest = span.after(&tree.verify_piece(&anchor, &reply)?.last);
+                if reply.leaves.len() > 1 {
+                    reply.leaves.remove(gap.index(reply.leaves.len() - 1));
+                    prop_assert!(tree.verify_piece(&anchor, &reply).is_err());
+                }
+            }
+            prop_assert_eq!(rest, None);
+        }
+    }
+
+    #[test]
     fn a_gap_or_an_invented_leaf_is_refused_under_real_proofs(
         tree in trees(),
         lies in vec(((Edge::any(), Edge::any()), Edge::any(), any::<Index>()), 8),

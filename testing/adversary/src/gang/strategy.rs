@@ -177,6 +177,10 @@ impl Kind {
         match request {
             Request::GetAccountRange { .. } => (Self::Accounts, 1),
             Request::GetStorageRanges { accounts, .. } => (Self::Storage, accounts.len() as u32),
+            Request::GetPiece { node, .. } if node.tree.account().is_none() => (Self::Accounts, 1),
+            Request::GetPiece { .. } => (Self::Storage, 1),
+            Request::GetTrees { trees, .. } => (Self::Storage, trees.len() as u32),
+            Request::GetNodes { nodes, .. } => (Self::Nodes, nodes.len() as u32),
             Request::GetByteCodes { hashes, .. } => (Self::Codes, hashes.len() as u32),
             Request::GetTrieNodes { paths, .. } => (Self::Nodes, paths.len() as u32),
             Request::GetTrieDiffs { sketches, .. } => (Self::Nodes, sketches.len() as u32),

@@ -13,6 +13,11 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
             GetStorageRanges { accounts: a, span: span_a, .. },
             GetStorageRanges { accounts: b, span: span_b, .. },
         ) => share_a_first(a, b) && span_a.overlaps(span_b),
+        (GetPiece { node: a, span: span_a, .. }, GetPiece { node: b, span: span_b, .. }) => {
+            a.tree == b.tree && span_a.overlaps(span_b)
+        }
+        (GetTrees { trees: a, .. }, GetTrees { trees: b, .. }) => share_a_first(a, b),
+        (GetNodes { nodes: a, .. }, GetNodes { nodes: b, .. }) => share_a_first(a, b),
         (GetByteCodes { hashes: a, .. }, GetByteCodes { hashes: b, .. }) => share_a_first(a, b),
         (GetTrieNodes { paths: ours, .. }, GetTrieNodes { paths: theirs, .. }) => {
             a.root() == b.root() && share_a_first(ours, theirs)
@@ -32,8 +37,10 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
 /// Where among the accounts a request for a range starts, from 0 to 99.
 pub(super) fn start(request: &Request) -> Option<u32> {
     let account = match request {
-        Request::GetAccountRange { span, .. } => &span.first,
-        Request::GetStorageRanges { accounts, .. } => accounts.first()?,
+        Request::GetAccountRange { span, .. } => span.first,
+        Request::GetStorageRanges { accounts, .. } => *accounts.first()?,
+        Request::GetPiece { node, span, .. } => node.tree.account().unwrap_or(span.first),
+        Request::GetTrees { trees, .. } => trees.first()?.0,
         _ => return None,
     };
     Some(u32::from(account[0]) * 100 / 256)
@@ -48,7 +55,13 @@ pub fn first_item(request: &Request) -> Request {
         | Request::GetByteCodes { hashes: list, .. } => list.truncate(1),
         Request::GetTrieNodes { paths, .. } => paths.truncate(1),
         Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),
+        Request::GetTrees { trees, .. } => trees.truncate(1),
+        Request::GetNodes { nodes, keys, .. } => {
+            nodes.truncate(1);
+            keys.clear();
+        }
         Request::GetAccountRange { .. }
+        | Request::GetPiece { .. }
         | Request::GetBlocks { .. }
         | Request::GetChunks { .. }
         | Request::GetHandovers { .. } => {}

@@ -199,6 +199,7 @@ impl Joiner {
         if let Some(process) = &mut self.process {
             let (network, own) = (process.network_mut(), End::Joiner(self.index));
             network.on_sent(link, &raw);
+            network.count_sent(link, raw.payload.len());
             self.refetch.on_sent(link, &raw, env.time.now());
             if let Some(waste) = self.waste.get_mut(&link) {
                 waste.on_sent(&raw, env.time.now());

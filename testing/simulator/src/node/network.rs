@@ -1,9 +1,10 @@
 //! A node's real peer manager and budgets, with the little that a connection does between them and the engine.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy_rlp::Encodable;
-use larkspur_net::limits::{MessageKind, PeerBudget};
+use larkspur_net::limits::{MessageKind, PeerBudget, Unasked};
 use larkspur_net::peer_manager::{Action, Arrival, Discovered, PeerManager};
 use larkspur_net::{Contact, NodeId};
 use larkspur_sync::{PeerId, Report, Reputation};
@@ -28,6 +29,8 @@ pub(crate) struct SimNetwork {
     /// The peer manager counts time from the start of its process.
     started: Duration,
     budgets: SimBudgets,
+    /// For each link, with the bytes that have been sent on it.
+    unasked: BTreeMap<PeerId, (Unasked, u64)>,
 }
 
 impl SimNetwork {
@@ -39,7 +42,12 @@ impl SimNetwork {
         now: Duration,
     ) -> Self {
         let manager = PeerManager::new(own, setup.max_peers, needs_peers, Some(Floor::LEAST), seed);
-        Self { manager, started: now, budgets: SimBudgets::new(setup.message_bytes, now) }
+        Self {
+            manager,
+            started: now,
+            unasked: BTreeMap::new(),
+            budgets: SimBudgets::new(setup.message_bytes, now),
+        }
     }
 
     /// Ends it, and returns the memory that its peer manager had. Unread messages would be in sockets.
@@ -94,6 +102,7 @@ impl SimNetwork {
             self.budgets.charge_offence(link, now);
         }
         self.budgets.on_closed(link);
+        self.unasked.remove(&link);
         self.manager.closed(now - self.started, link);
     }
 
@@ -102,6 +111,13 @@ impl SimNetwork {
             && let Ok((_, encoding, request)) = Request::decode(raw)
         {
             budget.expect_reply(request.max_accepted_bytes(encoding));
+        }
+    }
+
+    /// Counts any message that is sent.
+    pub(crate) fn count_sent(&mut self, link: PeerId, bytes: usize) {
+        if self.has(link) {
+            self.unasked.entry(link).or_default().1 += bytes as u64;
         }
     }
 
@@ -132,11 +148,10 @@ impl SimNetwork {
         if kind == MessageKind::Request {
             self.manager.on_request(age, link);
         }
-        let is_allowed = match kind {
-            MessageKind::AwaitedReply => true,
-            MessageKind::Request if self.manager.has_synced() => true,
-            _ => self.manager.on_unasked(age, link, bytes + FRAME_BYTES).is_ok(),
-        };
+        let (unasked, sent_bytes) = self.unasked.entry(link).or_default();
+        let message = (kind, Some(raw), bytes + FRAME_BYTES);
+        let charge = unasked.charge(message, *sent_bytes, self.manager.has_synced());
+        let is_allowed = charge == 0 || self.manager.on_unasked(age, link, charge).is_ok();
         if !is_allowed {
             self.budgets.charge_offence(link, now);
         }

@@ -313,6 +313,7 @@ impl Process {
                     self.network.on_serving();
                 }
                 (Action::NeedPeers(needed), _) => self.network.set_needs_peers(needed),
+                (Action::Share { pivot, nodes }, _) => self.access.share(pivot, nodes),
                 (Action::Stale, _) => self.network.on_stale(),
                 (action, _) => rest.push(action),
             }

@@ -93,6 +93,7 @@ impl Running {
 
     pub(super) fn send(&mut self, peer: PeerId, class: Class, message: Message, env: &mut Env) {
         self.unpaid.add_message(message.bytes());
+        self.process.network_mut().count_sent(peer, message.bytes());
         self.sender.send(peer, class, message, env);
     }
 

@@ -1,0 +1,184 @@
+//! Nodes that are named by their hashes, so that whoever has one can pass it on, under any root.
+
+use std::sync::{Arc, PoisonError, RwLock};
+
+use alloy_primitives::map::B256Map;
+use alloy_primitives::{B256, Bytes, keccak256};
+
+use crate::{EMPTY_ROOT, Node, NodeRef, Path, Span, Tree};
+
+/// Each of the two generations holds about 12,000 branches: the paths to 2,000 debts in a tree of a
+/// billion accounts.
+const GENERATION_BYTES: usize = 8 << 20;
+
+/// What a node takes besides its encoding: its hash, its place in the map and its allocation.
+const NODE_OVERHEAD_BYTES: usize = 128;
+
+/// A node's hash, and where to look for it. The hash does not depend on the tree or on the path's nibbles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeName {
+    /// Its tree.
+    pub tree: Tree,
+    /// Where it starts.
+    pub path: Path,
+    /// The hash of its encoding.
+    pub hash: B256,
+}
+
+impl NodeName {
+    /// The top node of a tree.
+    pub fn top(tree: Tree, root: B256) -> Self {
+        Self { tree, path: Path::ROOT, hash: root }
+    }
+
+    /// Goes down from this node, parents first, to each node whose path `is_wanted`. `find` gives the
+    /// encoding of each that is not embedded, or nothing to go no further there.
+    pub fn descend<E>(
+        &self,
+        is_wanted: &impl Fn(&Path) -> bool,
+        find: &mut impl FnMut(&Self) -> Result<Option<Bytes>, E>,
+    ) -> Result<(), E> {
+        let Some(encoded) = find(self)? else { return Ok(()) };
+        // A peer may name a real node in a place where it makes no sense.
+        if let Ok(Node::Inner(children)) = Node::decode(self.tree.kind(), self.path, &encoded) {
+            for (path, node) in children {
+                if node.embedded().is_none() && is_wanted(&path) {
+                    Self { path, hash: node.hash(), ..*self }.descend(is_wanted, find)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A node that is known to be in a trusted tree. A piece under it is checked against its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Anchor {
+    name: NodeName,
+    pub(crate) root: B256,
+}
+
+impl Anchor {
+    /// The top node of the tree with this trusted `root`.
+    pub fn root(tree: Tree, root: B256) -> Self {
+        Self::trusted(NodeName::top(tree, root), root)
+    }
+
+    /// A node that the caller knows to be under `root`, at that very path.
+    pub fn trusted(name: NodeName, root: B256) -> Self {
+        Self { name, root }
+    }
+
+    /// How a request names it.
+    pub fn name(&self) -> NodeName {
+        self.name
+    }
+}
+
+/// The trie nodes that were verified lately. A clone is another handle to the same ones.
+///
+/// They are found by hash, from a trusted one down, so a node of another root is never taken for one of this.
+#[derive(Clone, Default)]
+pub struct VerifiedNodes(Arc<RwLock<Generations>>);
+
+#[derive(Default)]
+struct Generations {
+    newer: B256Map<Bytes>,
+    older: B256Map<Bytes>,
+    newer_bytes: usize,
+}
+
+impl std::fmt::Debug for VerifiedNodes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("VerifiedNodes").finish_non_exhaustive()
+    }
+}
+
+impl VerifiedNodes {
+    /// Adds or renews nodes. They are copied, because a slice of a reply would keep all of it in memory.
+    pub fn insert(&self, nodes: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+        for node in nodes {
+            let (hash, node) = (keccak256(&node), Bytes::copy_from_slice(node.as_ref()));
+            let all = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
+            if all.newer_bytes >= GENERATION_BYTES {
+                all.older = std::mem::take(&mut all.newer);
+                all.newer_bytes = 0;
+            }
+            let bytes = node.len() + NODE_OVERHEAD_BYTES;
+            if all.newer.insert(hash, node).is_none() {
+                all.newer_bytes += bytes;
+            }
+        }
+    }
+
+    /// The node with this hash. One that has been damaged in memory is not found.
+    pub fn get(&self, hash: &B256) -> Option<Bytes> {
+        let all = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let node = all.newer.get(hash).or_else(|| all.older.get(hash))?.clone();
+        drop(all);
+        (keccak256(&node) == *hash).then_some(node)
+    }
+
+    /// The deepest node that these name, and that has all of `span` under it. The deeper it is, the
+    /// more roots have it.
+    pub fn anchor(&self, tree: Tree, root: B256, span: Span) -> Anchor {
+        let mut anchor = Anchor::root(tree, root);
+        let mut at = (Path::ROOT, NodeRef::from(root));
+        while let Some(Node::Inner(children)) = self.open(tree, at)
+            && let Some(&(path, node)) = children.iter().find(|it| it.0.span().encloses(&span))
+            && node.embedded().is_none()
+        {
+            // The store knows an extension and its branch as one subtree.
+            if children.len() > 1 {
+                anchor.name = NodeName { tree, path, hash: node.hash() };
+            }
+            at = (path, node);
+        }
+        anchor
+    }
+
+    /// The value that `key` has under `root`, if any, or else the first node that is lacking on its path.
+    pub fn lookup(&self, tree: Tree, root: B256, key: &B256) -> Result<Option<Vec<u8>>, NodeName> {
+        let mut next = (root != EMPTY_ROOT).then_some((Path::ROOT, NodeRef::from(root)));
+        while let Some(at @ (path, node)) = next {
+            match self.open(tree, at).ok_or_else(|| NodeName { tree, path, hash: node.hash() })? {
+                Node::Leaf(found, value) => return Ok((found == *key).then_some(value)),
+                Node::Inner(children) => next = children.into_iter().find(|it| it.0.covers(key)),
+            }
+        }
+        Ok(None)
+    }
+
+    fn open(&self, tree: Tree, (path, node): (Path, NodeRef)) -> Option<Node> {
+        match node.embedded() {
+            Some(encoded) => Node::decode(tree.kind(), path, encoded).ok(),
+            None => Node::decode(tree.kind(), path, &self.get(&node.hash())?).ok(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn they_stay_within_their_bound_and_keep_a_node_that_is_renewed() {
+        let (nodes, renewed) = (VerifiedNodes::default(), [7; 532]);
+        for number in 0..50_000_u32 {
+            nodes.insert([number.to_be_bytes().repeat(133)]);
+            if number % 10_000 == 0 {
+                nodes.insert([renewed]);
+            }
+            assert!(nodes.get(&keccak256(renewed)).is_some());
+            let all = nodes.0.read().unwrap();
+            assert!((all.newer.len() + all.older.len()) * renewed.len() < 2 * GENERATION_BYTES);
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_damaged_in_memory_is_not_passed_on() {
+        let (nodes, hash) = (VerifiedNodes::default(), keccak256([7; 40]));
+        nodes.0.write().unwrap().newer.insert(hash, [6; 40].into());
+        assert_eq!(nodes.get(&hash), None);
+    }
+}
