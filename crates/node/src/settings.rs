@@ -116,7 +116,7 @@ pub struct CallSettings {
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
 /// Below this, the queues could not hold one full reply from each of 50 peers.
-const MIN_MEMORY_BYTES: u64 = 256 << 20;
+pub(crate) const MIN_MEMORY_BYTES: u64 = 256 << 20;
 
 /// Reads a URL that may hold a key. clap's own complaint would quote it.
 #[derive(Clone)]

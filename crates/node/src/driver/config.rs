@@ -9,6 +9,7 @@ use larkspur_wire::Floor;
 use secp256k1::SecretKey;
 
 use super::eth_status;
+use crate::settings::MIN_MEMORY_BYTES;
 use crate::supervisor::Folder;
 use crate::{DataDir, Settings, http};
 
@@ -56,6 +57,13 @@ const ROOM_BYTES: u64 = 128 << 20;
 fn share(settings: &Settings, divisor: u64) -> u64 {
     let unshared_bytes = PROCESS_BYTES + http::bodies_bytes(settings.memory_bytes);
     settings.memory_bytes.saturating_sub(unshared_bytes) / divisor
+}
+
+/// The size of blocks above which the allocator keeps no free memory while they are applied. That costs
+/// page faults (journal/the-cost-of-a-change.md). What it would keep is up to 32 times their size, and the least memory
+/// allowed has room for that of one megabyte.
+pub(super) fn large_block_bytes(settings: &Settings) -> usize {
+    (1 << 20) + (settings.memory_bytes.saturating_sub(MIN_MEMORY_BYTES) / 32) as usize
 }
 
 pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) -> Folder {

@@ -10,6 +10,7 @@ use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
 
 use super::clock::ClockCheck;
+use super::config::large_block_bytes;
 use super::inbox::{Inbox, Input};
 use super::offenders::Offenders;
 use super::stopwatch::Stopwatch;
@@ -23,6 +24,8 @@ pub(super) struct Shared {
     /// Whether there are validators or a root source.
     pub trusts_anyone: bool,
     pub store: Arc<Access>,
+    /// See [`large_block_bytes`].
+    pub large_block_bytes: usize,
     /// The write and the checkpoint that are under way.
     pub writing: Stopwatch,
     pub checkpointing: Stopwatch,
@@ -58,6 +61,7 @@ impl Shared {
             inbox,
             chain,
             freshness,
+            large_block_bytes: large_block_bytes(settings),
             trusts_anyone: !network.validators.is_empty() || settings.root_source.is_some(),
             store: Arc::new(store),
             writing: Stopwatch::default(),

@@ -20,9 +20,8 @@ use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
-/// With at least this many pages the work is spread over the cores. Waking them costs more CPU
-/// than it saves time on an ordinary block.
-const PARALLEL_PAGES: usize = 4096;
+/// With at least this many pages the work is spread over the cores. Fewer take about as long as waking them.
+const PARALLEL_PAGES: usize = 256;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
