@@ -120,6 +120,9 @@ fn sign(hub: &Hub, content: &Content, last_sequence: u64) -> Snapshot {
     // The time makes each run's records newer than the last run's, without a disk.
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
     let key = &hub.config.key;
+    hub.update(|manager, _| {
+        manager.set_own_addresses(content.endpoints.iter().map(|it| it.udp.ip()))
+    });
     Snapshot {
         record: content.sign(key, time_ms.max(last_sequence + 1)),
         contact: Contact::new(key.public_key(), content.endpoints[0].tcp()),

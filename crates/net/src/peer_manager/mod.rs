@@ -1,42 +1,42 @@
 //! Decides whom to dial, admit and disconnect. It has no I/O and no clock: events go in with the
 //! time, and [`Action`]s come out.
 //!
-//! - Slots are shared out by subnet and host, but only when they run out (`slots`).
-//! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
-//! - A subnet that has not had an inbound slot lately gets that of an idle peer, and any other
-//!   gets one by waiting (`turns`).
+//! - The slots are divided into pools, so no kind of peer can take those of another (`pools`).
+//! - Within a pool they are shared out by subnet and host, but only when they run out (`slots`).
+//! - A subnet that keeps dialling us gets a slot in its turn (`callers`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
 //! - Rank earns work, not tenure. All of a synced node's dialled peers, and half of a joiner's, are
 //!   kept at random, and one is swapped now and then (`draw`).
-//! - A useful peer that was lost gets its own slot back, unless its stand-in has been useful too (`node`).
+//! - A useful peer that was lost gets a slot back, unless another useful one has come in its place (`node`).
 //! - A peer that overdraws its allowance for unasked bytes is dropped, unless we cannot do without it.
 //! - The wait after that or after a lie belongs to the address, not to the key (`bans`).
-//! - However many promising strangers are discovered, every node gets its dial (`dialling`).
+//! - Dials have one bounded rate, and however many strangers are discovered, every node gets one (`dialling`).
 
 mod bans;
-mod demand;
+mod callers;
 mod dialling;
 mod draw;
 mod node;
+mod pools;
 mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
-mod turns;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use larkspur_wire::{Floor, Host, PeerId, Reputation};
 
 use self::bans::Bans;
-use self::demand::Demand;
+use self::callers::{Callers, Turn};
 use self::dialling::{DialScheduler, Round};
 use self::draw::Draw;
+use self::node::Connection;
 pub use self::node::Discovered;
-use self::node::{Connection, Node, Rank};
-use self::slots::{Newcomer, PeerSlots, Room};
+use self::pools::{Demand, Pool};
+use self::slots::{Newcomer, PeerSlots};
 use self::table::Table;
-use self::turns::{Queue, Turns};
 use crate::identity::{Contact, NodeId};
 use crate::order::SubnetOrder;
 use crate::rlpx::DisconnectReason;
@@ -47,8 +47,8 @@ const FEW_ROUND_TRIPS: Duration = Duration::from_secs(1);
 /// Two connections to one node that begin within this time are taken for dials that crossed.
 const CROSSING: Duration = Duration::from_secs(2);
 
-/// A full node rotates a slot this often. Each time, the replies in flight to one peer are lost.
-const ROTATION_INTERVAL: Duration = Duration::from_secs(2);
+/// A node that has synced goes on serving its fellows for this long. After that they must dial it, as others do.
+const FELLOWS_STAY: Duration = Duration::from_secs(120);
 
 /// The headers that a peer may send at once: the newest four on connecting, and two more before we
 /// have heard of them.
@@ -89,11 +89,10 @@ pub struct PeerManager {
     floor: Option<Floor>,
     /// The number and the size of the newest header.
     head: (u64, usize),
-    turns: Turns,
-    queue: Queue,
+    callers: Callers,
     scheduler: DialScheduler,
-    /// When a peer may next be disconnected only to give another a turn.
-    next_rotation: Duration,
+    /// When we were last known not to have synced yet.
+    joining_at: Duration,
     actions: Vec<Action>,
 }
 
@@ -109,19 +108,29 @@ impl PeerManager {
         let draw = Draw::new(seed);
         Self {
             local,
-            demand: Demand { max_peers, needs_peers, has_synced: !needs_peers, was_stale: false },
+            demand: Demand {
+                max_peers,
+                needs_peers,
+                has_synced: !needs_peers,
+                was_stale: false,
+                knows_joiner: false,
+            },
             table: Table::new(SubnetOrder(draw.ticket("order"))),
             has_discovered: false,
             bans: Bans::default(),
             draw,
             floor,
             head: (0, 0),
-            turns: Turns::default(),
-            queue: Queue::default(),
+            callers: Callers::default(),
             scheduler: DialScheduler::default(),
-            next_rotation: Duration::ZERO,
+            joining_at: Duration::ZERO,
             actions: Vec::new(),
         }
+    }
+
+    /// Sets the addresses at which others see us. Nodes in the same subnets are near.
+    pub fn set_own_addresses(&mut self, addresses: impl IntoIterator<Item = IpAddr>) {
+        self.table.set_own_hosts(addresses.into_iter().map(Host::of).collect());
     }
 
     /// Adds a peer that is always dialled, and has a slot even beyond the limit, or moves one to a
@@ -151,6 +160,7 @@ impl PeerManager {
     pub fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
         let id = discovered.contact.id();
         if id != self.local {
+            self.demand.knows_joiner |= !discovered.holds_state;
             self.table.entry(now, id).on_discovered(now, discovered);
             self.has_discovered = true;
         }
@@ -159,7 +169,7 @@ impl PeerManager {
     /// A dial is over. It has failed unless the node was admitted meanwhile.
     pub fn dial_ended(&mut self, now: Duration, id: NodeId) {
         self.table.entry(now, id).end_dial(now);
-        self.table.forget_if_gone(now, id);
+        self.table.forget_the_gone(now);
     }
 
     /// Gives a connection a slot, if need be that of another, or says why not.
@@ -170,50 +180,31 @@ impl PeerManager {
         }
         let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table, inbound));
         let node = self.table.entry(now, id);
-        let newcomer = Newcomer::new(now, node, host);
-        let dialled_at = node.dialling_since();
         let must_wait = (inbound && node.is_liar() && now < node.due(starving))
-            || (newcomer.rank != Rank::Static && banned.contains(host));
-        let room = match node.connection() {
+            || (!node.is_static() && banned.contains(host));
+        let dialled_at = node.dialling_since().filter(|_| !inbound);
+        let has_waited = inbound && self.callers.turn(now, host.subnet()) == Turn::Due;
+        let pool = match node.connection() {
             _ if must_wait => return Err(DisconnectReason::USELESS_PEER),
             Some(old) if outlives(old, now, inbound, id < self.local) => {
                 return Err(DisconnectReason::ALREADY_CONNECTED);
             }
             // It is back before we noticed that it had gone. It keeps its slot, unless that would
-            // carry the slot to another address.
-            Some(old) if old.host == host => {
+            // carry the slot to another address, or to a pool of the other direction.
+            Some(old) if old.host == host && old.inbound == inbound => {
                 self.settle(now, old);
                 self.actions
                     .push(Action::Disconnect(old.peer, DisconnectReason::ALREADY_CONNECTED));
-                Room::Free
+                old.pool
             }
             Some(old) => {
                 self.disconnect(now, old.peer, DisconnectReason::ALREADY_CONNECTED);
-                self.make_room(now, newcomer, inbound, dialled_at)?
+                self.make_room(now, arrival, dialled_at)?
             }
-            None => {
-                let room = self.make_room(now, newcomer, inbound, dialled_at);
-                if room.is_err() && !inbound && self.was_overtaken(dialled_at) {
-                    self.table.entry(now, id).turn_away(now);
-                }
-                room?
-            }
+            None => self.make_room(now, arrival, dialled_at)?,
         };
-        let mut connection = Connection::new(peer, host, inbound, now);
-        if inbound {
-            connection.has_waited = self.queue.is_due(now, host.subnet());
-            self.queue.on_admitted(host.subnet());
-            self.turns.on_admitted(now, host.subnet());
-        } else {
-            connection.dialled_at = dialled_at;
-        }
-        if !inbound && newcomer.lost_peer.is_none() {
-            connection.stands_in_for = match room {
-                Room::Free => self.table.lost_peer_without_stand_in(now),
-                Room::Displace(slot) | Room::Swap(slot) => slot.connection.stands_in_for,
-            };
-        }
-        self.table.connect(id, connection);
+        let connection = Connection::new(peer, host, inbound, pool, now);
+        self.table.connect(id, Connection { dialled_at, has_waited, ..connection });
         Ok(())
     }
 
@@ -295,16 +286,17 @@ impl PeerManager {
     pub fn on_request(&mut self, now: Duration, peer: PeerId) {
         if let Some(connection) = self.table.connection_mut(peer) {
             connection.asked_at = Some(now);
-            self.turns.on_request(connection.host.subnet());
+            self.callers.on_request(connection.host.subnet());
         }
     }
 
     /// A connection has ended.
     pub fn closed(&mut self, now: Duration, peer: PeerId) {
+        let useful_peers = self.table.useful_peers();
         if self.demand.needs_peers
             && let Some(node) = self.table.node_of(peer)
         {
-            node.on_lost(now);
+            node.on_lost(now, useful_peers);
         }
         self.free_slot(now, peer);
     }
@@ -335,8 +327,10 @@ impl PeerManager {
 
     /// What to do now.
     pub fn poll(&mut self, now: Duration) -> Vec<Action> {
-        if !self.demand.needs_peers {
+        if self.demand.has_synced {
             self.drop_surplus(now);
+        } else {
+            self.joining_at = now;
         }
         if std::mem::take(&mut self.has_discovered) {
             self.draw.on_server_subnets(now, self.table.server_subnets(), self.demand);
@@ -345,12 +339,10 @@ impl PeerManager {
             now,
             demand: self.demand,
             table: &self.table,
-            slots: self.slots(now),
+            slots: PeerSlots::new(now, self.demand, &self.table, &self.draw),
             banned: self.bans.banned(now, &self.table, false),
-            draw: self.draw,
+            draw: &self.draw,
             starving: self.is_starving(),
-            // Otherwise they are mostly joiners, whose own dial ours would only cross.
-            wants_strangers: self.wanted_nodes() > 0,
         };
         for contact in self.scheduler.choose(round) {
             self.table.entry(now, contact.id()).start_dial(now);
@@ -361,7 +353,7 @@ impl PeerManager {
 
     /// How many nodes discovery should look for: none once we have the peers that we want.
     pub fn wanted_nodes(&self) -> usize {
-        let wanted = self.demand.dials();
+        let wanted = self.demand.size(Pool::Servers).most;
         if self.demand.needs_peers || self.table.connections().count() < wanted {
             wanted
         } else {
@@ -401,8 +393,7 @@ impl PeerManager {
 
     /// Whether we need peers and none is useful.
     fn is_starving(&self) -> bool {
-        let is_useful = |(_, it): (&Node, Connection)| it.reputation == Reputation::Useful;
-        self.demand.needs_peers && !self.table.connections().any(is_useful)
+        self.demand.needs_peers && !self.table.has_useful_peer()
     }
 
     /// Whether `peer` keeps its slot whatever it sends unasked: it is static, or no other peer is useful
@@ -413,7 +404,7 @@ impl PeerManager {
             let is_useful = connection.reputation == Reputation::Useful;
             if connection.peer != peer {
                 has_other |= is_useful;
-            } else if node.expected_rank() == Rank::Static {
+            } else if node.is_static() {
                 return true;
             } else {
                 is_wanted |= is_useful;
@@ -439,76 +430,51 @@ impl PeerManager {
         }
     }
 
-    fn slots(&self, now: Duration) -> PeerSlots {
-        PeerSlots::new(now, self.demand, &self.table, self.draw, self.is_starving())
+    fn slots(&self, now: Duration) -> PeerSlots<'_> {
+        PeerSlots::new(now, self.demand, &self.table, &self.draw)
     }
 
-    /// Whether, while we are behind, another dial has won a slot since one began at `dialled_at`. A node can
-    /// have itself refused for other reasons as often as it likes, as by signing a record without state.
-    fn was_overtaken(&self, dialled_at: Option<Duration>) -> bool {
-        let mut dialled = self.table.connections().filter(|(_, it)| !it.inbound);
-        self.demand.is_behind() && dialled_at.is_some_and(|at| dialled.any(|(_, it)| it.since > at))
-    }
-
+    /// Frees a slot for `arrival`, and returns the pool that it is in.
     fn make_room(
         &mut self,
         now: Duration,
-        newcomer: Newcomer,
-        inbound: bool,
+        Arrival { node: id, host, inbound, .. }: Arrival,
         dialled_at: Option<Duration>,
-    ) -> Result<Room, DisconnectReason> {
-        let mut slots = self.slots(now);
-        // A slow dial keeps no slot from others. A far node would then lose every swap to a near one.
-        if let Some(at) = dialled_at.filter(|_| !inbound && self.demand.needs_peers)
-            && self.draw.has_swapped_since(at)
-        {
-            slots.allow_swap(at);
-        }
-        let mut room =
-            if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
-        // We may have synced since we dialled it. The surplus is dropped at random, where refusing it
-        // would leave us the peers that answered first.
-        if !inbound && room.is_none() && !slots.is_full() {
-            room = Some(Room::Free);
-        }
-        if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
-            room = slots.for_first_turn(newcomer);
-        }
-        let has_waited = inbound && self.queue.is_due(now, newcomer.host.subnet());
-        if inbound && room.is_none() && (now >= self.next_rotation || has_waited) {
-            room = slots.for_rotation(newcomer, has_waited);
-            if room.is_some() {
-                self.next_rotation = now + ROTATION_INTERVAL;
+    ) -> Result<Pool, DisconnectReason> {
+        let call = inbound.then(|| self.callers.turn(now, host.subnet()));
+        let newcomer = Newcomer { node: self.table.node(id), host, call, dialled_at };
+        let slots = self.slots(now);
+        let Some(room) = slots.room(newcomer).or_else(|| slots.spare_room(newcomer)) else {
+            // By signing a record without state, a node could have itself refused as often as it likes.
+            if !inbound && newcomer.node.holds_state() {
+                self.table.entry(now, id).cancel_dial();
+            } else if inbound && self.demand.has_synced {
+                self.callers.on_refused(now, host.subnet());
             }
+            return Err(DisconnectReason::TOO_MANY_PEERS);
+        };
+        if inbound {
+            self.callers.on_admitted(now, host.subnet());
         }
-        if inbound && room.is_none() && self.demand.has_synced {
-            self.queue.on_refused(now, newcomer.host.subnet());
+        if room.is_swap {
+            self.draw.on_swap(now, room.pool);
         }
-        let reason = DisconnectReason::TOO_MANY_PEERS;
-        let room = room.ok_or(reason)?;
-        match room {
-            Room::Free => {}
-            Room::Displace(slot) => self.disconnect(now, slot.connection.peer, reason),
-            Room::Swap(slot) => {
-                self.draw.on_swap(now);
-                self.disconnect(now, slot.connection.peer, reason);
-            }
+        if let Some(leaver) = room.leaver {
+            self.disconnect(now, leaver, DisconnectReason::TOO_MANY_PEERS);
         }
-        Ok(room)
+        Ok(room.pool)
     }
 
-    /// Drops half of the dialled peers that a synced node has too many of, now and then. When the
-    /// chain stalls every node fills its slots, and joiners find no room until this is done.
+    /// A fellow takes a server's slot if one is empty. Its record may be out of date, and we would dial it again.
     fn drop_surplus(&mut self, now: Duration) {
-        // A peer that has just been swapped in may be the one with new blocks, and needs time to show it.
-        let is_unproven = self.draw.has_swapped_since(now.saturating_sub(FEW_ROUND_TRIPS));
-        if now < self.next_rotation || is_unproven {
-            return;
-        }
-        let surplus = self.slots(now).surplus();
-        for &slot in &surplus[..surplus.len().div_ceil(2)] {
-            self.next_rotation = now + ROTATION_INTERVAL;
-            self.disconnect(now, slot.connection.peer, DisconnectReason::TOO_MANY_PEERS);
+        let slots = self.slots(now);
+        let empty = self.demand.size(Pool::Servers).most.saturating_sub(slots.count(Pool::Servers));
+        let surplus = slots.surplus(now < self.joining_at + FELLOWS_STAY);
+        for (nth, peer) in surplus.into_iter().enumerate() {
+            match self.table.connection_mut(peer) {
+                Some(connection) if nth < empty => connection.pool = Pool::Servers,
+                _ => self.disconnect(now, peer, DisconnectReason::TOO_MANY_PEERS),
+            }
         }
     }
 

@@ -5,22 +5,9 @@ use std::time::Duration;
 use larkspur_wire::{Allowance, Host, PeerId, Reputation};
 
 use super::FEW_ROUND_TRIPS;
+use super::pools::Pool;
 use crate::backoff::Backoff;
 use crate::identity::Contact;
-
-/// The order in which nodes get slots, from last to first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Rank {
-    /// It was found useless, or caught lying.
-    Useless,
-    /// A node of which we know nothing.
-    Stranger,
-    /// A stranger whose record says that it holds state.
-    Server,
-    /// Only a connection can have this rank, so that good service earns no place in the queue.
-    Useful,
-    Static,
-}
 
 /// A useful node that has not answered this many dials, two minutes' worth, is a stranger again.
 const USEFUL_FAILURES: u32 = 60;
@@ -35,8 +22,8 @@ const RETURN_TIME: Duration = Duration::from_secs(120);
 /// It may do so only this often, or it could keep its slot by being away whenever a swap is due.
 const RETURN_INTERVAL: Duration = Duration::from_secs(300);
 
-/// A node is gone when for this long we have had neither a connection to it nor its record. Discovery
-/// asks each of its nodes several times meanwhile.
+/// A node that has failed is gone when for this long we have had neither a connection to it nor its record.
+/// Discovery asks each of its nodes several times meanwhile.
 const GONE_TIME: Duration = Duration::from_secs(3600);
 
 /// With no useful peer we have nothing to lose, so no back-off is longer than this.
@@ -63,6 +50,7 @@ pub(super) struct Connection {
     pub(super) peer: PeerId,
     pub(super) host: Host,
     pub(super) inbound: bool,
+    pub(super) pool: Pool,
     pub(super) since: Duration,
     /// When our dial for it began.
     pub(super) dialled_at: Option<Duration>,
@@ -75,20 +63,25 @@ pub(super) struct Connection {
     pub(super) allowance: Allowance,
     /// When it last sent us a request.
     pub(super) asked_at: Option<Duration>,
-    /// Whether it waited in the [queue](super::turns::Queue) for its slot.
+    /// Whether it waited its [turn](super::callers) for its slot.
     pub(super) has_waited: bool,
-    /// The useful peer that had this slot until it was lost.
-    pub(super) stands_in_for: Option<PeerId>,
 }
 
 impl Connection {
-    pub(super) fn new(peer: PeerId, host: Host, inbound: bool, since: Duration) -> Self {
+    pub(super) fn new(
+        peer: PeerId,
+        host: Host,
+        inbound: bool,
+        pool: Pool,
+        since: Duration,
+    ) -> Self {
         let reputation = Reputation::Unknown;
         let (delivered_bytes, delivered_at, allowance, asked_at) = Default::default();
         Self {
             peer,
             host,
             inbound,
+            pool,
             since,
             dialled_at: None,
             reputation,
@@ -97,7 +90,6 @@ impl Connection {
             allowance,
             asked_at,
             has_waited: false,
-            stands_in_for: None,
         }
     }
 
@@ -113,6 +105,8 @@ pub(super) struct Node {
     connection: Option<Connection>,
     /// A dial may still be under way when the node has connected to us.
     dialling_since: Option<Duration>,
+    /// Whether it was known to hold state when our last dial began.
+    was_dialled_as_server: bool,
     /// Its last connection, which may have ended.
     last_peer: Option<PeerId>,
     /// Where its last connection came from or went to.
@@ -123,20 +117,23 @@ pub(super) struct Node {
     record: Option<String>,
     sequence: u64,
     holds_state: bool,
+    /// Whether any of its records has said so. That of a server which has restarted does not, for a while.
+    was_server: bool,
     /// The host whose word is all that we have for it. Anyone can make up records in any subnet.
     relay: Option<Host>,
     is_static: bool,
     is_bootnode: bool,
     /// Treated as static for one dial and the connection that comes of it.
     is_invited: bool,
-    /// When it answered our last dial, if another had taken the slot by then.
-    turned_away_at: Option<Duration>,
     /// The last report on any of its connections.
     reputation: Reputation,
     /// The last connection on which it lied, and the host that was made to wait for that, if one was.
     last_lie: Option<(PeerId, Option<Host>)>,
     /// How many tries in a row have come to nothing: failed dials, and connections that disappointed.
     failures: u32,
+    known_since: Duration,
+    /// When it last had its turn: our dial failed, or got it a slot.
+    tried_at: Option<Duration>,
     /// When it was first discovered, or last tried.
     idle_since: Duration,
     /// When we last had a connection to it, or its record.
@@ -149,16 +146,36 @@ pub(super) struct Node {
 struct Loss {
     peer: PeerId,
     at: Duration,
+    /// How many useful peers we had with it.
+    useful_peers: usize,
 }
 
 impl Node {
     pub(super) fn new(now: Duration) -> Self {
-        Self { idle_since: now, heard_at: now, ..Self::default() }
+        Self { known_since: now, idle_since: now, heard_at: now, ..Self::default() }
+    }
+
+    /// A node of which nothing else is known.
+    pub(super) fn stranger(holds_state: bool) -> Self {
+        Self { holds_state, ..Self::default() }
+    }
+
+    pub(super) fn is_static(&self) -> bool {
+        self.is_static || self.is_invited
+    }
+
+    pub(super) fn known_since(&self) -> Duration {
+        self.known_since
+    }
+
+    pub(super) fn tried_at(&self) -> Option<Duration> {
+        self.tried_at
     }
 
     /// Makes it a static peer, which is dialled at `contact` whatever its records say.
     pub(super) fn set_static(&mut self, contact: Contact) {
         (self.contact, self.is_static) = (Some(contact), true);
+        self.move_to(Pool::Static);
     }
 
     pub(super) fn set_bootnode(&mut self) {
@@ -212,6 +229,10 @@ impl Node {
         self.dialling_since
     }
 
+    pub(super) fn is_dialled_as_joiner(&self) -> bool {
+        self.dialling_since.is_some() && !self.was_dialled_as_server
+    }
+
     pub(super) fn connection(&self) -> Option<Connection> {
         self.connection
     }
@@ -220,9 +241,9 @@ impl Node {
         self.connection.as_mut()
     }
 
-    /// Whether its record says that it holds state, or it has served us some.
+    /// Whether its record says that it holds state, or it has served us as a server. A fellow serves without that.
     pub(super) fn holds_state(&self) -> bool {
-        self.holds_state || self.has_served() || self.is_static || self.is_invited
+        self.holds_state || (self.has_served() && self.was_server) || self.is_static()
     }
 
     /// Whether it was useful when it was last connected.
@@ -230,19 +251,19 @@ impl Node {
         self.reputation == Reputation::Useful
     }
 
-    /// The connection whose slot it may take back.
-    pub(super) fn lost_peer(&self, now: Duration) -> Option<PeerId> {
-        let loss = self.loss?;
-        (now < loss.at + RETURN_TIME && self.last_peer == Some(loss.peer)).then_some(loss.peer)
+    /// How many useful peers we had until it was lost, if it may still come back as one of them.
+    pub(super) fn useful_peers_when_lost(&self, now: Duration) -> Option<usize> {
+        let Loss { peer, at, useful_peers } = self.loss?;
+        (now < at + RETURN_TIME && self.last_peer == Some(peer)).then_some(useful_peers)
     }
 
     /// Whether it may be forgotten. Nobody may be left to tell us again of a node that the operator named.
     pub(super) fn is_spare(&self) -> bool {
-        self.is_idle() && !self.is_bootnode && self.expected_rank() != Rank::Static
+        self.is_idle() && !self.is_bootnode && !self.is_static()
     }
 
     pub(super) fn is_gone(&self, now: Duration) -> bool {
-        self.is_spare() && now >= self.heard_at + GONE_TIME
+        self.is_spare() && self.failures > 0 && now >= self.heard_at + GONE_TIME
     }
 
     pub(super) fn failures(&self) -> u32 {
@@ -258,28 +279,10 @@ impl Node {
         self.reputation == Reputation::Liar
     }
 
-    /// The rank that we expect of a new connection to it.
-    pub(super) fn expected_rank(&self) -> Rank {
-        match self.reputation {
-            Reputation::Useful => self.rank(Reputation::Unknown),
-            reputation => self.rank(reputation),
-        }
-    }
-
-    /// The rank of a connection to it that has this `reputation`.
-    pub(super) fn rank(&self, reputation: Reputation) -> Rank {
-        match reputation {
-            _ if self.is_static || self.is_invited => Rank::Static,
-            Reputation::Useful => Rank::Useful,
-            Reputation::Unknown if self.holds_state() => Rank::Server,
-            Reputation::Unknown => Rank::Stranger,
-            Reputation::Useless | Reputation::Liar => Rank::Useless,
-        }
-    }
-
     /// When its back-off ends. Every back-off does: no node is banned for good.
     pub(super) fn due(&self, starving: bool) -> Duration {
-        let is_wanted = self.has_served() || (self.is_static && !self.is_liar());
+        let is_wanted =
+            (self.has_served() && self.holds_state()) || (self.is_static && !self.is_liar());
         let wait = if is_wanted { USEFUL_BACKOFF } else { Backoff::USUAL }.after(self.failures);
         self.idle_since + if starving { wait.min(STARVING_BACKOFF) } else { wait }
     }
@@ -304,31 +307,32 @@ impl Node {
         }
         (self.contact, self.sequence, self.holds_state) = (Some(contact), sequence, holds_state);
         self.record = Some(record);
+        self.was_server |= holds_state;
     }
 
     pub(super) fn invite(&mut self) {
         self.is_invited = true;
+        self.move_to(Pool::Static);
     }
 
     pub(super) fn start_dial(&mut self, now: Duration) {
         assert!(self.is_idle());
         self.dialling_since = Some(now);
-        self.turned_away_at = None;
+        self.was_dialled_as_server = self.holds_state();
     }
 
-    /// Notes that it has answered our dial, and that we had no slot for it.
-    pub(super) fn turn_away(&mut self, now: Duration) {
-        self.turned_away_at = Some(now);
-    }
-
-    pub(super) fn turned_away_at(&self) -> Option<Duration> {
-        self.turned_away_at
-    }
-
-    /// Ends a dial. It has failed unless the node has connected meanwhile, or was turned away.
-    pub(super) fn end_dial(&mut self, now: Duration) {
+    /// Ends a dial that it has answered when we had no slot left. That costs it neither a back-off nor its turn.
+    pub(super) fn cancel_dial(&mut self) {
         self.dialling_since = None;
-        if self.connection.is_none() && self.turned_away_at.is_none() {
+    }
+
+    /// Ends a dial. It has failed unless the node has connected meanwhile, or it was cancelled.
+    pub(super) fn end_dial(&mut self, now: Duration) {
+        if self.dialling_since.take().is_none() {
+            return;
+        }
+        self.tried_at = Some(now);
+        if self.connection.is_none() {
             self.fail(now);
         }
     }
@@ -336,7 +340,6 @@ impl Node {
     pub(super) fn connect(&mut self, connection: Connection) {
         (self.connection, self.proven_host) = (Some(connection), Some(connection.host));
         self.last_peer = Some(connection.peer);
-        self.turned_away_at = None;
         if !connection.inbound {
             self.relay = None;
         }
@@ -352,13 +355,13 @@ impl Node {
     }
 
     /// Its connection is about to end, and not by our choice.
-    pub(super) fn on_lost(&mut self, now: Duration) {
+    pub(super) fn on_lost(&mut self, now: Duration, useful_peers: usize) {
         if let Some(connection) = self.connection
             && connection.reputation == Reputation::Useful
             && !connection.inbound
             && self.loss.is_none_or(|last| now >= last.at + RETURN_INTERVAL)
         {
-            self.loss = Some(Loss { peer: connection.peer, at: now });
+            self.loss = Some(Loss { peer: connection.peer, at: now, useful_peers });
         }
     }
 
@@ -388,6 +391,12 @@ impl Node {
             self.fail(now);
         } else {
             self.failures = 0;
+        }
+    }
+
+    fn move_to(&mut self, pool: Pool) {
+        if let Some(connection) = &mut self.connection {
+            connection.pool = pool;
         }
     }
 

@@ -1,489 +1,449 @@
-//! Who gets a slot, and who is disconnected to free one.
+//! Who gets a slot, and who is disconnected to free one. Dials are planned by the same rule that admits them:
 //!
-//! A free slot goes to anyone, so a network on one address loses nothing. When none is free, a peer
-//! gives way for one of these reasons:
+//! 1. If a [pool](super::pools) that the newcomer belongs in is not at its most, it gets an empty slot, or one
+//!    that another pool has borrowed from that one.
+//! 2. Otherwise it can only replace a peer of its own pool: one whose subnet has two slots more than its
+//!    own, one that is of no use, or one whose time is up.
 //!
-//! - Its subnet has at least two slots more than the newcomer's, or within one subnet its host has.
-//!   So however many identities a subnet has, it keeps only an equal share against others who want
-//!   one. While we need peers the fastest half of those that we dialled are exempt, or else anyone
-//!   with enough subnets could displace honest servers that happen to share one.
-//! - It is useless, or the newcomer is more promising than it was when it came.
-//! - It has the slot of a useful peer that was lost and is back, and has not been useful itself. That is the
-//!   only slot which past service wins, so a gang gains none by leaving and coming back.
-//! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
-//!   exempt. That is all that speed earns, and a synced node takes no notice of it. That exempts only the
-//!   one that delivered last, which may be the only one with new blocks. If it dials only one, a newcomer must
-//!   first stand a trial beside it.
-//! - We dialled it before discovery had seen much of the network, and all such slots are drawn again.
-//!   So is that of a peer that has delivered its quota. Peers that share a subnet are left to the first rule.
-//! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
-//!   connected longest stay, since they were there before any attack. So does one that delivered last.
+//! A *proven* peer goes only in a [redraw](super::draw). While we need peers those are the fastest half. A synced node takes no notice of
+//! speed, and spares only the peer of each pool that delivered last, which may be the only one with new blocks.
 
 use std::cmp::Reverse;
-use std::net::Ipv4Addr;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Reputation};
 
 use super::FEW_ROUND_TRIPS;
-use super::demand::Demand;
+use super::callers::Turn;
 use super::draw::Draw;
-use super::node::{Connection, Node, Rank};
+use super::node::{Connection, Node};
+use super::pools::{Demand, EXTRA_SERVERS, Pool};
 use super::table::Table;
 use crate::census::{Census, Share};
 
-/// How long even a useless or idle peer stays when another wants its slot, which paces the swapping.
-/// While no peer is useful, a useless one has only a few round trips.
+/// How long even a useless or idle peer stays when another wants its slot. While no peer is useful, a useless
+/// one has only a few round trips.
 const MIN_STAY: Duration = Duration::from_secs(5);
 
 /// A peer that has sent no request for this long is idle. A follower asks each of its peers for a block
 /// only now and then.
 const IDLE_TIME: Duration = Duration::from_secs(30);
 
-/// A peer that has waited for its slot, and uses it, is the last to be rotated out for this long, and then
-/// only for another that has waited.
+/// A caller that has waited for its slot, and uses it, is the last to go for this long, and then only for
+/// another that has waited.
 const AWAITED_STAY: Duration = Duration::from_secs(60);
 
-/// A newcomer's trial lasts this long if the peer beside it still delivers, and otherwise until it has settled.
-/// It is well under the time between swaps, so inbound peers get the slot back.
-const LONG_TRIAL: Duration = Duration::from_secs(10);
-
-/// One in this many of the inbound slots stays with the peers that have been connected longest.
+/// One in this many of a synced node's callers stay because they came first, and so before any attack.
 const SENIOR_DIVISOR: usize = 4;
 
 /// A node that wants a slot.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Newcomer {
+pub(super) struct Newcomer<'a> {
+    pub(super) node: &'a Node,
     pub(super) host: Host,
-    pub(super) rank: Rank,
-    pub(super) holds_state: bool,
-    /// The connection whose slot it may take back.
-    pub(super) lost_peer: Option<PeerId>,
-}
-
-impl Newcomer {
-    pub(super) fn new(now: Duration, node: &Node, host: Host) -> Self {
-        let (rank, holds_state) = (node.expected_rank(), node.holds_state());
-        Self { host, rank, holds_state, lost_peer: node.lost_peer(now) }
-    }
-}
-
-/// An occupied slot.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct PeerSlot {
-    pub(super) connection: Connection,
-    pub(super) rank: Rank,
-    /// Its rank before any report on it. A newcomer that ranks higher need not wait for a report.
-    pub(super) initial_rank: Rank,
-    /// Whether it has stayed long enough to be dropped for being useless.
-    is_settled: bool,
-    /// Whether it is static, or one of the peers that we can least do without.
-    is_protected: bool,
-    /// Whether it is waiting to be swapped in a redraw.
-    is_provisional: bool,
-    /// How many slots its subnet and its host have.
-    share: Share,
-    /// Its subnet's, so that coming back under another key is no second chance.
-    ticket: u64,
-}
-
-impl PeerSlot {
-    fn is_outranked_by(&self, newcomer: Newcomer) -> bool {
-        match self.rank {
-            Rank::Useful | Rank::Static => false,
-            Rank::Useless if self.is_settled => true,
-            _ => newcomer.rank > self.initial_rank,
-        }
-    }
-
-    /// Whether its subnet has `margin` slots more than the `share` of `host`. If the subnet is the
-    /// same, the hosts are compared.
-    fn has_more_than(&self, host: Host, share: Share, margin: u64) -> bool {
-        if self.connection.host.subnet() == host.subnet() {
-            self.share.host >= share.host + margin
-        } else {
-            self.share.subnet >= share.subnet + margin
-        }
-    }
-
-    /// Whether giving it to `host`, which has `share`, would leave the shares no less even.
-    fn is_as_crowded_as(&self, host: Host, share: Share) -> bool {
-        self.connection.host == host || self.has_more_than(host, share, 1)
-    }
-
-    fn holds_state(&self) -> bool {
-        self.rank.max(self.initial_rank) >= Rank::Server
-    }
+    /// Its subnet's turn, if it has dialled us.
+    pub(super) call: Option<Turn>,
+    /// When our dial began, if it has answered one.
+    pub(super) dialled_at: Option<Duration>,
 }
 
 /// Where a newcomer can go.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Room {
-    Free,
-    /// This peer must be disconnected first.
-    Displace(PeerSlot),
-    /// The same, for the swap that is due.
-    Swap(PeerSlot),
+pub(super) struct Room {
+    pub(super) pool: Pool,
+    /// The peer that must be disconnected first.
+    pub(super) leaver: Option<PeerId>,
+    /// Whether this is the swap that the pool makes now and then.
+    pub(super) is_swap: bool,
+}
+
+/// An occupied slot.
+struct Slot<'a> {
+    node: &'a Node,
+    connection: Connection,
+    is_proven: bool,
+}
+
+impl Slot<'_> {
+    fn is(&self, reputation: Reputation) -> bool {
+        self.connection.reputation == reputation
+    }
+
+    fn worth(&self) -> (bool, bool) {
+        (!self.is(Reputation::Useless), self.is(Reputation::Useful))
+    }
+
+    fn given_to(&self, pool: Pool) -> Room {
+        Room { pool, leaver: Some(self.connection.peer), is_swap: false }
+    }
+
+    fn swapped(&self) -> Room {
+        Room { is_swap: true, ..self.given_to(self.connection.pool) }
+    }
 }
 
 /// The slots at one moment. Changing it changes no connection, so dials can be planned on it.
-pub(super) struct PeerSlots {
+pub(super) struct PeerSlots<'a> {
     now: Duration,
     demand: Demand,
-    /// From the first to be given up to the last.
-    occupied: Vec<PeerSlot>,
-    /// The hosts of the dials for which a slot has been [reserved](Self::reserve).
-    reserved: Vec<Host>,
-    census: Census,
+    table: &'a Table,
+    draw: &'a Draw,
+    /// Whether we need peers and none is useful.
     starving: bool,
-    is_swap_due: bool,
-    is_redraw_due: bool,
+    /// The oldest is the first.
+    occupied: Vec<Slot<'a>>,
+    /// How many slots each pool has and at which addresses, with those that are [reserved](Self::reserve).
+    pools: BTreeMap<Pool, (usize, Census)>,
+    /// The pools whose next swap has been reserved.
+    swapping: Vec<Pool>,
 }
 
-impl PeerSlots {
-    pub(super) fn new(
-        now: Duration,
-        demand: Demand,
-        table: &Table,
-        draw: Draw,
-        starving: bool,
-    ) -> Self {
-        let min_stay = if starving { FEW_ROUND_TRIPS } else { MIN_STAY };
-        let slot = |(node, connection): (&Node, Connection)| {
-            let rank = node.rank(connection.reputation);
-            PeerSlot {
-                connection,
-                rank,
-                initial_rank: node.rank(Reputation::Unknown),
-                is_settled: now >= connection.since + min_stay,
-                is_protected: rank == Rank::Static,
-                is_provisional: rank != Rank::Static && draw.is_provisional(connection),
-                share: Share::default(),
-                ticket: draw.ticket(connection.host.subnet()),
-            }
-        };
+impl<'a> PeerSlots<'a> {
+    pub(super) fn new(now: Duration, demand: Demand, table: &'a Table, draw: &'a Draw) -> Self {
+        let slot = |(node, connection)| Slot { node, connection, is_proven: false };
         let occupied = table.connections().map(slot).collect();
-        let (reserved, census) = Default::default();
-        let (is_swap_due, is_redraw_due) = (draw.is_swap_due(now, demand), draw.is_redraw_due(now));
-        let mut slots =
-            Self { now, demand, occupied, reserved, census, starving, is_swap_due, is_redraw_due };
-        if demand.needs_peers {
-            slots.protect_the_fastest();
-        } else {
-            slots.protect_the_last_to_deliver();
-            slots.protect_those_beside_a_newcomer();
-            slots.protect_the_inbound_source();
-        }
-        slots.recount();
-        slots.occupied.sort_by_key(|slot| {
-            (slot.rank, slot.initial_rank, Reverse(slot.share), slot.connection.since)
-        });
+        let starving = demand.needs_peers && !table.has_useful_peer();
+        let mut slots = Self {
+            now,
+            demand,
+            table,
+            draw,
+            starving,
+            occupied,
+            pools: BTreeMap::new(),
+            swapping: Vec::new(),
+        };
+        table.connections().for_each(|(_, it)| slots.count_in(it.pool, it.host));
+        slots.mark_proven();
         slots
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.occupied.len() + self.reserved.len() >= self.demand.max_peers
-    }
-
-    /// How many peers hold state and have not disappointed us.
-    pub(super) fn servers(&self) -> usize {
-        self.occupied.iter().filter(|slot| slot.rank >= Rank::Server).count()
-    }
-
-    /// The room for a node that we dial.
-    pub(super) fn for_dialled(&self, newcomer: Newcomer) -> Option<Room> {
-        let has_all_dials = !self.demand.needs_peers && self.dialled() >= self.demand.dials();
-        if newcomer.rank == Rank::Static || !(has_all_dials || self.is_full()) {
-            return Some(Room::Free);
+    pub(super) fn room(&self, newcomer: Newcomer) -> Option<Room> {
+        if newcomer.node.is_static() {
+            return Some(Room { pool: Pool::Static, leaver: None, is_swap: false });
         }
-        if let Some(room) = self.for_return(newcomer) {
-            return Some(room);
-        }
-        // A joiner is not worth a server that was found useless, which in a crowd is often only busy.
-        let eligible = |slot: &PeerSlot| {
-            (self.starving || newcomer.holds_state || slot.initial_rank < Rank::Server)
-                && !(has_all_dials && slot.connection.inbound)
-        };
-        let is_outranked = |slot: &PeerSlot| {
-            slot.is_outranked_by(newcomer)
-                && (self.starving || self.is_promising(newcomer, slot))
-                && (!has_all_dials || slot.rank == Rank::Useless)
-        };
-        let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
-        let is_excess =
-            |slot: &PeerSlot| has_excess && slot.connection.inbound && !slot.is_protected;
-        let outranked = self.first(|slot| eligible(slot) && is_outranked(slot));
-        // When the chain has halted, every node finds all its peers useless. At a joiner's pace they would
-        // spend their processors on each other's handshakes.
-        if self.starving && self.demand.is_behind() {
-            let room = outranked.or_else(|| self.for_swap(newcomer, eligible));
-            if let Some(Room::Displace(slot) | Room::Swap(slot)) = room {
-                return self.is_redraw_due.then_some(Room::Swap(slot));
-            }
-        }
-        outranked
-            .or_else(|| self.most_crowded(newcomer, eligible))
-            .or_else(|| self.first(|slot| eligible(slot) && is_excess(slot)))
-            .or_else(|| self.for_swap(newcomer, eligible))
-    }
-
-    /// The slot that `newcomer` had until it was lost.
-    fn for_return(&self, newcomer: Newcomer) -> Option<Room> {
-        let lost_peer = newcomer.lost_peer.filter(|_| self.demand.needs_peers)?;
-        self.first(|slot| {
-            slot.connection.stands_in_for == Some(lost_peer) && slot.rank < Rank::Useful
+        let mut pools = self.pools_of(newcomer);
+        pools.clone().find_map(|pool| self.vacancy(pool, newcomer)).or_else(|| {
+            pools.find_map(|pool| match pool {
+                Pool::Servers => self.replace_server(newcomer),
+                Pool::Fellows | Pool::Near => self.replace_fellow(pool, newcomer),
+                Pool::Callers => self.replace_caller(newcomer),
+                Pool::ServerCallers => self.most_crowded(pool, newcomer),
+                Pool::Static | Pool::NearCallers => None,
+            })
         })
     }
 
-    /// Whether there is room for the best newcomer that is neither static nor lost: a server from a new subnet.
-    pub(super) fn has_room_for_any(&self) -> bool {
-        let host = Host::of(Ipv4Addr::BROADCAST.into());
-        let best = Newcomer { host, rank: Rank::Server, holds_state: true, lost_peer: None };
-        self.for_dialled(best).is_some()
-    }
-
-    /// Whether `newcomer` may have `slot` without waiting for a swap. A new peer is given work before it
-    /// is found out, and identities never run out, so it is judged by the servers that its subnet has.
-    /// To take from a less crowded subnet most of those must be useful.
-    fn is_promising(&self, newcomer: Newcomer, slot: &PeerSlot) -> bool {
-        let servers = self.occupied.iter().filter(|slot| {
-            slot.connection.host.subnet() == newcomer.host.subnet() && slot.holds_state()
-        });
-        let count = |rank| servers.clone().filter(|slot| slot.rank == rank).count();
-        let is_fair = slot.is_as_crowded_as(newcomer.host, self.census.share(newcomer.host));
-        newcomer.rank > Rank::Useless
-            && count(Rank::Useless) <= count(Rank::Useful)
-            && (is_fair || 2 * count(Rank::Useful) >= servers.clone().count())
-    }
-
-    /// The peer that is swapped for `newcomer`, if a swap is due or no peer is useful. It leaves the
-    /// subnets' shares no less even, and only a server takes the place of a peer that is not useless.
-    /// An inbound peer goes if no other may, or else it could leave us none but protected ones.
-    fn for_swap(&self, newcomer: Newcomer, eligible: impl Fn(&PeerSlot) -> bool) -> Option<Room> {
-        let share = self.census.share(newcomer.host);
-        // The one node that could bring us up to date may once have been found useless.
-        let is_server =
-            newcomer.rank == Rank::Server || (newcomer.holds_state && self.demand.is_behind());
-        let may_go = |slot: &&PeerSlot| {
-            let is_due =
-                self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY);
-            let is_redrawn = self.is_redraw_due && slot.is_provisional && slot.share.subnet == 1;
-            // Those who dial us could hand a slot on whenever its stay is over, and so keep it from every swap.
-            let has_stayed = slot.is_settled || slot.connection.inbound;
-            (is_redrawn || (is_due && has_stayed && !slot.is_protected))
-                && eligible(slot)
-                && slot.is_as_crowded_as(newcomer.host, share)
-                && (slot.rank == Rank::Useless || is_server)
-        };
-        let order = |slot: &&PeerSlot| {
-            let Connection { inbound, since, .. } = slot.connection;
-            // A redraw often begins again before it has ended, and those dialled first are everybody's.
-            let ticket = if slot.is_provisional { None } else { Some(slot.ticket) };
-            (inbound, slot.rank > Rank::Useless, ticket, since)
-        };
-        self.occupied.iter().filter(may_go).min_by_key(order).copied().map(Room::Swap)
-    }
-
-    /// The room that a node which dialled us is entitled to at once.
-    pub(super) fn for_inbound(&self, newcomer: Newcomer) -> Option<Room> {
-        let has_all_inbound = self.inbound() >= self.demand.max_inbound();
-        if newcomer.rank == Rank::Static || !(has_all_inbound || self.is_full()) {
-            return Some(Room::Free);
-        }
-        self.most_crowded(newcomer, |slot| slot.connection.inbound || !has_all_inbound)
-    }
-
-    /// The room that a synced node has for the first peer of a subnet that has not had a turn lately.
-    pub(super) fn for_first_turn(&self, newcomer: Newcomer) -> Option<Room> {
-        let is_first = !self.demand.needs_peers && self.census.share(newcomer.host).subnet == 0;
-        let slot = self.next_to_rotate(newcomer).filter(|_| is_first)?;
-        (slot.rank < Rank::Useful && self.is_idle(&slot) && self.has_had_turn(&slot))
-            .then_some(Room::Displace(slot))
-    }
-
-    /// The room that a node which dialled us may have when slots are next rotated.
-    pub(super) fn for_rotation(&self, newcomer: Newcomer, has_waited: bool) -> Option<Room> {
-        let slot = self.next_to_rotate(newcomer)?;
-        (has_waited || !self.is_owed_its_stay(&slot)).then_some(Room::Displace(slot))
-    }
-
-    /// Makes a swap due for a node that was dialled at `since`. The peers that have overtaken it may go too,
-    /// but not those that were dialled before it, or each of a row of slow dials would throw out the last.
-    pub(super) fn allow_swap(&mut self, since: Duration) {
-        (self.is_swap_due, self.is_redraw_due) = (true, true);
-        for slot in &mut self.occupied {
-            slot.is_settled |= slot.connection.dialled_at > Some(since);
-        }
+    /// Any empty slot, for a dial that is answered after its pool has filled or shrunk. The [surplus](Self::surplus)
+    /// is dropped at random, where refusing it would leave us the peers that answered first.
+    pub(super) fn spare_room(&self, newcomer: Newcomer) -> Option<Room> {
+        let pool = self.pools_of(newcomer).last()?;
+        (newcomer.call.is_none() && !self.is_full()).then_some(Room {
+            pool,
+            leaver: None,
+            is_swap: false,
+        })
     }
 
     /// Counts `room` as taken by a dial to `host`.
     pub(super) fn reserve(&mut self, host: Host, room: Room) {
-        if matches!(room, Room::Swap(_)) {
-            (self.is_swap_due, self.is_redraw_due) = (false, false);
+        if let Some(at) =
+            self.occupied.iter().position(|it| Some(it.connection.peer) == room.leaver)
+        {
+            let leaver = self.occupied.remove(at).connection;
+            let (count, census) = self.pools.entry(leaver.pool).or_default();
+            *count -= 1;
+            census.remove_one(leaver.host);
         }
-        if let Room::Displace(displaced) | Room::Swap(displaced) = room {
-            self.occupied.retain(|slot| slot.connection.peer != displaced.connection.peer);
+        if room.is_swap {
+            self.swapping.push(room.pool);
         }
-        self.reserved.push(host);
-        self.recount();
+        self.count_in(room.pool, host);
     }
 
-    /// The dialled peers that we have too many of, the first to be dropped first. Useless peers go
-    /// first, then those that share a subnet with another, and then the lowest tickets.
-    pub(super) fn surplus(&self) -> Vec<PeerSlot> {
-        let dialled = |slot: &&PeerSlot| !slot.connection.inbound && slot.rank != Rank::Static;
-        let mut better = Census::default();
-        let mut surplus: Vec<_> = (self.occupied.iter().rev().filter(dialled))
-            .map(|&slot| {
-                better.add(slot.connection.host, 1);
-                (slot, better.share(slot.connection.host))
-            })
-            .collect();
-        surplus.reverse();
-        surplus.sort_by_key(|&(slot, nth)| {
-            (slot.is_protected, slot.rank > Rank::Useless, Reverse(nth), slot.ticket)
+    /// The dialled peers that we have too many of. Those with which we joined stay while they ask for something,
+    /// if we `have_just_synced`.
+    pub(super) fn surplus(&self, have_just_synced: bool) -> Vec<PeerId> {
+        let mut surplus = Vec::new();
+        for pool in [Pool::Servers, Pool::Fellows, Pool::Near] {
+            let is_served =
+                |slot: &Slot| pool != Pool::Servers && have_just_synced && !self.is_idle(slot);
+            let mut may_go: Vec<_> = self.unproven(pool).filter(|slot| !is_served(slot)).collect();
+            // One peer of each subnet is as likely to stay as a peer that is alone in its own.
+            let mut before = Census::default();
+            may_go.sort_by_cached_key(|slot| {
+                let Connection { host, peer, .. } = slot.connection;
+                before.add(host, 1);
+                (!slot.is(Reputation::Useless), Reverse(before.share(host)), self.draw.ticket(peer))
+            });
+            let extra = if pool == Pool::Servers && self.is_trial() { EXTRA_SERVERS } else { 0 };
+            may_go.truncate(self.count(pool).saturating_sub(self.demand.size(pool).most + extra));
+            surplus.extend(may_go.iter().map(|slot| slot.connection.peer));
+        }
+        surplus
+    }
+
+    /// The pools that `newcomer` belongs in. Its address is that of its connection, so it cannot claim to be near.
+    fn pools_of(&self, newcomer: Newcomer) -> impl Iterator<Item = Pool> + Clone {
+        let (is_near, is_server) = (self.table.is_near(newcomer.host), newcomer.node.holds_state());
+        // A joiner that could turn into a server during our dial would get a server's slot out of turn.
+        let is_fellow =
+            (!is_server || newcomer.node.is_dialled_as_joiner()) && !self.demand.has_synced;
+        let pools = match newcomer.call {
+            Some(_) => [
+                (Pool::NearCallers, is_near),
+                (Pool::ServerCallers, is_server),
+                (Pool::Callers, true),
+            ],
+            None => {
+                [(Pool::Near, is_near), (Pool::Servers, !is_fellow), (Pool::Fellows, is_fellow)]
+            }
+        };
+        pools.into_iter().filter(|(_, belongs)| *belongs).map(|(pool, _)| pool)
+    }
+
+    /// A slot by which `pool` may grow. While no peer is useful, that of a useless one is as good as empty.
+    fn vacancy(&self, pool: Pool, newcomer: Newcomer) -> Option<Room> {
+        if self.count(pool) >= self.demand.size(pool).most {
+            return None;
+        }
+        if !self.is_full() {
+            return Some(Room { pool, leaver: None, is_swap: false });
+        }
+        let has_claim = self.count(pool) < self.kept(pool)
+            || (pool == self.demand.main_pool() && !newcomer.node.has_disappointed());
+        // Servers replace their own useless peers first.
+        let has_claim = has_claim
+            && !(pool == Pool::Servers && self.members(pool).any(|slot| self.is_spent(slot)));
+        let others = self.pools.keys().filter(|other| ![pool, Pool::Static].contains(other));
+        let may_go = others.flat_map(|&other| {
+            let is_borrowed = has_claim && self.count(other) > self.kept(other);
+            self.unproven(other)
+                .filter(move |slot| is_borrowed || (self.starving && self.is_spent(slot)))
         });
-        surplus.truncate(surplus.len().saturating_sub(self.demand.dials()));
-        surplus.into_iter().map(|(slot, _)| slot).filter(|slot| !slot.is_protected).collect()
+        let leaver = may_go.min_by_key(|slot| {
+            (slot.worth(), Reverse(self.share_of(slot)), self.draw.ticket(slot.connection.peer))
+        });
+        Some(leaver?.given_to(pool))
     }
 
-    /// The peer whose turn is over. It is never of a subnet with no more slots than the newcomer's.
-    fn next_to_rotate(&self, newcomer: Newcomer) -> Option<PeerSlot> {
-        let has_all_inbound = self.inbound() >= self.demand.max_inbound();
-        let share = self.census.share(newcomer.host);
-        // A synced node needs none of its inbound peers, and in time all have been useful to it.
-        let kept = if self.demand.needs_peers { Rank::Useful } else { Rank::Static };
-        let seniors = self.seniors();
-        let may_go = |slot: &&PeerSlot| {
-            slot.rank < kept
-                && !(slot.connection.inbound && slot.is_protected)
-                && (slot.connection.inbound || !has_all_inbound)
-                && slot.is_as_crowded_as(newcomer.host, share)
-                && (self.has_had_turn(slot) || slot.is_outranked_by(newcomer))
-                && !seniors.contains(&slot.connection.peer)
+    fn replace_server(&self, newcomer: Newcomer) -> Option<Room> {
+        let (pool, node) = (Pool::Servers, newcomer.node);
+        let is_on_trial = self.count(pool) > self.demand.size(pool).most && self.is_trial();
+        if is_on_trial || !(node.holds_state() || self.starving) {
+            return None;
+        }
+        // Coming back restores what was lost and no more, so a gang gains no slot by leaving.
+        let is_back = self.demand.needs_peers
+            && node
+                .useful_peers_when_lost(self.now)
+                .is_some_and(|then| self.table.useful_peers() < then);
+        let is_promising = self.starving || self.is_promising(newcomer);
+        let is_of_no_use = |slot: &&Slot| {
+            (is_back && !slot.node.has_served())
+                || (is_promising && self.is_spent(slot) && self.may_take(newcomer, slot))
+                || (node.holds_state() && !slot.node.holds_state())
         };
-        let order = |slot: &&PeerSlot| {
-            // Of those that are owed their stay, the one that came first goes first.
-            let owed_since = self.is_owed_its_stay(slot).then_some(slot.connection.since);
-            (owed_since, slot.rank >= Rank::Useful, !self.is_idle(slot), !self.has_had_turn(slot))
+        let of_no_use = self.unproven(pool).filter(is_of_no_use);
+        (of_no_use.min_by_key(|slot| (!slot.is(Reputation::Useless), Reverse(self.share_of(slot)))))
+            .map(|slot| slot.given_to(pool))
+            .or_else(|| self.most_crowded(pool, newcomer))
+            .or_else(|| self.swap_server(newcomer))
+    }
+
+    /// Swaps a useless server, or else the oldest, if that leaves the subnets' shares no less even.
+    fn swap_server(&self, newcomer: Newcomer) -> Option<Room> {
+        let (pool, now) = (Pool::Servers, self.now);
+        // A slow dial holds up no other, so a far node would lose every swap to one that was dialled after it.
+        let overtaken = (newcomer.dialled_at)
+            .filter(|at| self.demand.needs_peers && self.draw.swapped_at(pool) > *at);
+        let is_due = self.is_swap_due(pool) || overtaken.is_some();
+        let is_redraw_due =
+            (self.draw.is_redraw_due(now) && !self.swapping.contains(&pool)) || overtaken.is_some();
+        // The one node that could bring us up to date may once have been found useless.
+        let is_welcome = !newcomer.node.has_disappointed() || self.demand.is_behind();
+        let may_go = self.members(pool).filter(|slot| {
+            let has_overtaken = overtaken.is_some() && slot.connection.dialled_at > overtaken;
+            let is_redrawn =
+                self.draw.is_provisional(slot.connection) && self.share_of(slot).subnet == 1;
+            let is_time = has_overtaken || ((is_due || self.starving) && self.has_stayed(slot));
+            ((is_time && !slot.is_proven) || (is_redraw_due && is_redrawn))
+                && (is_welcome || slot.is(Reputation::Useless))
+                && self.is_as_crowded(slot, newcomer.host)
+        });
+        may_go.min_by_key(|slot| !slot.is(Reputation::Useless)).map(Slot::swapped)
+    }
+
+    /// In a crowd every joiner is useless at first, so even those go only one at a time.
+    fn replace_fellow(&self, pool: Pool, newcomer: Newcomer) -> Option<Room> {
+        let is_due = self.demand.needs_peers && self.is_swap_due(pool);
+        let may_go = self.unproven(pool).filter(|slot| {
+            is_due
+                && !slot.is(Reputation::Useful)
+                && self.has_stayed(slot)
+                && self.is_as_crowded(slot, newcomer.host)
+        });
+        self.most_crowded(pool, newcomer)
+            .or_else(|| may_go.min_by_key(|slot| !slot.is(Reputation::Useless)).map(Slot::swapped))
+    }
+
+    /// A new subnet takes the slot of an idle caller at once. Any other gets the next swap, or waits its turn.
+    fn replace_caller(&self, newcomer: Newcomer) -> Option<Room> {
+        let (pool, needs_peers) = (Pool::Callers, self.demand.needs_peers);
+        if let Some(room) = self.most_crowded(pool, newcomer) {
+            return Some(room);
+        }
+        let seniors = if needs_peers { 0 } else { self.demand.size(pool).most / SENIOR_DIVISOR };
+        let may_go = self.members(pool).skip(seniors).filter(|slot| {
+            // A synced node needs none of its callers, and in time all have been useful to it.
+            let is_needed = slot.is_proven || (needs_peers && slot.is(Reputation::Useful));
+            !is_needed && self.has_stayed(slot) && self.is_as_crowded(slot, newcomer.host)
+        });
+        let owed_since = |slot: &Slot| {
+            let Connection { has_waited, since, .. } = slot.connection;
+            (has_waited && !self.is_idle(slot) && self.now < since + AWAITED_STAY).then_some(since)
         };
-        self.occupied.iter().filter(may_go).min_by_key(order).copied()
+        let slot = may_go.min_by_key(|slot| {
+            let worth = (slot.is(Reputation::Useful), !self.is_idle(slot), slot.node.holds_state());
+            (owed_since(slot), worth, Reverse(self.share_of(slot)))
+        })?;
+        let is_spare = !needs_peers && self.is_idle(slot) && !slot.is(Reputation::Useful);
+        match newcomer.call? {
+            Turn::First if is_spare && self.share(pool, newcomer.host).subnet == 0 => {
+                Some(slot.given_to(pool))
+            }
+            Turn::Due => Some(slot.swapped()),
+            _ => (self.is_swap_due(pool) && owed_since(slot).is_none()).then(|| slot.swapped()),
+        }
     }
 
-    fn is_owed_its_stay(&self, slot: &PeerSlot) -> bool {
-        let stay = if self.is_idle(slot) { MIN_STAY } else { AWAITED_STAY };
-        slot.connection.has_waited && self.now < slot.connection.since + stay
+    /// A peer of the most crowded subnet, if `newcomer` makes the shares more even.
+    fn most_crowded(&self, pool: Pool, newcomer: Newcomer) -> Option<Room> {
+        let crowded = self.unproven(pool).filter(|slot| self.has_more(slot, newcomer.host, 2));
+        let leaver =
+            crowded.min_by_key(|slot| (Reverse(self.share_of(slot)), slot.is(Reputation::Useful)));
+        Some(leaver?.given_to(pool))
     }
 
-    fn has_had_turn(&self, slot: &PeerSlot) -> bool {
-        slot.connection.inbound && self.now >= slot.connection.since + MIN_STAY
+    /// A new peer is given work before it is found out, and keys never run out. So a server is judged by the
+    /// peers that its subnet has.
+    fn is_promising(&self, newcomer: Newcomer) -> bool {
+        let count =
+            |reputation| self.servers_beside(newcomer).filter(|it| it.is(reputation)).count();
+        !newcomer.node.has_disappointed() && count(Reputation::Useless) <= count(Reputation::Useful)
     }
 
-    fn is_idle(&self, slot: &PeerSlot) -> bool {
+    /// To take a useless server's slot from a less crowded subnet, half of the newcomer's must be useful.
+    fn may_take(&self, newcomer: Newcomer, slot: &Slot) -> bool {
+        let useful =
+            || self.servers_beside(newcomer).filter(|it| it.is(Reputation::Useful)).count();
+        self.starving
+            || self.is_as_crowded(slot, newcomer.host)
+            || 2 * useful() >= self.servers_beside(newcomer).count()
+    }
+
+    fn servers_beside(&self, newcomer: Newcomer) -> impl Iterator<Item = &Slot<'a>> {
+        let subnet = newcomer.host.subnet();
+        self.members(Pool::Servers).filter(move |slot| slot.connection.host.subnet() == subnet)
+    }
+
+    fn mark_proven(&mut self) {
+        let Self { now, demand, .. } = *self;
+        let is_useful = |slot: &&mut Slot| slot.is(Reputation::Useful) && !slot.node.is_static();
+        let mut useful: Vec<_> = self.occupied.iter_mut().filter(is_useful).collect();
+        if demand.needs_peers {
+            useful
+                .sort_by_key(|slot| (Reverse(slot.connection.rate(now)), slot.connection.inbound));
+            useful.into_iter().take(demand.proven()).for_each(|slot| slot.is_proven = true);
+            return;
+        }
+        useful.sort_by_key(|slot| (slot.connection.pool, Reverse(slot.connection.delivered_at)));
+        for peers in useful.chunk_by_mut(|a, b| a.connection.pool == b.connection.pool) {
+            let Connection { pool, delivered_at, .. } = peers[0].connection;
+            let is_last =
+                peers.get(1).is_none_or(|next| next.connection.delivered_at < delivered_at);
+            // It must not shut all other callers out.
+            peers[0].is_proven = is_last && (pool != Pool::Callers || demand.size(pool).most > 1);
+        }
+    }
+
+    /// Whether a node that no longer needs peers still keeps its extra servers. One reply must not win the newest
+    /// a slot from a peer that may be hard to find again, so that has time to deliver, and twice that if it does.
+    fn is_trial(&self) -> bool {
+        let Some(newest) = self.members(Pool::Servers).last() else { return false };
+        let Connection { peer, since, .. } = newest.connection;
+        let mut older = self.members(Pool::Servers).filter(|slot| slot.connection.peer != peer);
+        let is_contested = older.any(|slot| slot.connection.delivered_at > Some(since));
+        !self.demand.needs_peers
+            && self.now < since + if is_contested { 2 * MIN_STAY } else { MIN_STAY }
+    }
+
+    fn kept(&self, pool: Pool) -> usize {
+        let needs_peers = self.demand.needs_peers || (pool == Pool::Servers && self.is_trial());
+        Demand { needs_peers, ..self.demand }.size(pool).kept
+    }
+
+    fn is_swap_due(&self, pool: Pool) -> bool {
+        self.draw.is_swap_due(self.now, pool, self.demand) && !self.swapping.contains(&pool)
+    }
+
+    fn has_stayed(&self, slot: &Slot) -> bool {
+        self.now >= slot.connection.since + MIN_STAY
+    }
+
+    /// Whether it has had its chance, and is useless.
+    fn is_spent(&self, slot: &Slot) -> bool {
+        let stay = if self.starving { FEW_ROUND_TRIPS } else { MIN_STAY };
+        slot.is(Reputation::Useless) && self.now >= slot.connection.since + stay
+    }
+
+    fn is_idle(&self, slot: &Slot) -> bool {
         slot.connection.asked_at.is_none_or(|at| self.now >= at + IDLE_TIME)
     }
 
-    /// The inbound peers that a synced node has had longest.
-    fn seniors(&self) -> Vec<PeerId> {
-        let inbound = self.occupied.iter().map(|slot| slot.connection).filter(|it| it.inbound);
-        let mut inbound: Vec<_> = inbound.filter(|_| !self.demand.needs_peers).collect();
-        inbound.sort_by_key(|connection| (connection.since, connection.peer));
-        inbound.iter().take(self.demand.max_inbound() / SENIOR_DIVISOR).map(|it| it.peer).collect()
-    }
-
-    fn inbound(&self) -> usize {
-        self.occupied.iter().filter(|slot| slot.connection.inbound).count()
-    }
-
-    fn dialled(&self) -> usize {
-        self.occupied.len() - self.inbound() + self.reserved.len()
-    }
-
-    fn first(&self, gives_way: impl Fn(&PeerSlot) -> bool) -> Option<Room> {
-        self.occupied.iter().copied().find(gives_way).map(Room::Displace)
-    }
-
-    /// The worst peer of the most crowded subnet, if `newcomer` makes the shares more even.
-    fn most_crowded(
-        &self,
-        newcomer: Newcomer,
-        eligible: impl Fn(&PeerSlot) -> bool,
-    ) -> Option<Room> {
-        let share = self.census.share(newcomer.host);
-        let gives_way = |slot: &&PeerSlot| {
-            // A peer that we may need state from is not exchanged for one that has none.
-            let is_needed = self.demand.needs_peers || !slot.connection.inbound;
-            slot.has_more_than(newcomer.host, share, 2)
-                && !slot.is_protected
-                && (newcomer.holds_state || !(is_needed && slot.holds_state()))
-                && eligible(slot)
-        };
-        let slot = self.occupied.iter().filter(gives_way).min_by_key(|slot| Reverse(slot.share))?;
-        Some(Room::Displace(*slot))
-    }
-
-    /// Protects useful peers in half of the slots that inbound peers leave us.
-    fn protect_the_fastest(&mut self) {
-        let protected =
-            (self.demand.dials() - self.inbound().min(self.demand.max_inbound())).div_ceil(2);
-        let mut dialled: Vec<_> = (self.occupied.iter_mut())
-            .filter(|slot| !slot.connection.inbound && slot.rank == Rank::Useful)
-            .collect();
-        dialled
-            .sort_by_key(|slot| (Reverse(slot.connection.rate(self.now)), slot.connection.since));
-        for slot in dialled.into_iter().take(protected) {
-            slot.is_protected = true;
+    /// Whether its subnet has `margin` more of its pool than that of `host`. Within one subnet, hosts are compared.
+    fn has_more(&self, slot: &Slot, host: Host, margin: u64) -> bool {
+        let (its, other) = (self.share_of(slot), self.share(slot.connection.pool, host));
+        if slot.connection.host.subnet() == host.subnet() {
+            its.host >= other.host + margin
+        } else {
+            its.subnet >= other.subnet + margin
         }
     }
 
-    /// Protects the useful dialled peer that has delivered since any other did, or is the only one.
-    fn protect_the_last_to_deliver(&mut self) {
-        let mut dialled: Vec<_> = (self.occupied.iter_mut())
-            .filter(|slot| !slot.connection.inbound && slot.rank >= Rank::Useful)
-            .collect();
-        dialled.sort_by_key(|slot| slot.connection.delivered_at);
-        let Some(last) = dialled.pop() else { return };
-        let delivered_at = last.connection.delivered_at;
-        if dialled.last().is_none_or(|other| other.connection.delivered_at < delivered_at) {
-            last.is_protected = true;
-        }
+    /// Whether giving `slot` to `host` would leave the shares no less even.
+    fn is_as_crowded(&self, slot: &Slot, host: Host) -> bool {
+        slot.connection.host == host || self.has_more(slot, host, 1)
     }
 
-    /// Protects the useful dialled peers while a later one is on trial, if only one of them can stay. Otherwise one
-    /// reply would win it that slot, and the peer that had it may be hard to find again.
-    fn protect_those_beside_a_newcomer(&mut self) {
-        let is_dialled = |slot: &PeerSlot| !slot.connection.inbound && slot.rank != Rank::Static;
-        let dialled = self.occupied.iter().filter(|slot| is_dialled(slot));
-        let newest = dialled.map(|slot| slot.connection.since).max();
-        let Some(newest) = newest.filter(|_| self.demand.dials() == 1) else { return };
-        for slot in self.occupied.iter_mut().filter(|slot| is_dialled(slot)) {
-            let Connection { since, delivered_at, .. } = slot.connection;
-            let Some(delivered_at) = delivered_at else { continue };
-            let trial = if delivered_at > newest { LONG_TRIAL } else { MIN_STAY };
-            slot.is_protected |=
-                slot.rank == Rank::Useful && since < newest && self.now < newest + trial;
-        }
+    fn members(&self, pool: Pool) -> impl Iterator<Item = &Slot<'a>> {
+        self.occupied.iter().filter(move |slot| slot.connection.pool == pool)
     }
 
-    /// Protects a useful inbound peer that has delivered since any other peer did. It may be our only source of
-    /// blocks, and we cannot dial it back. That would shut out all others if there were only one inbound slot.
-    fn protect_the_inbound_source(&mut self) {
-        let last = self.occupied.iter_mut().max_by_key(|slot| slot.connection.delivered_at);
-        if let Some(slot) = last
-            && slot.connection.inbound
-            && slot.connection.delivered_at.is_some()
-            && slot.rank == Rank::Useful
-            && self.demand.max_inbound() > 1
-        {
-            slot.is_protected = true;
-        }
+    fn unproven(&self, pool: Pool) -> impl Iterator<Item = &Slot<'a>> {
+        self.members(pool).filter(|slot| !slot.is_proven)
     }
 
-    fn recount(&mut self) {
-        let connected = self.occupied.iter().map(|slot| slot.connection.host);
-        self.census = Census::count(connected.chain(self.reserved.iter().copied()));
-        for slot in &mut self.occupied {
-            slot.share = self.census.share(slot.connection.host);
-        }
+    fn is_full(&self) -> bool {
+        self.pools.values().map(|(count, _)| count).sum::<usize>() >= self.demand.max_peers
+    }
+
+    pub(super) fn count(&self, pool: Pool) -> usize {
+        self.pools.get(&pool).map_or(0, |(count, _)| *count)
+    }
+
+    fn share(&self, pool: Pool, host: Host) -> Share {
+        self.pools.get(&pool).map(|(_, census)| census.share(host)).unwrap_or_default()
+    }
+
+    fn share_of(&self, slot: &Slot) -> Share {
+        self.share(slot.connection.pool, slot.connection.host)
+    }
+
+    fn count_in(&mut self, pool: Pool, host: Host) {
+        let (count, census) = self.pools.entry(pool).or_default();
+        *count += 1;
+        census.add(host, 1);
     }
 }

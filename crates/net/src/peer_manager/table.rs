@@ -7,9 +7,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId};
+use larkspur_wire::{Host, PeerId, Reputation};
 
-use super::node::{Connection, Node, Rank};
+use super::node::{Connection, Node};
 use crate::census::{Census, MAX_NODES};
 use crate::identity::{Contact, NodeId};
 use crate::order::SubnetOrder;
@@ -18,7 +18,11 @@ use crate::order::SubnetOrder;
 /// dialling them must not use up all the dials that we make at once.
 const MAX_KNOWN_PEERS: usize = 32;
 
+/// So many nodes of our own subnet are remembered however crowded that is. It is twice what a joiner dials.
+const MAX_NEAR_NODES: u64 = 16;
+
 pub(super) struct Table {
+    own_hosts: Vec<Host>,
     order: SubnetOrder,
     nodes: BTreeMap<NodeId, Node>,
     /// Exactly the nodes that have a connection.
@@ -27,7 +31,19 @@ pub(super) struct Table {
 
 impl Table {
     pub(super) fn new(order: SubnetOrder) -> Self {
-        Self { order, nodes: BTreeMap::new(), connected: BTreeMap::new() }
+        Self { own_hosts: Vec::new(), order, nodes: BTreeMap::new(), connected: BTreeMap::new() }
+    }
+
+    pub(super) fn set_own_hosts(&mut self, hosts: Vec<Host>) {
+        self.own_hosts = hosts;
+    }
+
+    pub(super) fn own_hosts(&self) -> &[Host] {
+        &self.own_hosts
+    }
+
+    pub(super) fn is_near(&self, host: Host) -> bool {
+        self.own_hosts.iter().any(|own| own.subnet() == host.subnet())
     }
 
     pub(super) fn order(&self) -> SubnetOrder {
@@ -44,6 +60,11 @@ impl Table {
             self.forget_one();
         }
         self.nodes.entry(id).or_insert_with(|| Node::new(now))
+    }
+
+    /// The [entry](Self::entry) that has just been made.
+    pub(super) fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[&id]
     }
 
     pub(super) fn nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
@@ -98,26 +119,29 @@ impl Table {
         self.connected.remove(&peer);
     }
 
-    /// A useful peer that was lost, and whose slot is still free.
-    pub(super) fn lost_peer_without_stand_in(&self, now: Duration) -> Option<PeerId> {
-        let mut lost = self.nodes.values().filter_map(|node| node.lost_peer(now));
-        lost.find(|&peer| self.connections().all(|(_, it)| it.stands_in_for != Some(peer)))
+    pub(super) fn has_useful_peer(&self) -> bool {
+        self.connections().any(|(_, it)| it.reputation == Reputation::Useful)
+    }
+
+    /// How many peers were useful when they were last judged, on this connection or an earlier one.
+    pub(super) fn useful_peers(&self) -> usize {
+        self.connections().filter(|(node, _)| node.has_served()).count()
     }
 
     /// Otherwise whoever has filled the table once would have us dial its addresses for ever. A few
     /// nodes stay in any case, since it may be our own link that is down.
-    pub(super) fn forget_if_gone(&mut self, now: Duration, id: NodeId) {
-        if self.nodes.len() > MAX_KNOWN_PEERS && self.nodes[&id].is_gone(now) {
-            self.nodes.remove(&id);
-        }
+    pub(super) fn forget_the_gone(&mut self, now: Duration) {
+        let spare = self.nodes.len().saturating_sub(MAX_KNOWN_PEERS);
+        self.nodes.extract_if(.., |_, node| node.is_gone(now)).take(spare).for_each(drop);
     }
 
     /// The records of nodes that have been useful, and of peers that hold state. The best of every
     /// subnet comes before the second best of any, so that one subnet cannot own our next start.
     pub(super) fn known_peers(&self) -> Vec<String> {
-        let is_good = |node: &&Node| match node.expected_rank() {
-            Rank::Server => node.has_served() || node.connection().is_some(),
-            _ => false,
+        let is_good = |node: &&Node| {
+            let is_server =
+                node.holds_state() && !node.has_disappointed() && node.connection().is_some();
+            !node.is_static() && (node.has_served() || is_server)
         };
         let mut good: Vec<_> = self.nodes.values().filter(is_good).collect();
         good.sort_by_key(|node| Reverse((node.has_served(), node.connection().is_some())));
@@ -142,8 +166,16 @@ impl Table {
             let share = node.sponsor().map(|host| Reverse(census.share(host)));
             let is_live = node.relay().is_none() && node.failures() == 0;
             let place = node.host().map(|host| self.order.place(host));
-            let promise = (node.expected_rank(), node.has_served(), is_live);
-            (share, promise, Reverse(place), Reverse(node.idle_since()))
+            let promise =
+                (!node.has_disappointed(), node.holds_state(), node.has_served(), is_live);
+            let is_near = |host| self.is_near(host) && census.share(host).subnet <= MAX_NEAR_NODES;
+            (
+                node.sponsor().is_some_and(is_near),
+                share,
+                promise,
+                Reverse(place),
+                Reverse(node.idle_since()),
+            )
         });
         if let Some((id, _)) = least {
             self.nodes.remove(&id);

@@ -50,6 +50,8 @@ impl Joiner {
         let arrival = Arrival { peer: link, node: other.id(), host, inbound };
         let is_admitted = process.network_mut().admit(arrival, env.time.now());
         if is_admitted {
+            let (own, how) = (self.index, if inbound { "from" } else { "to" });
+            env.time.trace(format_args!("joiner {own} admits link {link} {how} {other:?}"));
             if env.setup.timed.is_none() && !self.is_honest(link, env) {
                 self.waste.insert(link, Waste::default());
             }

@@ -79,6 +79,10 @@ impl SimNetwork {
         self.manager.has_synced()
     }
 
+    pub(crate) fn set_own_contact(&mut self, contact: Contact) {
+        self.manager.set_own_addresses([contact.addr.ip()]);
+    }
+
     pub(crate) fn on_discovered(&mut self, discovered: Discovered, now: Duration) {
         self.manager.on_discovered(now - self.started, discovered);
     }

@@ -1,6 +1,7 @@
 //! The peer manager's promises, in virtual time. Here all nodes but a few share one subnet.
 
 mod allowance;
+mod crowds;
 mod subnets;
 mod tenure;
 mod world;

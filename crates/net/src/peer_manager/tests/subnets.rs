@@ -6,7 +6,7 @@ use larkspur_wire::Host;
 use larkspur_wire::Reputation::{Liar, Unknown, Useful, Useless};
 
 use super::world::{World, contact, discovered};
-use crate::peer_manager::{Action, Discovered};
+use crate::peer_manager::{Action, Discovered, Pool};
 
 const HONEST: Range<u32> = 0..100;
 const SYBILS: Range<u32> = 1000..1400;
@@ -176,19 +176,19 @@ fn the_first_dials_go_to_as_many_subnets_as_there_are() {
         let mut world = world(max_peers, needs_peers, sybils_in::<3>);
         world.discover(SYBILS.chain(0..honest), true);
         world.run(1, |_| Some(Useful));
-        let first = &world.dials[..world.manager.demand.dials()];
+        let first = &world.dials[..world.manager.demand.size(Pool::Servers).most];
         assert!((0..honest).all(|n| first.contains(&n)));
     }
 }
 
 #[test]
-fn a_synced_node_that_has_dialled_only_sybils_replaces_all_but_one() {
+fn a_synced_node_that_has_dialled_only_sybils_replaces_them_all() {
     let mut world = world(150, false, sybils_in::<1>);
     world.discover(SYBILS, true);
     world.run(20, |_| Some(Useful));
     world.discover(0..12, true);
     world.run(20, |_| Some(Useful));
-    assert_eq!((world.connected().len(), honest_peers(&world)), (12, 11));
+    assert_eq!((world.connected().len(), honest_peers(&world)), (12, 12));
 }
 
 #[test]

@@ -131,8 +131,10 @@ impl Node {
         let setup = env.plan.setup_of(&env.plan.machines[place], engine_seed);
         let settings =
             Settings { network: env.chain.network.clone(), id: env.ids[place], peers_seed };
+        let mut process = Process::start(&self.disk, &setup, settings, env.time.now())?;
+        process.network_mut().set_own_contact(env.plan.contact(place));
         Ok(Running {
-            process: Process::start(&self.disk, &setup, settings, env.time.now())?,
+            process,
             place,
             setup,
             disk: self.disk.clone(),
