@@ -1,6 +1,6 @@
 # A peer that serves a few heals and stops can prolong a jam
 
-Open.
+Fixed since, by [one rule for healing](one-rule-for-healing.md). The test has lost its prefix.
 
 ## How it showed
 

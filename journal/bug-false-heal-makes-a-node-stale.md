@@ -1,5 +1,7 @@
 # One peer could make a node on late blocks stale
 
+**Overturned.** The rules below gave way to [one rule](one-rule-for-healing.md).
+
 Fixed. It came with [the heal that overtakes late blocks](bug-late-blocks-hold-a-node-back.md).
 
 ## How it showed

@@ -1,6 +1,6 @@
 # One peer can make a node stale if its blocks are five roots late
 
-Open. It is what remains of [a fixed bug](bug-false-heal-makes-a-node-stale.md). With blocks that are four roots late it is fixed.
+Fixed since: [a heal that stalls is undone](one-rule-for-healing.md), and the test has lost its prefix. It was what remained of [a fixed bug](bug-false-heal-makes-a-node-stale.md). With blocks that are four roots late it is fixed.
 
 ## How it showed
 

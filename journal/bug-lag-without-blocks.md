@@ -1,5 +1,7 @@
 # A node whose peers had no blocks stayed three or four roots behind
 
+**Overturned.** The rules below gave way to [one rule](one-rule-for-healing.md).
+
 Fixed.
 
 ## How it showed

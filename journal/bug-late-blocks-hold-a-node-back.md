@@ -1,5 +1,7 @@
 # One bad peer could keep a node on late blocks, beside a peer that had the head
 
+**Overturned.** The rules below gave way to [one rule](one-rule-for-healing.md).
+
 Fixed. These are two flaws in [the fix for far laggards](bug-trailing-far-laggards.md). The first rule below was [replaced later](bug-slow-blocks-pass-for-a-jam.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Where no honest peer has blocks, peers that send theirs slowly could keep a node behind
 
+**Overturned.** The rules below gave way to [one rule](one-rule-for-healing.md).
+
 Fixed.
 
 ## How it showed

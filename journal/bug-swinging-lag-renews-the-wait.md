@@ -1,5 +1,7 @@
 # A lag that swung by three roots kept a node waiting for blocks
 
+**Overturned.** The rules below gave way to [one rule](one-rule-for-healing.md).
+
 Fixed.
 
 ## How it showed

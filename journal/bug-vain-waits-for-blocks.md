@@ -1,5 +1,7 @@
 # A node whose heals were late waited for blocks before each of them
 
+**Overturned.** The rules below gave way to [one rule](one-rule-for-healing.md).
+
 Fixed.
 
 ## How it showed

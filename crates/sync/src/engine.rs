@@ -499,9 +499,7 @@ impl Engine {
         self.peers.review_allowances(now);
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
-        let (unix_ms, is_uplink_thin) = (self.clock.unix_ms(), self.announcer.is_uplink_thin());
-        let context = Context { chain, peers, requests, now, unix_ms, is_uplink_thin };
-        syncer.advance(context);
+        syncer.advance(Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() });
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         let sketches = sketches.map(|job| job.for_opening(self.openings));
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
@@ -521,7 +519,6 @@ impl Engine {
             requests: &self.requests,
             now,
             unix_ms: self.clock.unix_ms(),
-            is_uplink_thin: self.announcer.is_uplink_thin(),
         }) {
             self.actions.push(Action::Ready(ready));
         }
@@ -581,8 +578,13 @@ impl Engine {
         let oldest_fresh_ms =
             self.clock.unix_ms().saturating_sub(self.config.max_age().as_millis() as u64);
         let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);
-        let is_behind = is_stale || waited > self.config.network.root_interval * QUIET_ROOTS;
-        let needs_peers = !complete || (is_behind && !self.writer_load.is_the_limit());
+        let quiet = self.config.network.root_interval * QUIET_ROOTS;
+        let is_behind = is_stale || waited > quiet;
+        let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
+        let context = Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() };
+        let is_catching_up = || chain.head_age() <= quiet && syncer.is_catching_up(context);
+        let needs_peers =
+            (!complete || (is_behind && !self.writer_load.is_the_limit())) && !is_catching_up();
         if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
             self.actions.push(Action::NeedPeers(needs_peers));
         }

@@ -6,6 +6,7 @@ mod heal;
 mod outbox;
 mod sketch;
 mod surplus;
+mod undo;
 mod verify;
 mod waiting;
 mod write;

@@ -11,6 +11,7 @@ use larkspur_store::{
 use larkspur_trie::{HealedSpan, Proven};
 
 use super::SavedBlock;
+use super::undo::undo_heal;
 
 /// A change that is waiting for the store.
 #[derive(Debug)]
@@ -22,6 +23,8 @@ pub(crate) enum Change {
     Proven(Vec<Proven>, u64),
     /// Leaves and empty spans that healing has found, and the number of its pivot.
     Healed(Vec<HealedSpan>, u64),
+    /// The store gets the state of its newest held root again.
+    UndoHeal,
     /// Nothing changes, but every debt is compared with its account, and reported again.
     ReadDebts,
     /// The store is complete at this header's root, which is to be made durable and held.
@@ -91,6 +94,8 @@ impl Held {
 pub(crate) enum Outcome {
     /// Leaves or code were stored.
     Stored(Written),
+    /// A heal was undone, as far as it could be.
+    Undone(Written),
     /// A validator's block was saved, and the state is as it was.
     Saved,
     /// The store is complete and durable at its new base.
@@ -112,6 +117,7 @@ impl Write {
             Change::Submitted { block, .. } => block.len(),
             Change::Proven(..)
             | Change::Healed(..)
+            | Change::UndoHeal
             | Change::ReadDebts
             | Change::Declare(_)
             | Change::Confirmed(..) => 0,
@@ -129,6 +135,7 @@ impl Write {
                 store.make_room_to_heal_to(pivot)?;
                 Outcome::Stored(store.write_toward(pivot, &[Proven::from_healed(spans)])?)
             }
+            Change::UndoHeal => Outcome::Undone(undo_heal(store)?),
             Change::ReadDebts => {
                 store.check_debts()?;
                 Outcome::Stored(all_debts(store))

@@ -1,4 +1,4 @@
-//! Following the chain by blocks, and deciding when to give up on them and heal instead.
+//! Following the chain by blocks. [`Patience`] says when to heal instead.
 //!
 //! Blocks are applied to the store's *tip*, which begins as the last header that it was complete at. A
 //! heal does not take the tip away. If the blocks turn up after all, they wait in the store,
@@ -10,25 +10,10 @@ use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 
 use super::Context;
-use super::overtaking::Overtaking;
+use super::blackouts::Blackouts;
+use super::patience::{Lag, Patience, SHORT_PATIENCE};
 use crate::chain::{Blocks, MERGED_BYTES};
-use crate::peers::{Peer, Peers};
-
-/// A complete store waits this many root intervals for its next block before it heals instead. It
-/// is half of what stays fresh by default, which leaves the other half for the heal.
-const PATIENCE_ROOTS: u32 = 4;
-
-/// It waits only this long when peers have later roots and none says that it has the block. Until it
-/// has caught up, more than a third of them must say so. A finished join waits as long for the blocks after
-/// its pivot, before it answers.
-pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
-
-/// Where uplinks are thin it waits this many times as long. A heal would come over the same uplinks, and is
-/// larger than the blocks, so a network that turned to healing would never catch up.
-pub(super) const JAM_PATIENCE_FACTOR: u32 = 8;
-
-/// A jam loses ground before it clears. So it is waited for again if the lag is this far below its worst.
-const JAM_GAIN_ROOTS: u64 = 3;
+use crate::peers::Peer;
 
 /// Blocks whose roots nobody needs are applied together up to this size, which is five usual blocks. That saves
 /// most of the work for small ones, and the write is no larger than a follower must expect.
@@ -41,13 +26,7 @@ pub(super) struct Follower {
     tip: Option<TrustedHeader>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
-    /// The least lag since the store fell more than `PATIENCE_ROOTS` behind, and when it got to that.
-    least_lag: Option<(u64, Duration)>,
-    /// The greatest lag since then.
-    worst_lag: u64,
-    /// The lag at which a jam was last waited for again, unless the store has caught up or healed since.
-    excused_lag: Option<u64>,
-    overtaking: Overtaking,
+    patience: Patience,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -57,12 +36,7 @@ pub(super) struct Follower {
     served_at: Option<Duration>,
     /// The number of the tip that was [left](Self::leave_tip), or zero once the store is complete.
     left_tip: u64,
-    /// Whether it has waited out its patience for a block, and none has come since.
-    has_waited_in_vain: bool,
-    /// Whether its peers have gone on without offering a block, and none has come since, from them or a validator.
-    is_without_blocks: bool,
-    /// Whether it has waited out its patience for a jam, no block has come since, and its heals have been quick.
-    has_left_jam: bool,
+    blackouts: Blackouts,
 }
 
 impl Follower {
@@ -71,17 +45,12 @@ impl Follower {
             root_interval,
             tip,
             behind_since: None,
-            least_lag: None,
-            worst_lag: 0,
-            excused_lag: None,
-            overtaking: Overtaking::new(root_interval, patience(root_interval)),
+            patience: Patience::new(root_interval),
             bad_block_after: None,
             caught_up: false,
             served_at: None,
             left_tip: 0,
-            has_waited_in_vain: false,
-            is_without_blocks: false,
-            has_left_jam: false,
+            blackouts: Blackouts::new(root_interval),
         }
     }
 
@@ -96,14 +65,35 @@ impl Follower {
         if head.is_some() {
             self.tip = head.cloned();
             self.left_tip = 0;
-        } else {
-            self.least_lag = None;
-            self.excused_lag = None;
         }
         if self.tip.as_ref().is_some_and(|tip| context.chain.is_abandoned(tip)) {
             self.tip = None;
         }
-        self.overtaking.review(self.tip.as_ref().map(|tip| tip.number), head.is_some(), context);
+        match self.lag(context).filter(|lag| self.can_use_block_after(lag.tip, context)) {
+            Some(lag) if context.chain.blocks().contains(lag.tip + 1) => self.patience.pause(),
+            Some(lag) => self.patience.wait(lag, head.is_some(), context),
+            None => self.patience.stop(),
+        }
+    }
+
+    /// How far the tip is behind, if it is.
+    fn lag(&self, Context { chain, now, .. }: Context<'_>) -> Option<Lag> {
+        let (tip, newest) = (self.tip.as_ref()?, chain.headers().newest()?);
+        // While no root is fresh, a misdated header can be the newest. If every node left its base
+        // for that one, none could take the chain's next block.
+        let is_behind = newest.number > tip.number && !chain.is_misdated(newest, tip);
+        is_behind.then(|| Lag {
+            tip: tip.number,
+            newest: newest.number,
+            time: self.behind_for(now),
+        })
+    }
+
+    /// Notes that block `number` has arrived, or a part of it.
+    pub(super) fn on_delivery(&mut self, number: u64) {
+        if self.tip.as_ref().is_some_and(|tip| tip.number.checked_add(1) == Some(number)) {
+            self.patience.on_delivery();
+        }
     }
 
     /// Notes that the blocks up to `tip` did not make the store complete. If they should have, only healing can help.
@@ -151,7 +141,6 @@ impl Follower {
     /// a store that `has_lost_records` gives up its tip: a replay would only waste the replies on their way.
     pub(super) fn on_served(&mut self, has_lost_records: bool, now: Duration) {
         self.served_at = Some(now);
-        self.overtaking.on_served();
         if has_lost_records {
             self.leave_tip();
         }
@@ -172,126 +161,91 @@ impl Follower {
 
     /// Whether a peer has lately sent state that verified.
     pub(super) fn is_served(&self, now: Duration) -> bool {
-        self.served_at.is_some_and(|at| now < at + patience(self.root_interval))
+        self.served_at.is_some_and(|at| now < at + self.patience.usual())
     }
 
-    /// Notes that blocks are being applied to the tip, so the next ones are worth waiting for.
-    pub(super) fn on_blocks(&mut self) {
-        self.has_waited_in_vain = false;
-        self.is_without_blocks = false;
-        self.has_left_jam = false;
+    /// Whether a heal has been served, and has now been left waiting for longer than a round trip takes.
+    pub(super) fn is_heal_stalled(&self, now: Duration) -> bool {
+        self.served_at.is_some_and(|at| now >= at + SHORT_PATIENCE.min(self.root_interval))
     }
 
-    /// Notes that a heal has ended at root `number`, of this `age`. No real jam lets one end before the next root.
-    pub(super) fn on_healed(&mut self, number: u64, age: Duration, now: Duration) {
-        self.overtaking.on_healed(number, now);
-        self.has_left_jam &= age <= self.root_interval;
+    /// Whether the store could go on by blocks from its `base`.
+    pub(super) fn may_build_on(&self, base: &TrustedHeader) -> bool {
+        self.tip.is_some() && self.bad_block_after != Some(base.number)
     }
 
-    /// Whether a complete store should give up waiting for the next block. It does not wait in vain twice:
-    /// each root that it waits leaves it further behind, and makes the next heal longer.
+    /// Notes that the heal is being undone.
+    pub(super) fn on_undoing(&mut self) {
+        self.served_at = None;
+    }
+
+    /// Notes that the blocks up to number `last` are being applied to the tip.
+    pub(super) fn on_blocks(&mut self, last: u64) {
+        let count = last.saturating_sub(self.tip.as_ref().map_or(last, |tip| tip.number));
+        self.patience.on_blocks(count as u32);
+        self.blackouts = Blackouts::new(self.root_interval);
+    }
+
+    /// See [`Patience::on_heal_ended`].
+    pub(super) fn on_heal_ended(&mut self, number: u64, now: Duration) {
+        self.patience.on_heal_ended(number, now);
+        self.blackouts.end(now);
+    }
+
+    /// Notes that the store holds no root.
+    pub(super) fn on_rootless(&mut self, now: Duration) {
+        self.blackouts.begin(now);
+    }
+
+    /// Whether the next heal is put off while the root is fresh.
+    pub(super) fn puts_off_healing(&self) -> bool {
+        self.blackouts.are_too_long() && self.tip.is_some()
+    }
+
+    /// Whether a complete store that has no block to apply should heal.
     pub(super) fn must_heal(&mut self, context: Context<'_>) -> bool {
-        let Context { chain, peers, now, is_uplink_thin, .. } = context;
-        let Some(tip) = self.tip.clone() else {
-            self.behind_since.get_or_insert(now);
-            return true;
-        };
-        // While no root is fresh, a misdated header can be the newest. If every node left its base
-        // for that one, none could take the chain's next block.
-        let is_ahead = |it: &&TrustedHeader| it.number > tip.number && !chain.is_misdated(it, &tip);
-        let headers = chain.headers();
-        let Some(newest) = headers.newest().filter(is_ahead) else {
+        let lag = self.lag(context);
+        if lag.is_none() && self.tip.is_some() {
             self.behind_since = None;
-            self.least_lag = None;
-            self.excused_lag = None;
-            self.overtaking.on_caught_up();
             self.caught_up = true;
             return false;
-        };
-        let waited = now - *self.behind_since.get_or_insert(now);
-        let (head, next) = (tip.number, tip.number.saturating_add(1));
-        // A single slow peer can make the uplink seem thin. It is no jam if the others have no block to send.
-        let is_jam = is_uplink_thin && !peers.many_have_skipped(next);
-        let offered = if self.caught_up || is_jam {
-            peers.all().any(|peer| peer.holdings().will_offer_block(next))
-        } else {
-            peers.first_common_block(next, now) == Some(next)
-        };
-        let offered = offered && chain.can_check_block(next);
-        // Anyone can claim a later root, so its header must be known too.
-        let passed = newest.number > next
-            && peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
-        let is_skipped = passed && !offered && waited > SHORT_PATIENCE;
-        self.is_without_blocks |= is_skipped;
-        // Among peers that all do without blocks, to wait each time would only leave it further behind.
-        let none_will_come = self.is_without_blocks
-            && peers.all().any(|peer| peer.holdings().newest_root() >= Some(next))
-            && peers.all().all(|peer| peer.holdings().newest_block() < Some(head));
-        let patience = patience(self.root_interval) * if is_jam { JAM_PATIENCE_FACTOR } else { 1 };
-        let lag = newest.number - head;
-        let mut not_gaining_for = self.not_gaining_for(lag, now);
-        if is_jam && not_gaining_for > patience && self.waits_again(lag) {
-            not_gaining_for = Duration::ZERO;
         }
-        let shortfall = blocks_shortfall(head, newest.number, peers, now);
-        self.has_waited_in_vain |= waited > patience;
-        self.has_left_jam |= is_jam && waited.max(not_gaining_for) > patience;
-        // Other clients do not take turns to offer access lists, so one that is not on offer is not waited for.
-        let gives_up = (!newest.is_signed() && !offered)
-            || (self.has_waited_in_vain && !is_jam)
-            || self.has_left_jam
-            || self.bad_block_after == Some(head)
-            || next < headers.oldest_number()
-            || none_will_come
-            || is_skipped
-            || (not_gaining_for > SHORT_PATIENCE && shortfall > PATIENCE_ROOTS.into())
-            || waited.max(not_gaining_for) > patience;
-        if gives_up {
-            self.overtaking.give_up(now);
-            return true;
+        self.behind_since.get_or_insert(context.now);
+        match lag.filter(|lag| self.can_use_block_after(lag.tip, context)) {
+            Some(lag) => self.patience.must_heal(lag, context),
+            None => true,
         }
-        let is_gaining = lag > PATIENCE_ROOTS.into() && not_gaining_for <= self.root_interval;
-        self.overtaking.must_try(&tip, is_gaining, context)
     }
 
-    pub(super) fn overtaking(&self) -> &Overtaking {
-        &self.overtaking
+    /// Whether there is any point in waiting for the block after number `tip`.
+    fn can_use_block_after(&self, tip: u64, Context { chain, peers, .. }: Context<'_>) -> bool {
+        let (next, headers) = (tip + 1, chain.headers());
+        let is_offered = || peers.all().any(|peer| peer.holdings().will_offer_block(next));
+        // Other clients have an access list as soon as they have its root, or never.
+        let may_come = headers.newest().is_some_and(TrustedHeader::is_signed) || is_offered();
+        may_come
+            && next >= headers.oldest_number()
+            && chain.can_check_block(next)
+            && self.bad_block_after != Some(tip)
     }
 
-    /// Whether a jam that has outlasted the patience is waited for again, now that the store is `lag` roots behind.
-    /// A lag that only swings is below its worst again and again, so each wait must also gain on the last.
-    fn waits_again(&mut self, lag: u64) -> bool {
-        let before = self.worst_lag.min(self.excused_lag.unwrap_or(u64::MAX));
-        if lag + JAM_GAIN_ROOTS > before {
-            return false;
-        }
-        self.least_lag = None;
-        self.excused_lag = Some(lag);
-        true
+    /// Whether the store has waited for its next block for as long as peers are waited for.
+    pub(super) fn has_waited(&self, now: Duration) -> bool {
+        self.behind_for(now) > self.patience.usual()
     }
 
-    /// For how long the store has been far behind without getting nearer, now that it is `lag` roots behind.
-    /// Blocks that trickle in at the chain's own pace would keep it there for ever.
-    fn not_gaining_for(&mut self, lag: u64, now: Duration) -> Duration {
-        if lag <= PATIENCE_ROOTS.into() {
-            self.excused_lag = None;
-        }
-        match self.least_lag {
-            Some((least, since)) if least <= lag => {
-                self.worst_lag = self.worst_lag.max(lag);
-                now - since
-            }
-            _ => {
-                self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some((lag, now));
-                self.worst_lag = lag;
-                Duration::ZERO
-            }
-        }
+    pub(super) fn patience(&self) -> &Patience {
+        &self.patience
+    }
+
+    /// See [`Patience::spares`].
+    pub(super) fn spares(&self, peer: &Peer) -> bool {
+        self.tip.as_ref().is_some_and(|tip| self.patience.spares(peer, tip.number))
     }
 
     /// Notes that the store has become complete at a newer root.
-    pub(super) fn on_advanced(&mut self, now: Duration) {
-        self.overtaking.give_up(now);
+    pub(super) fn on_advanced(&mut self) {
+        self.patience.stop();
         self.behind_since = None;
     }
 
@@ -303,52 +257,5 @@ impl Follower {
     /// Notes that the store is not complete.
     pub(super) fn on_syncing(&mut self) {
         self.caught_up = false;
-    }
-}
-
-fn patience(root_interval: Duration) -> Duration {
-    SHORT_PATIENCE + root_interval * PATIENCE_ROOTS
-}
-
-/// Whether `peer` may have blocks for a store at root number `head`. On a thin uplink it offers only
-/// the blocks that it knows us to have, and it hears of ours late.
-pub(super) fn has_blocks(peer: &Peer, head: u64) -> bool {
-    peer.holdings().newest_block() >= Some(head.saturating_sub(PATIENCE_ROOTS.into()))
-}
-
-/// By how many roots the peers that have blocks from our `head` on are all behind one that has none. To wait for
-/// their blocks cannot make that up, even in a jam, and that one may lose its slot meanwhile. A root counts only
-/// up to the `newest` header.
-fn blocks_shortfall(head: u64, newest: u64, peers: &Peers, now: Duration) -> u64 {
-    let has_blocks = |peer: &&Peer| has_blocks(peer, head);
-    // One that offers blocks and does not send them must not hide how far behind the others are.
-    let senders = peers.all().filter(has_blocks).filter(|peer| peer.is_credible(now));
-    // Blocks that a peer has applied are offered when it is our turn.
-    let by_blocks =
-        senders.map(Peer::holdings).filter_map(|it| it.newest_root().max(it.newest_block())).max();
-    let others = peers.all().filter(|peer| !has_blocks(peer));
-    let by_healing = others.filter_map(|peer| peer.holdings().newest_root()).max();
-    let (Some(by_blocks), Some(by_healing)) = (by_blocks, by_healing) else { return 0 };
-    by_healing.min(newest).saturating_sub(by_blocks)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether a jam is waited for again after each wait, given the worst lag in that wait and its last.
-    fn waits(lags: [(u64, u64); 3]) -> [bool; 3] {
-        let mut follower = Follower::new(Duration::from_secs(1), None);
-        follower.not_gaining_for(10, Duration::ZERO);
-        lags.map(|(worst, last)| {
-            follower.not_gaining_for(worst, Duration::ZERO);
-            follower.waits_again(last)
-        })
-    }
-
-    #[test]
-    fn a_jam_is_waited_for_while_it_clears_and_not_for_as_long_as_the_lag_swings() {
-        assert_eq!(waits([(30, 27), (27, 24), (26, 20)]), [true; 3]);
-        assert_eq!(waits([(17, 13); 3]), [true, false, false]);
     }
 }

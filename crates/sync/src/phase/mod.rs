@@ -1,7 +1,8 @@
 //! How an open store gets to the next root, and when the node may answer from it.
 
+mod blackouts;
 mod follower;
-mod overtaking;
+mod patience;
 mod pivot;
 mod readiness;
 mod resume;

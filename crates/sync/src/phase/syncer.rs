@@ -9,9 +9,10 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Applied, NextBlock};
 use larkspur_trie::Proven;
-use larkspur_wire::PeerId;
+use larkspur_wire::{PeerId, Reputation};
 
-use super::follower::{Follower, SHORT_PATIENCE};
+use super::follower::Follower;
+use super::patience::SHORT_PATIENCE;
 use super::pivot::{PivotInputs, PivotSelector};
 use super::readiness::{Readiness, Ready};
 use super::resume::Resume;
@@ -30,6 +31,9 @@ use crate::task::{Assignment, Capacity, Pivot, Place, Task, TaskSource};
 
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
+
+/// A heal that has stalled is undone when one part in this many of the held root's freshness is left.
+const UNDO_DIVISOR: u32 = 8;
 
 /// What the store is, given the writes that have been handed out.
 ///
@@ -69,7 +73,6 @@ pub(crate) struct Context<'a> {
     pub requests: &'a Scheduler,
     pub now: Duration,
     pub unix_ms: u64,
-    pub is_uplink_thin: bool,
 }
 
 /// The engine's side of one opening of the store.
@@ -200,7 +203,26 @@ impl Syncer {
 
     /// Whether `peer` is asked only for blocks, because others serve a heal that is to get ahead of those.
     pub(crate) fn spares(&self, peer: &Peer) -> bool {
-        self.follower.overtaking().spares(peer)
+        self.follower.spares(peer)
+    }
+
+    /// Whether the present peers are bringing a store that has had a root to a fresh one.
+    pub(crate) fn is_catching_up(&self, context: Context<'_>) -> bool {
+        let Context { chain, peers, now, unix_ms, .. } = context;
+        let oldest_fresh = chain.headers().window().find(|it| self.freshness.admits(it, unix_ms));
+        let Some(oldest_fresh) = oldest_fresh.filter(|_| self.base().is_some()) else {
+            return false;
+        };
+        let leads_there = |peer: &Peer| {
+            peer.reputation() == Reputation::Useful
+                && peer.holdings().newest_root() >= Some(oldest_fresh.number)
+        };
+        let is_gaining = if self.snap.pivot().is_some() {
+            self.follower.is_served(now) && self.snap.passes_lost() == 0
+        } else {
+            self.is_complete() && self.follower.patience().are_blocks_gaining()
+        };
+        is_gaining && peers.all().any(leads_there)
     }
 
     /// The last header that the store was complete at.
@@ -357,20 +379,29 @@ impl Syncer {
     /// Notes that an access list of this size has arrived, before the chain takes it in.
     pub(crate) fn on_list(&mut self, header: &TrustedHeader, bytes: usize, now: Duration) {
         self.fetcher.measure(bytes);
+        self.follower.on_delivery(header.number);
         self.waiting_blocks.on_block(header.number, now);
     }
 
     /// Notes that a block has arrived, before the chain takes it in.
     pub(crate) fn on_block(&mut self, header: &TrustedHeader, now: Duration) {
         self.fetcher.measure(header.block_bytes as usize);
+        self.follower.on_delivery(header.number);
         self.waiting_blocks.on_block(header.number, now);
     }
 
     /// Takes in the result of the oldest write.
     pub(crate) fn on_written(&mut self, WriteResult { outcome, held }: WriteResult, now: Duration) {
         self.held = held;
+        if self.held.newest.is_none() {
+            self.follower.on_rootless(now);
+        }
         match outcome {
             Outcome::Stored(stored) => self.on_stored(stored),
+            Outcome::Undone(stored) => {
+                self.on_stored(stored);
+                self.mode = Mode::Partial;
+            }
             Outcome::Saved => {
                 self.backlog.end_write(false);
                 self.submissions.on_written(Ok(()));
@@ -431,7 +462,10 @@ impl Syncer {
     }
 
     fn on_advanced(&mut self, now: Duration) {
-        self.follower.on_advanced(now);
+        if !self.is_applying_blocks() {
+            self.follower.on_heal_ended(self.base().map_or(0, |base| base.number), now);
+        }
+        self.follower.on_advanced();
         self.on_complete(now);
     }
 
@@ -470,8 +504,8 @@ impl Syncer {
             return self.declare(header, context);
         }
         let blocks = self.next_blocks(context);
-        if blocks.is_some() {
-            self.follower.on_blocks();
+        if let Some((_, last)) = &blocks {
+            self.follower.on_blocks(last.number);
         }
         match blocks {
             Some((change, last)) if complete => {
@@ -484,12 +518,42 @@ impl Syncer {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
             Some((change, _)) => self.apply_over_heal(change, now),
-            None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
+            None if self.must_undo_heal(context) => {
+                self.follower.on_undoing();
+                self.apply_over_heal(Change::UndoHeal, now);
+            }
+            None if complete && !self.must_heal(context) => match reached {
+                Some(header) if self.follower.has_waited(now) => self.declare(header, context),
+                _ => self.snap.cancel(),
+            },
             None => match reached {
                 Some(header) => self.declare(header, context),
                 None => self.sync(lowest.max(self.past_rival(chain)), complete, context),
             },
         }
+    }
+
+    /// Whether a complete store that has no block to apply should heal now.
+    fn must_heal(&mut self, context: Context<'_>) -> bool {
+        let is_read = self.readiness.is_ready()
+            && self.base().is_some_and(|base| self.freshness.admits(base, context.unix_ms));
+        self.follower.must_heal(context) && !(is_read && self.follower.puts_off_healing())
+    }
+
+    /// Whether a heal that has stalled is about to leave the node stale, and the next block would not.
+    fn must_undo_heal(&self, Context { chain, now, unix_ms, .. }: Context<'_>) -> bool {
+        let Some(held) = self.held.newest.as_ref().filter(|_| !self.is_complete()) else {
+            return false;
+        };
+        let soon_ms = unix_ms + (self.freshness.0 / UNDO_DIVISOR).as_millis() as u64;
+        let keeps_fresh = |(next, _): &(TrustedHeader, Bytes)| {
+            next.parent == held.hash() && self.freshness.admits(next, unix_ms)
+        };
+        self.follower.is_heal_stalled(now)
+            && !self.freshness.admits(held, soon_ms)
+            && self.follower.may_build_on(held)
+            && held.number >= chain.floor()
+            && chain.blocks().run(held.number.saturating_add(1), 1, 0).iter().any(keeps_fresh)
     }
 
     /// The number after the base's, if the store can still go on from there and the header that is known for that
@@ -549,7 +613,7 @@ impl Syncer {
         Some((Change::Blocks(blocks), last))
     }
 
-    /// Ends the heal pass, and applies blocks over what it has written.
+    /// Ends the heal pass, and applies blocks over what it has written, or undoes that.
     fn apply_over_heal(&mut self, change: Change, now: Duration) {
         if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
             self.write(write, now);
@@ -567,9 +631,11 @@ impl Syncer {
         let fresh_head = chain.headers().fresh_head(context.unix_ms).map_or(0, |head| head.number);
         // A chain that has gone back leaves no floor. One at its head would move with every root.
         let left_tip = Some(self.follower.left_tip()).filter(|tip| *tip <= fresh_head).unwrap_or(0);
+        let is_starting = complete && self.snap.pivot().is_none();
+        let ahead = if is_starting { self.follower.patience().least_pivot(context) } else { 0 };
         let inputs = PivotInputs {
             pivot: self.snap.pivot(),
-            lowest,
+            lowest: lowest.max(ahead),
             rolled_to: self.roller.applied_to().max(left_tip),
             healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
             passes_lost: self.snap.passes_lost(),
@@ -580,7 +646,7 @@ impl Syncer {
             now,
             unix_ms: context.unix_ms,
         };
-        let pivot = self.follower.overtaking().pivot().or_else(|| self.pivot.select(inputs));
+        let pivot = self.pivot.select(inputs);
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
         }
@@ -666,7 +732,6 @@ impl Syncer {
     fn declare(&mut self, header: TrustedHeader, context: Context<'_>) {
         let age = Duration::from_millis(context.unix_ms.saturating_sub(header.timestamp_ms));
         self.snap.on_healed_at(age.div_duration_f64(self.freshness.0));
-        self.follower.on_healed(header.number, age, context.now);
         self.pivot.on_healed(age <= self.freshness.0);
         self.commit(Change::Declare(header), context.now);
     }

@@ -505,7 +505,6 @@ fn a_peer_that_claims_the_head_and_begins_heals_does_not_turn_a_jam_to_healing()
 }
 
 #[test]
-#[should_panic(expected = "behind by root 56")]
-fn known_issue_a_peer_that_serves_a_few_heals_and_stops_does_not_prolong_a_jam() {
+fn a_peer_that_serves_a_few_heals_and_stops_does_not_prolong_a_jam() {
     assert_jam_clears_beside_a_claimer(12);
 }
