@@ -72,6 +72,9 @@ pub struct Status {
     pub disk_wait_seconds: f64,
     /// State and blocks sent to other nodes.
     pub served_bytes: u64,
+    /// The pieces among that, which joiners pass on to each other, and the code that it sent while it was one.
+    #[serde(default)]
+    pub to_joiners_bytes: u64,
     /// Proven lies, including those of peers that have since disconnected.
     pub lies: u64,
     /// Who is connected.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use alloy_primitives::{B256, Bytes, keccak256};
-use larkspur_trie::{Fingerprints, Leaves, Path, Span, Tree};
+use larkspur_trie::{Fingerprints, Leaves, Path, Span, Tree, verify_named_nodes};
 use larkspur_wire::{Request, Response};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub struct Entry {
     pub peer: String,
     /// What was asked for.
     pub kind: Subject,
-    /// The root that was named. A request for code or blocks names none.
+    /// The root that was named. A request for code, for blocks or by hash names none.
     pub root: Option<B256>,
     /// The size of the answer, proof included.
     pub bytes: u64,
@@ -133,7 +133,7 @@ impl Entry {
     pub fn new(time_ms: u64, peer: String, request: &Request, response: &Response) -> Option<Self> {
         let (kind, pieces) = match (request, response) {
             (
-                Request::GetAccountRange { span, .. },
+                Request::GetAccountRange { span, .. } | Request::GetPiece { span, .. },
                 Response::AccountRange { accounts, slots, .. },
             ) => {
                 let piece = range(None, *span, accounts, 0..accounts.len(), slots.bytes());
@@ -143,6 +143,23 @@ impl Entry {
                 Request::GetStorageRanges { accounts, span, .. },
                 Response::StorageRanges { slots, counts, proof },
             ) => (Subject::Storage, trees(accounts, *span, slots, counts, !proof.is_empty())),
+            (Request::GetPiece { node, span, .. }, Response::StorageRanges { slots, .. }) => {
+                let piece = range(node.tree.account(), *span, slots, 0..slots.len(), 0);
+                (Subject::Storage, if response.is_refusal() { Vec::new() } else { vec![piece] })
+            }
+            (
+                Request::GetTrees { trees: asked, .. },
+                Response::StorageRanges { slots, counts, proof },
+            ) => {
+                let sent = asked.iter().map(|(account, _)| account).zip(counts);
+                let (accounts, counts): (Vec<B256>, Vec<u32>) = sent.filter(|it| *it.1 > 0).unzip();
+                (Subject::Storage, trees(&accounts, Span::ALL, slots, &counts, !proof.is_empty()))
+            }
+            (Request::GetNodes { nodes, keys, .. }, Response::TrieNodes(items)) => {
+                let named = verify_named_nodes(nodes, keys, items).unwrap_or_default();
+                let placed = named.iter().map(|(name, item)| (Some((name.tree, name.path)), item));
+                (Subject::Nodes, placed.filter_map(node).collect())
+            }
             (Request::GetByteCodes { .. }, Response::ByteCodes(codes)) => {
                 let piece =
                     |code: &Bytes| Piece::Code { hash: keccak256(code), bytes: code.len() as u64 };

@@ -345,6 +345,14 @@ impl Engine {
         };
         if verdict.bytes() > 0 {
             self.recorder.on_served(now);
+            if matches!(verdict, Verdict::Proven(_) | Verdict::Healed(_))
+                && self
+                    .peers
+                    .get_mut(reply.peer())
+                    .is_some_and(|it| it.holdings().roots().is_none())
+            {
+                self.recorder.on_served_by_joiner(verdict.bytes());
+            }
             for peer in self.pardons.on_answered(reply.assignment()) {
                 tracing::warn!("a peer was blamed for a hash that was wrong in our own memory");
                 self.actions.push(Action::Pardon(peer));

@@ -5,7 +5,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_simfs::SimFs;
 use larkspur_state::{Genesis, Model, NETWORK_ID, Snapshot, Validators, spec};
 use larkspur_store::Options;
-use larkspur_trie::{EMPTY_CODE, Path, Sketch, Span, Tree};
+use larkspur_trie::{EMPTY_CODE, NodeName, Path, Sketch, Span, Tree};
 use larkspur_wire::{Encoding, Request};
 
 use crate::Behaviour;
@@ -94,4 +94,29 @@ pub(crate) fn questions(chain: &Chain) -> Vec<Asked> {
     ];
     let ask = |encoding| requests.clone().map(|request| Asked { id: 7, encoding, request });
     [ask(Encoding::Snap), ask(Encoding::Packed)].concat()
+}
+
+/// A request by hash of every kind, at the newest root.
+pub(crate) fn questions_by_hash(chain: &Chain) -> Vec<Asked> {
+    let (root, bytes) = (chain.headers[5].root, 3000);
+    let contracts = chain.state.iter().filter(|(_, (_, slots))| !slots.is_empty());
+    let giant = *contracts.clone().max_by_key(|(_, (_, slots))| slots.len()).unwrap().0;
+    let piece = |tree, depth| {
+        let first = B256::repeat_byte(0x22);
+        let node = chain.honest.name(&root, tree, Path::new(&first, depth)).unwrap();
+        Request::GetPiece { node, span: Span { first, ..node.path.span() }, bytes }
+    };
+    let trees = contracts
+        .filter_map(|(key, _)| {
+            Some((*key, chain.honest.name(&root, Tree::Storage(*key), Path::ROOT)?.hash))
+        })
+        .collect();
+    let nodes = vec![NodeName::top(Tree::Accounts, root)];
+    let requests = [
+        piece(Tree::Accounts, 1),
+        piece(Tree::Storage(giant), 0),
+        Request::GetTrees { trees, bytes },
+        Request::GetNodes { nodes, keys: vec![giant], bytes },
+    ];
+    requests.map(|request| Asked { id: 7, encoding: Encoding::Packed, request }).into()
 }

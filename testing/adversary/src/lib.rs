@@ -7,12 +7,14 @@ mod behaviour;
 mod fixture;
 pub mod gang;
 pub mod lies;
+mod pieces;
 
 use std::ops::Range;
 
 use rand::Rng;
 
 pub use behaviour::Behaviour;
+pub use pieces::check_pieces;
 
 /// The generator behind every choice. Its output is the same on every machine and version.
 pub type SeededRng = rand_chacha::ChaCha8Rng;

@@ -1,12 +1,12 @@
 //! The promises, as checks of a store against the states that the chain really had.
 
 use alloy_primitives::{B256, keccak256};
-use larkspur_adversary::Behaviour;
+use larkspur_adversary::{Behaviour, check_pieces};
 use larkspur_chain::{AccountState, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Cursor, Options, Reader, Store};
-use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Sketch, Span, Tree};
-use larkspur_wire::{Encoding, Request};
+use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, NodeName, Path, Sketch, Span, Tree};
+use larkspur_wire::{Encoding, Request, Response};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -218,10 +218,27 @@ pub(super) fn serves_truly(reader: &Reader, chain: &Chain, rng: &mut SeededRng) 
         },
         Request::GetTrieNodes { root, paths: paths.collect(), bytes },
     ];
+    let node = NodeName::top(Tree::Accounts, root);
+    let piece = Request::GetPiece { node, span: from(account), bytes };
+    let answer = larkspur_serve::answer(reader, &piece, Encoding::Packed)?;
+    let is_withheld = answer.is_refusal() && reader.at(&root).is_some();
+    promise(5, !is_withheld, || format!("{piece:?} was refused, though its root is held"))?;
+    may_answer(&piece, &answer, true)?;
     requests.choose(rng).map_or(Ok(()), |request| answers_truly(reader, request, chain))
 }
 
-/// The same for one `request`.
+/// Promise 5, for any answer: it has only what a named hash stands for. Until the node `is_ready`, it gives no leaves
+/// or nodes to a request that names a root.
+pub(super) fn may_answer(request: &Request, answer: &Response, is_ready: bool) -> Verdict {
+    let names_root = request.root().is_some()
+        || matches!(request, Request::GetPiece { node, .. } if *node == NodeName::top(Tree::Accounts, node.hash));
+    let is_allowed = is_ready || !names_root || answer.is_refusal();
+    promise(5, is_allowed, || format!("it has answered {request:?} before it was ready"))?;
+    let fits = !request.is_for_pieces() || check_pieces(request, answer).is_ok();
+    promise(5, fits, || format!("{request:?} got {answer:?}"))
+}
+
+/// Like [`serves_truly`], for one `request`.
 pub(super) fn answers_truly(reader: &Reader, request: &Request, chain: &Chain) -> Verdict {
     let Some(root) = request.root() else { return Ok(()) };
     let answer = larkspur_serve::answer(reader, request, Encoding::Snap)?;

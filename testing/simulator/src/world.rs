@@ -330,7 +330,7 @@ impl World {
                 joiners[joiner].on_message(link, raw, asked, &mut env)?
             }
             (End::Peer(peer), Some(asked)) => peers.on_request(peer, link, &asked, &mut env),
-            (End::Peer(peer), None) => peers.on_message(peer, link, &raw, &env),
+            (End::Peer(peer), None) => peers.on_message(peer, link, &raw, &mut env),
         }
         Ok(())
     }

@@ -86,6 +86,7 @@ impl Backend for Node {
             checkpoints: report.checkpoints,
             disk_wait_seconds: report.held_back.as_secs_f64(),
             served_bytes: self.server.served_bytes(),
+            to_joiners_bytes: self.server.to_joiners_bytes(),
             lies: report.lies,
             progress: report.progress,
         }

@@ -69,6 +69,7 @@ pub(super) struct Server {
     pending: [Arc<Pending>; 2],
     askers: Mutex<HashMap<PeerId, Asker>>,
     served_bytes: AtomicU64,
+    to_joiners_bytes: AtomicU64,
 }
 
 impl Server {
@@ -84,6 +85,7 @@ impl Server {
             }),
             askers: Mutex::default(),
             served_bytes: AtomicU64::new(0),
+            to_joiners_bytes: AtomicU64::new(0),
         }
     }
 
@@ -110,6 +112,10 @@ impl Server {
 
     pub(super) fn served_bytes(&self) -> u64 {
         self.served_bytes.load(Relaxed)
+    }
+
+    pub(super) fn to_joiners_bytes(&self) -> u64 {
+        self.to_joiners_bytes.load(Relaxed)
     }
 
     pub(super) fn wake_all(&self) {
@@ -205,6 +211,10 @@ impl Server {
 
     fn record(&self, peer: PeerId, request: &Request, response: &Response) {
         self.served_bytes.fetch_add(response.bytes() as u64, Relaxed);
+        let is_code = matches!(response, Response::ByteCodes(_));
+        if request.is_for_pieces() || (is_code && !self.shared.store.is_ready()) {
+            self.to_joiners_bytes.fetch_add(response.bytes() as u64, Relaxed);
+        }
         let Some(log) = &self.log else { return };
         let node = self.askers.lock().get(&peer).map(|asker| asker.node);
         if let Some(node) = node

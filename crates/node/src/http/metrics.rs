@@ -135,6 +135,12 @@ fn counters(report: &Report) -> Vec<(Opts, f64)> {
         ("checkpoints_total", "Times that progress was synced to disk.", status.checkpoints as f64),
         ("disk_wait_seconds_total", "Time requests waited for the disk.", status.disk_wait_seconds),
         ("served_bytes_total", "State and blocks sent to peers.", status.served_bytes as f64),
+        (
+            "from_joiners_bytes_total",
+            "State received from joiners.",
+            progress.from_joiners_bytes as f64,
+        ),
+        ("to_joiners_bytes_total", "Pieces sent to joiners.", status.to_joiners_bytes as f64),
         ("equivocations_total", "Conflicting signed headers.", status.equivocations as f64),
         ("lies_total", "False or malformed messages from peers.", status.lies as f64),
     ]

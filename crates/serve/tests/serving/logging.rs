@@ -2,7 +2,7 @@
 
 use alloy_primitives::keccak256;
 use larkspur_serve::{Entry, Piece, RequestLog, Subject};
-use larkspur_trie::{Path, Span, Tree};
+use larkspur_trie::{Kind, NodeName, Path, Span, Tree};
 use larkspur_wire::{Encoding, Request};
 
 use crate::world::{CODES, ROOMY, SLOT_BYTES, World};
@@ -67,4 +67,34 @@ fn what_was_not_served_is_not_logged_as_served() {
     assert!(entries[..2].iter().all(|refusal| refusal.pieces.is_empty()));
     assert_eq!(entries[2].pieces, [Piece::Code { hash, bytes: 200 }]);
     assert!(matches!(entries[3].pieces[..], [Piece::Node { hash, .. }] if hash == root));
+}
+
+#[test]
+fn what_is_asked_for_by_hash_is_logged_as_if_its_root_had_been_named() {
+    let world = World::new(&[10, 1000, 10]);
+    let (root, keys, span, bytes) = (world.root(), &world.keys, Span::ALL, 100 * SLOT_BYTES);
+    let storage_root = larkspur_trie::root(Kind::Slot, &world.storage[&keys[1]]);
+    let top = NodeName::top(Tree::Accounts, root);
+    let storage =
+        Request::GetStorageRanges { root, accounts: vec![keys[1]], span, bytes, known: 0 };
+    let node = NodeName::top(Tree::Storage(keys[1]), storage_root);
+    for requests in [
+        [
+            Request::GetPiece { node: top, span, bytes },
+            Request::GetAccountRange { root, span, bytes, known: 0 },
+        ],
+        [Request::GetPiece { node, span, bytes }, storage.clone()],
+        [
+            Request::GetTrees { trees: vec![(keys[0], root), (keys[1], storage_root)], bytes },
+            storage,
+        ],
+        [
+            Request::GetNodes { nodes: vec![top], keys: Vec::new(), bytes },
+            Request::GetTrieNodes { root, paths: vec![Some((top.tree, top.path))], bytes },
+        ],
+    ] {
+        let [by_hash, by_root] = &logged(&world, &requests)[..] else { panic!() };
+        assert!(by_hash.root.is_none() && !by_hash.pieces.is_empty());
+        assert_eq!((by_hash.kind, &by_hash.pieces), (by_root.kind, &by_root.pieces));
+    }
 }

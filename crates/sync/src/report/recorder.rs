@@ -119,6 +119,10 @@ impl Recorder {
         self.served_at = now;
     }
 
+    pub(crate) fn on_served_by_joiner(&mut self, bytes: usize) {
+        self.progress.from_joiners_bytes += bytes as u64;
+    }
+
     pub(crate) fn on_checkpoint(&mut self) {
         self.checkpoints += 1;
     }

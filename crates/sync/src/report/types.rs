@@ -69,6 +69,9 @@ pub struct Progress {
     pub verified_bytes: u64,
     /// The size of the replies that brought those.
     pub reply_bytes: u64,
+    /// The leaves, trie nodes and code that verified, and came from peers which held no root.
+    #[serde(default)]
+    pub from_joiners_bytes: u64,
     /// The accounts among the leaves. One that is fetched again counts again.
     pub verified_accounts: u64,
     /// The storage slots among the leaves.

@@ -67,7 +67,8 @@ pub(super) fn answer(asked: &Asked, replica: &Replica, rng: &mut SeededRng) -> R
             Response::Handovers(real)
         }
         (_, own, Some((tip, _))) if own.is_refusal() => {
-            replica.answer(&at_root(request, tip.header.root), *encoding)
+            let root = tip.header.root;
+            replica.answer(&replica.renamed(&at_root(request, root), &root), *encoding)
         }
         (_, own, _) => own,
     }

@@ -107,8 +107,9 @@ fn edit_range(
         6 => {
             let skipped = draft.trees.first()?.first()?.key;
             let mut later = asked.request.clone();
-            if let Request::GetAccountRange { span, .. } | Request::GetStorageRanges { span, .. } =
-                &mut later
+            if let Request::GetAccountRange { span, .. }
+            | Request::GetPiece { span, .. }
+            | Request::GetStorageRanges { span, .. } = &mut later
             {
                 span.first = Span::ALL.after(&skipped)?.first;
             }

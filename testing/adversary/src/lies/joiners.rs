@@ -1,16 +1,14 @@
 //! The bad joiners: `freeloader`, `boaster` and `poisoner`.
 //!
-//! The protocol lets a node announce and serve only whole roots, so that is what these claim, take
-//! and alter. Gossip and requests about pieces of a root belong here too: the claims in
-//! [`claim_everything`] and [`claim_nothing`], and the taking in [`Appetite`]. Their answers need
-//! nothing more than a refusal and a way to be altered, which every kind of request has.
+//! What they say of pieces is in `hints.rs`.
 
 use std::ops::RangeInclusive;
 
-use larkspur_trie::Span;
-use larkspur_wire::{Encoding, Gossip, Raw, Request};
+use alloy_primitives::B256;
+use larkspur_trie::{Path, Span, Tree};
+use larkspur_wire::{Cells, Encoding, Gossip, Part, Raw, Request};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::leech::from_anywhere;
 use super::{KnownContracts, Replica, SeededRng, Victim};
@@ -45,6 +43,10 @@ pub(super) fn is_relied_on(victim: Victim) -> bool {
 #[derive(Debug, Default)]
 pub struct Appetite {
     offered: Option<RangeInclusive<u64>>,
+    /// Whether the node answers requests by hash.
+    has_hinted: bool,
+    /// A joiner's pivot, and the accounts that it has there.
+    pieces: Option<(u64, Cells)>,
     open: Vec<u64>,
 }
 
@@ -53,6 +55,16 @@ impl Appetite {
     pub fn on_gossip(&mut self, gossip: &Gossip) {
         if let Gossip::Holding { roots, .. } = gossip {
             self.offered.clone_from(roots);
+        }
+        let Gossip::Have(have) = gossip else { return };
+        self.has_hinted = true;
+        if let Some(pivot) = have.pivot {
+            self.pieces = Some((pivot, Cells::NONE));
+        }
+        if let Some((_, cells)) = &mut self.pieces
+            && let Some((_, more)) = have.cells.iter().find(|(part, _)| *part == Part::ACCOUNTS)
+        {
+            *cells = *cells | *more;
         }
     }
 
@@ -68,11 +80,33 @@ impl Appetite {
         replica: &Replica,
         rng: &mut SeededRng,
     ) -> Option<Raw> {
-        let offered = self.offered.as_ref().filter(|_| self.open.len() < OPEN_REQUESTS)?;
+        if self.open.len() >= OPEN_REQUESTS {
+            return None;
+        }
+        let request =
+            self.of_server(known, replica, rng).or_else(|| self.of_joiner(replica, rng))?;
+        let id = rng.random();
+        self.open.push(id);
+        Some(request.encode(id, Encoding::Packed))
+    }
+
+    fn of_joiner(&self, replica: &Replica, rng: &mut SeededRng) -> Option<Request> {
+        let (pivot, cells) = self.pieces?;
+        let cell = cells.numbers().choose(rng)?;
+        piece(replica, &replica.header(pivot)?.header.root, Cells::span(cell..cell + 1).first)
+    }
+
+    fn of_server(
+        &self,
+        known: &KnownContracts,
+        replica: &Replica,
+        rng: &mut SeededRng,
+    ) -> Option<Request> {
+        let offered = self.offered.as_ref()?;
         let number = replica.number()?.min(*offered.end());
         let root = replica.header(number).filter(|_| offered.contains(&number))?.header.root;
         let bytes = REPLY_BYTES;
-        let request = match rng.random_range(0..4) {
+        Some(match rng.random_range(0..4) {
             0 if !known.contracts.is_empty() => {
                 let accounts = known.contracts.choose_multiple(rng, ITEMS).copied().collect();
                 Request::GetStorageRanges { root, accounts, span: Span::ALL, bytes, known: 0 }
@@ -81,10 +115,14 @@ impl Appetite {
                 let hashes = known.codes.choose_multiple(rng, ITEMS).copied().collect();
                 Request::GetByteCodes { hashes, bytes }
             }
+            2 if self.has_hinted => piece(replica, &root, from_anywhere(rng).first)?,
             _ => Request::GetAccountRange { root, span: from_anywhere(rng), bytes, known: 0 },
-        };
-        let id = rng.random();
-        self.open.push(id);
-        Some(request.encode(id, Encoding::Packed))
+        })
     }
+}
+
+/// A request for the accounts from `first` to the end of their sixteenth of the state.
+fn piece(replica: &Replica, root: &B256, first: B256) -> Option<Request> {
+    let node = replica.name(root, Tree::Accounts, Path::new(&first, 1))?;
+    Some(Request::GetPiece { node, span: Span { first, ..node.path.span() }, bytes: REPLY_BYTES })
 }

@@ -1,7 +1,7 @@
 //! The `leech`: requests that cost a server the most, in bytes sent or in pages read for nothing.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Account, EMPTY_ROOT, Path, Sketch, Span, Tree};
+use larkspur_trie::{Account, EMPTY_ROOT, NodeName, Path, Sketch, Span, Tree};
 use larkspur_wire::{Encoding, Raw, Request, Response};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -66,6 +66,19 @@ impl KnownContracts {
         let mut contracts = self.contracts.clone();
         contracts.shuffle(rng);
         let (misbehaviour, request) = match rng.random_range(0..7) {
+            // Every held root is searched for a hash that none of them has.
+            3 if rng.random() => {
+                let name = |hash: &B256| {
+                    let path = Path::new(hash, rng.random_range(NODE_DEPTHS));
+                    NodeName { tree: Tree::Accounts, path, hash: *hash }
+                };
+                let nodes = contracts.iter().map(name).collect();
+                ("floods of unknown hashes", Request::GetNodes { nodes, keys: Vec::new(), bytes })
+            }
+            0 if rng.random() => {
+                let node = NodeName::top(Tree::Accounts, root);
+                ("floods of pieces", Request::GetPiece { node, span: from_anywhere(rng), bytes })
+            }
             0 => (
                 "floods of accounts",
                 Request::GetAccountRange { root, span: from_anywhere(rng), bytes, known: 0 },

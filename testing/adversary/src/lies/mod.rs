@@ -9,6 +9,7 @@ mod draft;
 mod forger;
 mod gappy;
 mod garbage;
+mod hints;
 mod joiners;
 mod laggard;
 mod leech;
@@ -28,6 +29,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Behaviour;
 use crate::SeededRng;
+pub use hints::Hints;
 pub use joiners::Appetite;
 pub use laggard::Lag;
 pub use leech::KnownContracts;
@@ -125,6 +127,11 @@ pub struct Asked {
 }
 
 impl Asked {
+    /// Whether it is for leaves or trie nodes.
+    pub fn is_for_state(&self) -> bool {
+        self.request.root().is_some() || self.request.is_for_pieces()
+    }
+
     /// The act of answering it.
     pub fn reply(&self, response: &Response) -> Act {
         Act::Send(response.encode(self.id, self.encoding))
@@ -154,6 +161,8 @@ pub struct Liar {
     /// Whether a `refuser` also announces that it has nothing, or lures requests first; and whether
     /// a `reshaper` lies from the start, or waits for a heal.
     frank: bool,
+    /// Whether a `boaster` or a `poisoner` claims whole roots, as a server does, besides their pieces.
+    claims_roots: bool,
     answers: u64,
     /// The size of its bulkiest well-framed garbage.
     bulk_bytes: usize,
@@ -165,7 +174,8 @@ impl Liar {
     pub fn new(behaviour: Behaviour, seed: u64, bulk_bytes: usize) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
         let frank = rng.random_ratio(1, 3);
-        Self { behaviour, rng, frank, answers: 0, bulk_bytes, tally: BTreeMap::new() }
+        let claims_roots = seed % 3 == 1;
+        Self { behaviour, rng, frank, claims_roots, answers: 0, bulk_bytes, tally: BTreeMap::new() }
     }
 
     /// What it does now.
@@ -229,6 +239,10 @@ impl Liar {
                 vec![headers, Gossip::Holding { roots: None, blocks: None, state_bytes: None }]
             }
             Behaviour::Freeloader => joiners::claim_nothing(),
+            Behaviour::Boaster | Behaviour::Poisoner if !self.claims_roots => {
+                let blocks = replica.blocks();
+                vec![headers, Gossip::Holding { roots: None, blocks, state_bytes: None }]
+            }
             Behaviour::Boaster => {
                 self.count("claims to have everything");
                 vec![headers, joiners::claim_everything(newest.number)]
@@ -390,6 +404,12 @@ fn from_other_root(
         }
         Request::GetHandovers { first, bytes } => {
             Request::GetHandovers { first: first.checked_sub(1).unwrap_or(1), bytes }
+        }
+        ref request if request.is_for_pieces() => {
+            let mut others =
+                Vec::from_iter(replica.roots().iter().map(|it| replica.renamed(request, it)));
+            others.retain(|other| other != request);
+            if rng.random() { others.last() } else { others.choose(rng) }?.clone()
         }
         ref request => {
             let wanted = request.root()?;

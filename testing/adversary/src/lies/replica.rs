@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
 use larkspur_state::Validators;
 use larkspur_store::{Reader, Result, Store, View};
+use larkspur_trie::{NodeName, Path, Tree};
 use larkspur_wire::{Chunks, Encoding, Gossip, Request, Response, WantedChunks};
 
 use super::forger;
@@ -146,6 +147,29 @@ impl Replica {
         };
         let wanted = self.recent.iter().skip_while(|(signed, _)| signed.header.number != first);
         Response::blocks(wanted.cloned(), count, bytes)
+    }
+
+    /// The node in this place under `root`, if it holds that.
+    pub fn name(&self, root: &B256, tree: Tree, path: Path) -> Option<NodeName> {
+        let node = self.reader.at(root)?.cursor().node(tree, &path).ok()??;
+        Some(NodeName { tree, path, hash: keccak256(node) })
+    }
+
+    /// `request`, with the hashes that its nodes and trees have under `root`.
+    pub(super) fn renamed(&self, request: &Request, root: &B256) -> Request {
+        let rename = |node: NodeName| self.name(root, node.tree, node.path).unwrap_or(node);
+        let mut renamed = request.clone();
+        match &mut renamed {
+            Request::GetPiece { node, .. } => *node = rename(*node),
+            Request::GetNodes { nodes, .. } => nodes.iter_mut().for_each(|it| *it = rename(*it)),
+            Request::GetTrees { trees, .. } => {
+                for (account, hash) in trees {
+                    *hash = rename(NodeName::top(Tree::Storage(*account), *hash)).hash;
+                }
+            }
+            _ => {}
+        }
+        renamed
     }
 
     /// Its state as it is now.

@@ -3,10 +3,10 @@
 use alloy_primitives::keccak256;
 use larkspur_chain::Block;
 use larkspur_trie::{Span, Tree};
-use larkspur_wire::Class;
+use larkspur_wire::{Cells, Class, Have, Part};
 
 use super::*;
-use crate::fixture::{chain, questions};
+use crate::fixture::{chain, questions, questions_by_hash};
 
 const FAR_FROM_DONE: Victim =
     Victim { nearly_done: false, answered: 0, patience: Duration::from_secs(20) };
@@ -190,7 +190,7 @@ fn a_leech_asks_for_what_a_server_really_has() {
         assert_eq!((raw.class(), request.bytes()), (Ok(Class::Request), u64::MAX));
         assert!(request.root().is_none() || !replica.answer(&request, encoding).is_refusal());
     }
-    assert_eq!(liar.tally().len(), 7);
+    assert_eq!(liar.tally().len(), 9);
 }
 
 #[test]
@@ -279,4 +279,42 @@ fn a_poisoner_is_right_until_its_victim_relies_on_it() {
     all(Behaviour::Poisoner, Exchange::is_right);
     let (exchanges, _) = interview(Behaviour::Poisoner, Victim { answered: 8, ..FAR_FROM_DONE });
     assert!(exchanges.iter().all(|it| !it.is_right()));
+}
+
+#[test]
+fn each_liar_tells_lies_about_every_kind_of_piece_and_the_others_tell_none() {
+    use Behaviour::{Corrupt, Gappy, Honest, Poisoner, Slow, Sybil, Trickle, WrongRoot};
+    let (chain, victim) = (chain(), Victim { answered: 8, ..FAR_FROM_DONE });
+    for asked in questions_by_hash(&chain) {
+        let lies = |behaviour| {
+            let mut liar = Liar::new(behaviour, 1, 0);
+            (0..30).any(|_| {
+                let plan = liar.answer(&asked, victim, chain.replica(behaviour));
+                let [Act::Send(raw)] = &plan.acts[..] else { panic!() };
+                crate::check_pieces(&asked.request, &Response::decode(raw).unwrap()).is_err()
+            })
+        };
+        assert_eq!([Corrupt, Gappy, Poisoner, WrongRoot].map(lies), [true; 4], "{asked:?}");
+        assert_eq!([Honest, Slow, Sybil, Trickle].map(lies), [false; 4], "{asked:?}");
+    }
+}
+
+#[test]
+fn bad_joiners_claim_and_take_the_pieces_of_their_victims_own_pivot() {
+    let cells = vec![(Part::ACCOUNTS, Cells::ALL)];
+    let theirs = Gossip::Have(Have { is_joining: true, pivot: Some(4), cells, ..Have::default() });
+    let answer = |behaviour| match Hints::default().answer(behaviour, &theirs) {
+        Some(Gossip::Have(have)) => (have.is_joining, have.pivot, have.cells.len()),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([Behaviour::Boaster, Behaviour::Poisoner].map(answer), [(true, Some(4), 2); 2]);
+    assert_eq!(answer(Behaviour::Freeloader), (true, None, 0));
+    assert_eq!(answer(Behaviour::Corrupt), (false, None, 0));
+
+    let (chain, rng) = (chain(), &mut SeededRng::seed_from_u64(0));
+    let (replica, mut appetite) = (chain.replica(Behaviour::Honest), Appetite::default());
+    appetite.on_gossip(&theirs);
+    let raw = appetite.request(&KnownContracts::gather(replica, 1, 1), replica, rng).unwrap();
+    let (_, encoding, request) = Request::decode(&raw).unwrap();
+    assert!(request.is_for_pieces() && !replica.answer(&request, encoding).is_refusal());
 }

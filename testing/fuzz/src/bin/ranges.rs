@@ -1,7 +1,7 @@
 //! Range proofs. It builds a tree with `alloy-trie`, and tampers with the leaves and proof nodes of
 //! an honest reply. The honest reply must be accepted, and whatever is accepted must be exactly the
 //! true range: as a range alone, as the last of a batch, and as storage that travels with its
-//! account.
+//! account. The same goes for a piece under a node's hash.
 
 #![no_main]
 
@@ -13,7 +13,8 @@ use alloy_primitives::{B256, keccak256};
 use arbitrary::Arbitrary;
 use larkspur_fuzz::{Edit, Item, Key, Value, edited};
 use larkspur_trie::{
-    Account, Kind, Leaves, Node, Path, Span, Tree, verify_accounts, verify_key, verify_storage,
+    Account, Kind, Leaves, Node, NodeName, Path, Span, Tree, verify_accounts, verify_key,
+    verify_named_nodes, verify_storage, verify_trees,
 };
 
 use oracle::{Leaf, Oracle, Reply};
@@ -26,6 +27,8 @@ struct Input {
     filler: u8,
     span: [Key; 2],
     most: u16,
+    /// Whether a piece is asked for under the deepest node, and not under the root.
+    is_anchor_deep: bool,
     lies: Vec<Lie>,
     leaves: Vec<(Key, Value)>,
 }
@@ -65,17 +68,30 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let mut reply = oracle.reply(span, usize::from(input.most) + 1);
     oracle.verify(&reply).expect("an honest reply is accepted");
 
-    input.lies.iter().take(8).for_each(|lie| lie.tell(&oracle, &mut reply));
+    input.lies.iter().take(8).for_each(|lie| lie.tell(&oracle, None, &mut reply));
     let _ = oracle.verify(&reply);
     check_key_and_nodes(&oracle, &reply);
     if !input.of_accounts {
         check_in_batch(&oracle, &reply);
         check_inline(&oracle, &reply);
     }
+
+    // An empty tree has no node to name.
+    if oracle.leaves.is_empty() {
+        return;
+    }
+    let under = if input.is_anchor_deep { span } else { Span::ALL };
+    let anchor = oracle.anchor(under);
+    let mut piece = oracle.piece(&anchor, span, usize::from(input.most) + 1);
+    oracle.verify_piece(&anchor, &piece).expect("an honest piece is accepted");
+    input.lies.iter().take(8).for_each(|lie| lie.tell(&oracle, Some(under), &mut piece));
+    let _ = oracle.verify_piece(&anchor, &piece);
+    check_named(&oracle, &piece);
 });
 
 impl Lie {
-    fn tell(&self, oracle: &Oracle, reply: &mut Reply) {
+    /// A piece is under the node that has the span `under`.
+    fn tell(&self, oracle: &Oracle, under: Option<Span>, reply: &mut Reply) {
         let Reply { leaves, proof, span } = reply;
         let (leaf_count, node_count) = (leaves.len(), proof.len());
         let leaf = |at: u8| usize::from(at) % leaf_count;
@@ -87,12 +103,23 @@ impl Lie {
             }
             Self::InventNode(ref item) => proof.push(item.encode().into()),
             Self::AddRealNodes(key) => proof.extend(oracle.proof(&[key.full()])),
-            Self::ProveAgain => *reply = oracle.prove(*span, leaves.clone()),
+            Self::ProveAgain => {
+                let end = leaves.last().map_or(span.last, |(key, _)| *key);
+                *reply = match under {
+                    Some(under) => {
+                        oracle.prove_piece(&oracle.anchor(under), *span, leaves.clone(), end)
+                    }
+                    None => oracle.prove(*span, leaves.clone()),
+                };
+            }
             Self::OtherSpan([a, b]) => *span = Span { first: a.full(), last: b.full() },
             Self::OtherTree(at) => {
                 let others = (0..).zip(&oracle.leaves).filter(|(index, _)| *index != u32::from(at));
                 let other = Oracle::new(oracle.tree, others.map(|(_, leaf)| leaf.clone()));
-                *reply = other.reply(*span, leaf_count);
+                *reply = match under {
+                    Some(under) => other.piece(&other.anchor(under), *span, leaf_count),
+                    None => other.reply(*span, leaf_count),
+                };
             }
             Self::DropNode(_) | Self::EditNode(..) if node_count == 0 => {}
             Self::DropNode(at) => drop(proof.remove(node(at))),
@@ -146,5 +173,24 @@ fn check_inline(oracle: &Oracle, reply: &Reply) {
     if let Ok(proven) = verify_accounts(state.root, Span::ALL, &sent, &inline, slots, &[]) {
         state.assert_true(&proven, &proven.ranges()[0]);
         oracle.assert_true(&proven, &proven.ranges()[1]);
+    }
+}
+
+/// The piece's proof is passed off as nodes by hash, and its leaves as the second of two trees.
+fn check_named(oracle: &Oracle, piece: &Reply) {
+    let top = NodeName::top(oracle.tree, oracle.root);
+    for (name, node) in
+        verify_named_nodes(&[top], &[piece.span.first], &piece.proof).unwrap_or_default()
+    {
+        assert_eq!(oracle.nodes[&name.path], node);
+    }
+    let account = B256::with_last_byte(1);
+    let asked = [(B256::ZERO, oracle.root), (account, oracle.root)];
+    let counts = [0, piece.leaves.len() as u32];
+    if oracle.tree != Tree::Accounts
+        && let Ok(proven) = verify_trees(&asked, list(&piece.leaves), &counts, &piece.proof)
+    {
+        let [range] = proven.ranges() else { panic!("one tree made {:?}", proven.ranges()) };
+        Oracle { tree: Tree::Storage(account), ..oracle.clone() }.assert_true(&proven, range);
     }
 }

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use alloy_primitives::B256;
+use larkspur_adversary::check_pieces;
 use larkspur_state::Model;
+use larkspur_wire::{Request, Response};
 use serde_json::Value;
 
 use super::claims::{Claims, Statement};
@@ -152,6 +154,7 @@ impl Judge {
         check.statuses()?;
         check.completion();
         visit.probes.iter().for_each(|probe| check.probe(probe));
+        visit.pieces.iter().for_each(|piece| check.piece(piece));
         let right: Vec<_> =
             visit.reads.iter().map(|(read, answer)| check.read(read, answer)).collect();
         *right.first()?
@@ -289,6 +292,16 @@ impl VisitCheck<'_> {
     }
 
     /// A peer gets what the root that it named proves, or a refusal if that root is not held.
+    fn piece(&mut self, (request, response): &(Request, Response)) {
+        if let Err(forgery) = check_pieces(request, response) {
+            self.broke(5, format!("answered {request:?} wrongly: {forgery}"));
+        }
+        if !response.is_refusal() {
+            let is_synced = self.visit.synced_at().next().is_some();
+            self.count(if is_synced { "pieces_served" } else { "pieces_served_by_joiners" });
+        }
+    }
+
     fn probe(&mut self, probe: &Probe) {
         let (visit, root) = (self.visit, probe.root);
         let Some(number) = probe.number else {

@@ -15,6 +15,7 @@
 mod claims;
 mod client;
 mod judge;
+mod pieces;
 mod plan;
 mod ranges;
 mod reads;

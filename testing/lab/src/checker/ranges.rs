@@ -8,7 +8,7 @@ use larkspur_wire::{Request, Response};
 use super::visit::Probe;
 
 /// A few dozen leaves: enough to cross from one page to the next, and no load on the node.
-const BYTES: u64 = 2_048;
+pub(super) const BYTES: u64 = 2_048;
 
 /// One request of each kind about `leaf`, which was last seen after block `number`. The accounts
 /// come first, since they prove the storage root that the others are held against.

@@ -71,16 +71,19 @@ impl Prober {
         self.network.dial(*contact);
         let first = events.recv_timeout(TIMEOUT).ok();
         self.router.lock().dialling.remove(&contact.id());
-        let Event::Connected { peer, .. } = first.or_else(|| events.try_recv().ok())? else {
+        let Event::Connected { peer, info } = first.or_else(|| events.try_recv().ok())? else {
             return None;
         };
         let deadline = Instant::now() + TIMEOUT;
-        Some(Call { network: &self.network, peer, events, deadline, next_id: 0 })
+        let has_pieces = info.protocols.iter().any(|it| it == "lark/2");
+        Some(Call { has_pieces, network: &self.network, peer, events, deadline, next_id: 0 })
     }
 }
 
 /// A connection to one node, which is closed when this is dropped.
 pub(super) struct Call<'a> {
+    /// Whether the node knows the requests by hash.
+    pub(super) has_pieces: bool,
     network: &'a NetworkHandle,
     peer: PeerId,
     events: Receiver<Event>,

@@ -27,6 +27,9 @@ pub(super) struct Status {
     /// How many roots of the window it has dropped for lack of memory or disk.
     #[serde(default)]
     pub roots_given_up: u64,
+    /// What it has passed on to nodes that are joining.
+    #[serde(default)]
+    pub to_joiners_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -76,6 +79,8 @@ pub(super) struct Visit {
     /// When the last call was sent that it answered as only a synced node may.
     pub answered_ms: u64,
     pub probes: Vec<Probe>,
+    /// Requests by hash, and their answers.
+    pub pieces: Vec<(Request, Response)>,
     pub after: Option<Status>,
     /// When that came. All answers are earlier.
     pub ended_ms: u64,

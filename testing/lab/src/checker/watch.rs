@@ -10,14 +10,14 @@ use std::time::Duration;
 use alloy_primitives::U256;
 use larkspur_net::Contact;
 use larkspur_state::{Genesis, SplitMix, Topic};
-use larkspur_wire::Encoding;
+use larkspur_wire::{Encoding, Request, Response};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::client::Client;
 use super::judge::Judge;
 use super::plan::{self, Window};
-use super::snap::Prober;
+use super::snap::{Call, Prober};
 use super::visit::{Answer, Probe, State, Status, Visit};
 use super::{Findings, Note, Target, ranges};
 use crate::now_ms;
@@ -40,6 +40,9 @@ const PROBE_EVERY: u32 = 4;
 
 /// A node that has not synced bans an address that asks it too much. So it is called from so many, by chance.
 const PROBERS: u8 = 16;
+
+/// A joiner's pivot is nearly always among this many of the newest roots.
+const PIVOT_ROOTS: usize = 24;
 
 /// Why the checker cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -217,20 +220,28 @@ impl Shared {
         }
         visit.last = client.number();
 
-        // A node that holds no root yet has nothing to mix up, and needs every slot for its
-        // sources.
-        if as_peer && status.root.is_some() {
-            visit.probes = self.probe(contact, &status, window, rng);
+        // A node that holds no root and passes nothing on has nothing to mix up, and needs every slot
+        // for its sources.
+        if as_peer
+            && (status.root.is_some() || status.to_joiners_bytes > 0)
+            && let Some(mut call) = self.probers[rng.below(PROBERS.into()) as usize].call(contact)
+        {
+            if status.root.is_some() {
+                visit.probes = self.probe(&mut call, &status, window, rng);
+            }
+            if call.has_pieces {
+                visit.pieces = self.probe_by_hash(&mut call, rng);
+            }
         }
         visit.after = client.status();
         visit.ended_ms = now_ms();
         visit
     }
 
-    /// Asks for a root that the node holds, one that it has dropped, and one that never was.
+    /// Asks for a root that the node holds, one that it has dropped, and one that never was. Then it asks by hash.
     fn probe(
         &self,
-        contact: &Contact,
+        call: &mut Call<'_>,
         status: &Status,
         window: Window,
         rng: &mut SplitMix,
@@ -252,8 +263,6 @@ impl Shared {
                 plans.push((number, root, requests));
             }
         }
-        let prober = &self.probers[rng.below(PROBERS.into()) as usize];
-        let Some(mut call) = prober.call(contact) else { return Vec::new() };
         let encoding = if rng.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
         let probe = |(number, root, requests)| Probe {
             number,
@@ -261,5 +270,12 @@ impl Shared {
             exchanges: call.ask(requests, encoding),
         };
         plans.into_iter().map(probe).collect()
+    }
+
+    fn probe_by_hash(&self, call: &mut Call<'_>, rng: &mut SplitMix) -> Vec<(Request, Response)> {
+        let roots =
+            Vec::from_iter(self.judge.lock().roots.values().rev().take(PIVOT_ROOTS).copied());
+        let ask = |request| call.ask(vec![request], Encoding::Packed).pop();
+        super::pieces::exchanges(&roots, rng.bytes().into(), ask)
     }
 }

@@ -6,7 +6,9 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use larkspur_adversary::SeededRng;
-use larkspur_adversary::lies::{Appetite, Asked, Chatter, KnownContracts, Lag, Liar, Plan, Victim};
+use larkspur_adversary::lies::{
+    Appetite, Asked, Chatter, Hints, KnownContracts, Lag, Liar, Plan, Victim,
+};
 use larkspur_chain::SignedHeader;
 use larkspur_net::rlpx::DisconnectReason;
 use larkspur_net::{CloseReason, Contact, Event, NetworkHandle, NodeId, PeerId, PeerInfo};
@@ -83,6 +85,7 @@ struct Peer {
     lag: Lag,
     boast: Boast,
     chatter: Chatter,
+    hints: Hints,
 }
 
 /// A plan that waits for its time.
@@ -200,6 +203,7 @@ impl BadPeer {
                         lag,
                         boast,
                         chatter,
+                        hints: Hints::default(),
                     },
                 );
                 self.announce(peer);
@@ -225,6 +229,9 @@ impl BadPeer {
         if let Ok(gossip) = &gossip {
             peer.lag.on_gossip(gossip);
             peer.appetite.on_gossip(gossip);
+            if let Some(hint) = peer.hints.answer(self.liar.behaviour(), gossip) {
+                self.network.send(id, hint.encode());
+            }
         }
         if let Ok(Gossip::Headers(mut headers)) = gossip {
             headers.sort_by_key(|signed| signed.header.number);
@@ -237,12 +244,13 @@ impl BadPeer {
         } else if let Ok((number, encoding, request)) = Request::decode(raw) {
             peer.heals |=
                 matches!(request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
-            peer.downloads |= !peer.heals && matches!(request, Request::GetAccountRange { .. });
+            peer.downloads |= !peer.heals
+                && matches!(request, Request::GetAccountRange { .. } | Request::GetPiece { .. });
             let asked = Asked { id: number, encoding, request };
             let boasts = self.liar.behaviour() == Behaviour::Laggard
                 && self.character.is_outrun
                 && !self.is_wary;
-            if boasts && peer.lag.is_joining() && asked.request.root().is_some() {
+            if boasts && peer.lag.is_joining() && asked.is_for_state() {
                 peer.boast.hold(asked);
             } else {
                 let _ = self.waiting.push(id, raw.payload.len(), asked);
@@ -442,7 +450,7 @@ impl BadPeer {
         let progress = self.records.progress(peer.info.node);
         let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);
         let victim = Victim { nearly_done, answered: peer.answered, patience: REPLY_TIMEOUT };
-        peer.answered += u32::from(asked.request.root().is_some());
+        peer.answered += u32::from(asked.is_for_state());
         let plan = self.liar.answer(&asked, victim, self.follower.replica());
         self.schedule(Pending { peer: id, plan, request: Some(asked.request) });
         true

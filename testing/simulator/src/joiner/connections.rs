@@ -175,8 +175,13 @@ impl Joiner {
             self.tell(EngineEvent::Message(link, raw), env);
             return Ok(());
         };
-        let answer = process.answer(&asked).encode(asked.id, asked.encoding);
-        self.send(link, answer, env);
+        let is_ready = process.access().is_ready();
+        let answer = process.answer(&asked);
+        crate::promises::may_answer(&asked.request, &answer, is_ready)?;
+        if asked.request.is_for_pieces() && !answer.is_refusal() && !is_ready {
+            env.time.count("pieces passed on by a joiner", 1);
+        }
+        self.send(link, answer.encode(asked.id, asked.encoding), env);
         self.after_disk_work(env)
     }
 

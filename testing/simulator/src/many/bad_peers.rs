@@ -144,7 +144,7 @@ impl BadPeers {
         } else if let Ok((id, encoding, request)) = Request::decode(raw) {
             self.on_request(socket, &Asked { id, encoding, request }, env);
         } else if let Ok(gossip) = Gossip::decode(raw) {
-            self.at(socket.own).peer.on_gossip(socket.id, &gossip);
+            perform(socket, self.at(socket.own).peer.on_gossip(socket.id, &gossip), env);
             self.greed.appetite(socket).on_gossip(&gossip);
             if let Some((_, siege)) = self.siege(socket, env) {
                 siege.gang.on_gossip(&gossip);
@@ -179,7 +179,7 @@ impl BadPeers {
         }
         bad.has_started = true;
         bad.peer.turn(env.clock());
-        env.publish(place, true);
+        env.publish(place, !env.plan.machines[place].behaviour.is_of_bad_joiner());
         self.dial(place, env);
         for socket in self.at(place).connected() {
             let acts = self.at(place).peer.pester(socket.id, &env.chain, &mut env.time);

@@ -136,12 +136,13 @@ impl Peers {
         }
     }
 
-    pub(crate) fn on_message(&mut self, peer: usize, link: PeerId, raw: &Raw, env: &Env<'_>) {
-        if !self.peers[peer].is_honest()
-            && let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer))
+    pub(crate) fn on_message(&mut self, peer: usize, link: PeerId, raw: &Raw, env: &mut Env<'_>) {
+        if let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer))
             && let Ok(gossip) = Gossip::decode(raw)
         {
-            self.peers[peer].on_gossip(link, &gossip);
+            if let Some(answer) = self.peers[peer].on_gossip(link, &gossip) {
+                env.links.perform(link, vec![answer], env.time);
+            }
             self.gangs.on_gossip(joiner, peer, &gossip);
         }
     }

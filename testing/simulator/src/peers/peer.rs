@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
-use larkspur_adversary::lies::{Act, Asked, Chatter, Lag, Liar, Misbehaviour, Plan, Victim};
+use larkspur_adversary::lies::{Act, Asked, Chatter, Hints, Lag, Liar, Misbehaviour, Plan, Victim};
 use larkspur_sync::{PeerId, REPLY_TIMEOUT};
 use larkspur_wire::{Gossip, Request, Response};
 
@@ -29,6 +29,9 @@ pub(crate) struct Peer {
 struct ConnectionState {
     /// Whether the joiner has begun to heal, which a hoarder takes for its end.
     heals: bool,
+    /// How many of its requests for state have been answered.
+    answered: u32,
+    hints: Hints,
     lag: Lag,
     chatter: Chatter,
 }
@@ -70,8 +73,11 @@ impl Peer {
         self.victims.remove(&link).is_some()
     }
 
-    pub(crate) fn on_gossip(&mut self, link: PeerId, gossip: &Gossip) {
-        self.victims.entry(link).or_default().lag.on_gossip(gossip);
+    /// Returns its answer, if it has one.
+    pub(crate) fn on_gossip(&mut self, link: PeerId, gossip: &Gossip) -> Option<Act> {
+        let victim = self.victims.entry(link).or_default();
+        victim.lag.on_gossip(gossip);
+        victim.hints.answer(self.liar.behaviour(), gossip).map(|hint| Act::Send(hint.encode()))
     }
 
     /// What it does to a joiner unasked.
@@ -141,10 +147,11 @@ impl Peer {
     }
 
     pub(crate) fn answer(&mut self, link: PeerId, asked: &Asked, chain: &Chain) -> Plan {
-        let heals = &mut self.victims.entry(link).or_default().heals;
+        let ConnectionState { heals, answered, .. } = self.victims.entry(link).or_default();
         *heals |=
             matches!(asked.request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
-        let nearly_done = *heals;
+        let victim = Victim { nearly_done: *heals, answered: *answered, patience: REPLY_TIMEOUT };
+        *answered += u32::from(asked.is_for_state());
         let has = match asked.request {
             Request::GetBlocks { first, .. } => {
                 self.blocks().is_some_and(|all| all.contains(&first))
@@ -160,7 +167,6 @@ impl Peer {
         if let Request::GetByteCodes { hashes, .. } = &mut asked.request {
             hashes.retain(|code| !chain.is_forgotten(code, *self.window().start()));
         }
-        let victim = Victim { nearly_done, answered: 0, patience: REPLY_TIMEOUT };
         self.liar.answer(&asked, victim, chain.replica(self.liar.behaviour()))
     }
 }

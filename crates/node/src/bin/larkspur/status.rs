@@ -90,6 +90,11 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
         "peers",
         format!("{}, {useful} useful; {} lies caught", status.peers.len(), status.lies),
     ));
+    let traded = [progress.from_joiners_bytes, status.to_joiners_bytes];
+    if traded != [0, 0] {
+        let [from, to] = traded.map(units::size);
+        rows.push(("joiners", format!("{from} came from them, {to} went to them")));
+    }
     if let [worst, others @ ..] = &status.held_up_by[..] {
         rows.push((
             "held up by",

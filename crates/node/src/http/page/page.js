@@ -67,6 +67,9 @@ function showHeadline(status) {
   const facts = synced
     ? { "Roots held": count(status.number - status.unbroken_from + 1), Served: size(status.served_bytes), Running: time(status.uptime_seconds) }
     : { Stored: status.stored_bytes === null ? "–" : size(status.stored_bytes) + whole, Accounts: count(status.verified_accounts), Slots: count(status.verified_slots), Rate: `${size(status.rate)}/s`, "Limited by": LIMITS[status.limit] ?? "–" };
+  if (status.from_joiners_bytes || status.to_joiners_bytes) {
+    Object.assign(facts, { "From joiners": size(status.from_joiners_bytes), "To joiners": size(status.to_joiners_bytes) });
+  }
   Object.assign(facts, { Pivots: count(status.pivots), Healed: size(status.heal_bytes), "Lies caught": count(status.lies) });
   show("facts", ...Object.entries(facts).map(([name, value]) =>
     element("div", { title: MEANINGS[name] ?? "" }, element("dt", {}, name), element("dd", {}, value))));

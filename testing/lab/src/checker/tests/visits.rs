@@ -65,6 +65,7 @@ impl Node {
             oldest: Some(WINDOW.oldest),
             unbroken_from: Some(WINDOW.oldest),
             roots_given_up: 0,
+            to_joiners_bytes: 0,
         };
         let (before, after) = (Some(status.clone()), Some(status));
         let (first, last) = (Some(number), Some(number));
@@ -422,5 +423,24 @@ fn any_one_answer_from_another_root_breaks_promise_5() {
         let mut probe = right.clone();
         probe.exchanges[index] = exchange;
         assert_eq!(node.broken(&Visit { probes: vec![probe], ..node.visit(12) }), [5], "{index}");
+    }
+}
+
+#[test]
+fn any_one_piece_of_another_hash_breaks_promise_5() {
+    let node = Node::new();
+    let ask = |request: Request| {
+        let response = larkspur_serve::answer(&node.store.reader(), &request, Encoding::Snap);
+        Some((request, response.unwrap()))
+    };
+    let key = node.model.genesis().account_keys(&[0])[0];
+    let [right, wrong] =
+        [11, 12].map(|number| crate::checker::pieces::exchanges(&[node.root(number)], key, ask));
+    assert_eq!(right.iter().filter(|(_, response)| !response.is_refusal()).count(), 3);
+    assert_eq!(node.broken(&Visit { pieces: right.clone(), ..node.visit(12) }), [0u8; 0]);
+    for (index, (_, response)) in wrong.into_iter().enumerate() {
+        let mut pieces = right.clone();
+        pieces[index].1 = response;
+        assert_eq!(node.broken(&Visit { pieces, ..node.visit(12) }), [5], "{index}");
     }
 }

@@ -28,7 +28,7 @@ use super::records::Records;
 use super::{SOURCES, TICK};
 use crate::actor::Error;
 use crate::scenario::Behaviour;
-use larkspur_adversary::lies::{Act, Asked, Liar, Misbehaviour, SYBIL_BURST, Victim};
+use larkspur_adversary::lies::{Act, Asked, Hints, Liar, Misbehaviour, SYBIL_BURST, Victim};
 
 /// How often each identity dials each node on which it has no place.
 const DIAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -139,8 +139,14 @@ impl SybilShared {
     async fn serve(&self, connection: &Connection) -> io::Result<Infallible> {
         let (requests, waiting) = mpsc::channel(MAX_WAITING);
         let listen = async {
+            let mut hints = Hints::default();
             loop {
                 let raw = connection.receive().await?;
+                if let Ok(gossip) = Gossip::decode(&raw)
+                    && let Some(hint) = hints.answer(Behaviour::Sybil, &gossip)
+                {
+                    connection.send(&[hint.encode()]).await?;
+                }
                 match Request::decode(&raw) {
                     Ok((id, encoding, request)) => {
                         drop(requests.try_send(Asked { id, encoding, request }));

@@ -14,7 +14,7 @@ use super::Running;
 use super::costs::Work;
 use crate::many::Env;
 use crate::many::wires::Message;
-use crate::promises::answers_truly;
+use crate::promises::{answers_truly, may_answer};
 
 /// One answer in this many is compared with that of a store which was built another way.
 const CHECK_DIVISOR: u32 = 100;
@@ -77,8 +77,9 @@ impl Running {
                 known.or_insert_with(|| self.make_answer(&asked)).clone()
             }
             Behaviour::Honest if env.time.rng().random_ratio(1, CHECK_DIVISOR) => {
-                self.check_answer(&asked.request, env);
-                self.make_answer(&asked)
+                let made = self.make_answer(&asked);
+                self.check_answer(&asked.request, &made.response, env);
+                made
             }
             _ => self.make_answer(&asked),
         };
@@ -104,7 +105,8 @@ impl Running {
         Rc::new(Made { raw: response.encode(asked.id, asked.encoding), response, work })
     }
 
-    fn check_answer(&self, request: &Request, env: &mut Env) {
+    fn check_answer(&self, request: &Request, response: &Response, env: &mut Env) {
+        env.judge(self.place, may_answer(request, response, self.process.access().is_ready()));
         if let Some(reader) = self.process.access().reader() {
             let verdict = answers_truly(&reader, request, &env.chain);
             env.judge(self.place, verdict);
