@@ -1,6 +1,6 @@
 # A busy peer on our side of the modem hides a full uplink
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -14,9 +14,13 @@ So should one that has made its least round trip look long, which was not tried.
 
 ## Fix
 
-None is built. Connections whose delays rise and fall together would have to be grouped, with a rate for each group. Leaving out peers with a round trip of under
-a millisecond is simpler, but behind a proxy, such as the lab's relay, that is every peer. `--serving-rate` restores the order, and caps the local peer too.
+A connection is *near* if its least round trip is at most 1 ms, or if it has never queued and delivers twice as much as all that do. The found rate neither counts nor limits it.
+Behind a proxy that is every peer, so [a hold](holding-a-crowd.md) keeps the shares there.
+
+The first version did not ask that it had never queued. The one quick peer beside a slow reader then became near whenever the modem was empty, and the mean delay was 108 ms where the test allows 60.
+
+A local peer with a longer round trip, as over Wi-Fi, that takes less than twice the uplink still hides it.
 
 ## Test
 
-`known_issue_a_busy_peer_on_our_side_of_the_modem_does_not_hide_a_full_uplink`, in `crates/queue/tests/sending/rate.rs`, which is expected to fail.
+`a_busy_peer_on_our_side_of_the_modem_does_not_hide_a_full_uplink`, in `crates/queue/tests/sending/rate.rs`.

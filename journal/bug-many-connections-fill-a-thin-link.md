@@ -1,6 +1,6 @@
 # Many connections of one host fill a thin link
 
-Open.
+Half fixed: a subnet's connections share their first allowances. The kernel's buffers are still open.
 
 ## How it showed
 
@@ -19,10 +19,11 @@ In one run the link carried 26 MB in the first 25 s. Of that we had read 11 MB f
 
 ## Fix
 
-None is built.
+The first 128 KiB of each connection now come out of 1 MiB for its subnet, which refills at 8 KiB a second and outlasts the connection. That is eight connections' worth, since honest nodes
+share addresses. The run above was not repeated. Nothing is built for the buffers.
 
 - *Receive buffers of 64 KiB* were tried, by the kernel's `tcp_rmem`. The node was still unready at 1, 4 and 5 of 30 looks. And such a buffer would limit each server that is 100 ms away to about 5 Mbit/s.
-- *One first allowance for each host, or fewer connections,* was not tried. Honest nodes share addresses, and the first would leave the buffers as they are.
+- *Fewer connections for each host* was not tried. Honest nodes share addresses.
 
 Neither would stop the host from sending the same bytes without regard to TCP. A firewall in front of the link can limit the connections of one address.
 
@@ -32,4 +33,4 @@ None.
 
 ## Test
 
-`known_issue_a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`, which is expected to fail. It shows the first allowance. The buffers take a real kernel and a thin link.
+`a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`. It shows the first allowance. The buffers take a real kernel and a thin link.

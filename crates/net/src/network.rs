@@ -7,6 +7,7 @@ use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
+use larkspur_queue::Service;
 use larkspur_wire::{Encoding, PeerId, Raw, Reputation, Request, Response, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
@@ -109,11 +110,20 @@ impl NetworkHandle {
         self.hub.handle(peer).map_or(0, |handle| handle.outbox.unsent_bytes() as u64)
     }
 
-    /// Whether `peer` has read enough of its answers to be given another. If not, `waker` is woken
-    /// when it may have, on one of the network's threads.
-    pub fn has_room(&self, peer: PeerId, waker: &Waker) -> bool {
+    /// Whether `peer` has read enough of its answers to be given another by `service`, for a request that
+    /// `allows_busy` or not. If not, `waker` is woken when it may have, on one of the network's threads.
+    pub fn has_room(
+        &self,
+        peer: PeerId,
+        service: Service,
+        allows_busy: bool,
+        waker: &Waker,
+    ) -> bool {
+        let room = self.hub.uplink.queue().room(peer, service, allows_busy);
         let has_spare_memory = self.hub.budgets.has_spare_memory();
-        self.hub.handle(peer).is_none_or(|handle| handle.outbox.has_room(has_spare_memory, waker))
+        self.hub
+            .handle(peer)
+            .is_none_or(|handle| handle.outbox.has_room(room, has_spare_memory, waker))
     }
 
     /// How large an answer to `peer` should be at most. It shrinks as messages fill the memory, and on a

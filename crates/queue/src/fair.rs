@@ -205,6 +205,10 @@ impl<T> FairQueue<T> {
         });
     }
 
+    pub(crate) fn waiting_subnets(&self) -> usize {
+        self.subnets.waiting.len()
+    }
+
     pub(crate) fn contains(&self, peer: PeerId) -> bool {
         self.hosts.contains_key(&peer)
     }

@@ -2,20 +2,19 @@
 //!
 //! Classes and ranks have weights, so none is ever starved, and what one leaves goes to the others.
 
-use larkspur_wire::{Host, PeerId};
+use std::collections::BTreeMap;
+
+use larkspur_wire::{Host, PeerId, Subnet};
 
 use crate::class::Class;
 use crate::fair::FairQueue;
 
 /// By [`Class`]. Control messages are so few that they always go next, and a flood of them still leaves
 /// the others a quarter. State has a quarter against blocks.
-pub(crate) const CLASS_WEIGHTS: [u64; 3] = [12, 3, 1];
+pub(crate) const CLASS_WEIGHTS: [f64; 3] = [12.0, 3.0, 1.0];
 
-/// By [`Rank`]. Anyone can dial us, so all who have done no more than that share an eighth.
-const RANK_WEIGHTS: [u64; 3] = [4, 3, 1];
-
-/// A multiple of every weight.
-const WEIGHT_SCALE: u64 = 12;
+/// By [`Rank`]. Anyone can dial us, so all who have done no more than that share at most an eighth.
+const RANK_WEIGHTS: [f64; 3] = [4.0, 3.0, 1.0];
 
 /// What a peer has done for us.
 #[derive(Clone, Copy, Debug)]
@@ -47,14 +46,10 @@ pub(crate) struct Lanes {
 impl Lanes {
     pub(crate) fn new() -> Self {
         Self {
-            classes: Shares::new(CLASS_WEIGHTS),
-            ranks: [(); 3].map(|()| Shares::new(RANK_WEIGHTS)),
+            classes: Shares::default(),
+            ranks: Default::default(),
             queues: [(); 3].map(|()| [(); 3].map(|()| FairQueue::unbounded())),
         }
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.queues.iter().flatten().all(FairQueue::is_empty)
     }
 
     pub(crate) fn has_waiting(&self, class: Class) -> bool {
@@ -77,13 +72,14 @@ impl Lanes {
     ) -> Option<PeerId> {
         for class in self.classes.order() {
             for rank in self.ranks[class].order() {
+                let weight = self.rank_weight(class, rank);
                 let queue = &mut self.queues[class][rank];
                 let Some((turn, ())) = queue.pop(&ready) else { continue };
                 let peer = turn.peer();
                 let cost = cost(peer);
                 queue.charge(turn, cost);
-                self.ranks[class].charge(rank, cost);
-                self.classes.charge(class, cost);
+                self.ranks[class].charge(rank, cost as f64 / weight);
+                self.classes.charge(class, cost as f64 / CLASS_WEIGHTS[class]);
                 return Some(peer);
             }
         }
@@ -92,47 +88,68 @@ impl Lanes {
 
     /// Takes `peer` out of `lane`, and `refund` off what it was charged there.
     pub(crate) fn withdraw(&mut self, lane: Lane, peer: PeerId, refund: u64) {
-        let class = lane.class as usize;
-        self.queues[class][lane.rank as usize].withdraw(peer, refund);
-        self.ranks[class].refund(lane.rank as usize, refund);
-        self.classes.refund(class, refund);
+        let (class, rank) = (lane.class as usize, lane.rank as usize);
+        self.ranks[class].charged[rank] -= refund as f64 / self.rank_weight(class, rank);
+        self.classes.charged[class] -= refund as f64 / CLASS_WEIGHTS[class];
+        self.queues[class][rank].withdraw(peer, refund);
     }
 
     pub(crate) fn remove(&mut self, peer: PeerId) {
         self.queues.iter_mut().flatten().for_each(|queue| queue.remove(peer));
     }
+
+    fn rank_weight(&self, class: usize, rank: usize) -> f64 {
+        rank_weight(rank, self.queues[class].each_ref().map(FairQueue::waiting_subnets))
+    }
 }
 
-/// Start-time fair queueing among three parties with weights.
-#[derive(Debug)]
+/// The weight of `rank`, given how many `subnets` each has. It is cut if a higher rank has more of them, so that
+/// each of those still goes before each of its own.
+fn rank_weight(rank: usize, subnets: [usize; 3]) -> f64 {
+    let own = subnets[rank].max(1);
+    let most = subnets[..rank].iter().fold(own, |most, count| most.max(*count));
+    RANK_WEIGHTS[rank] * own as f64 / most as f64
+}
+
+/// The share of the link that the lanes would give each of these `connections`, if all wanted more.
+pub(crate) fn shares(connections: &[(Lane, Host)]) -> Vec<f64> {
+    let mut counts: [[BTreeMap<Subnet, BTreeMap<Host, usize>>; 3]; 3] = Default::default();
+    let mut class_weights = [0.0; 3];
+    for (lane, host) in connections {
+        let subnets = &mut counts[lane.class as usize][lane.rank as usize];
+        *subnets.entry(host.subnet()).or_default().entry(*host).or_default() += 1;
+        class_weights[lane.class as usize] = CLASS_WEIGHTS[lane.class as usize];
+    }
+    let share = |(lane, host): &(Lane, Host)| {
+        let (class, rank) = (lane.class as usize, lane.rank as usize);
+        let subnets = counts[class].each_ref().map(BTreeMap::len);
+        let ranks = (0..3).filter(|rank| subnets[*rank] > 0);
+        let all_ranks: f64 = ranks.map(|rank| rank_weight(rank, subnets)).sum();
+        let hosts = &counts[class][rank][&host.subnet()];
+        let of_class = class_weights[class] / class_weights.iter().sum::<f64>();
+        let of_rank = rank_weight(rank, subnets) / all_ranks;
+        of_class * of_rank / (subnets[rank] * hosts.len() * hosts[host]) as f64
+    };
+    connections.iter().map(share).collect()
+}
+
+/// Start-time fair queueing among three parties. Each is charged its bytes divided by its weight.
+#[derive(Debug, Default)]
 struct Shares {
-    weights: [u64; 3],
-    charged: [u64; 3],
-    /// What the party served last had been charged when its turn came. None counts as less.
-    floor: u64,
+    /// What each has been charged beyond the party served last, when its turn came. None counts as less than zero.
+    charged: [f64; 3],
 }
 
 impl Shares {
-    fn new(weights: [u64; 3]) -> Self {
-        Self { weights, charged: [0; 3], floor: 0 }
-    }
-
     fn order(&self) -> [usize; 3] {
-        let mut order = [0, 1, 2];
-        order.sort_by_key(|&party| self.charged[party].max(self.floor));
+        let mut order = [0usize, 1, 2];
+        order.sort_by(|a, b| self.charged[*a].max(0.0).total_cmp(&self.charged[*b].max(0.0)));
         order
     }
 
-    fn charge(&mut self, party: usize, cost: u64) {
-        self.floor = self.charged[party].max(self.floor);
-        self.charged[party] = self.floor + self.weighted(party, cost);
-    }
-
-    fn refund(&mut self, party: usize, cost: u64) {
-        self.charged[party] = self.charged[party].saturating_sub(self.weighted(party, cost));
-    }
-
-    fn weighted(&self, party: usize, cost: u64) -> u64 {
-        cost * (WEIGHT_SCALE / self.weights[party])
+    fn charge(&mut self, party: usize, cost: f64) {
+        let floor = self.charged[party].max(0.0);
+        self.charged = self.charged.map(|charged| (charged - floor).max(0.0));
+        self.charged[party] += cost;
     }
 }

@@ -7,20 +7,25 @@
 //!   overtaken, and not in a modem.
 //!
 //! To find that rate, `flight` times each connection's bytes until they are [acknowledged](Ack), and `rate`
-//! judges from those times whether the uplink is full.
+//! judges from those times whether the uplink is full. Where that cannot be seen, `hold` keeps the shares.
 
+mod average;
 mod class;
-mod crowd;
+mod connection;
 mod fair;
 mod flight;
+mod hold;
 mod lanes;
 mod pacer;
 mod rate;
 mod requests;
+mod room;
 mod send;
 
 pub use class::Class;
 pub use fair::{FairQueue, MAX_REQUEST_BYTES, Turn};
 pub use flight::Ack;
+pub use pacer::Pacer;
 pub use requests::{RequestTurn, Requests, Service};
+pub use room::{Room, Unsent};
 pub use send::{Grant, SendQueue};

@@ -8,8 +8,9 @@ const SLICE_TIME: Duration = Duration::from_millis(10);
 /// Two full segments. A receiver delays its acknowledgement of fewer.
 pub(crate) const MIN_SLICE_BYTES: usize = 2 * 1448;
 
+/// A limit on bytes a second. Times count from any fixed start.
 #[derive(Debug)]
-pub(crate) struct Pacer {
+pub struct Pacer {
     /// Bytes a second, if there is a limit.
     rate: Option<f64>,
     /// Unused time is saved up to this much, which makes up for timers that fire late.
@@ -18,7 +19,8 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub(crate) fn new(rate: Option<f64>, burst: Duration) -> Self {
+    /// A limit of `rate`, if any, that saves up unused time up to `burst`.
+    pub fn new(rate: Option<f64>, burst: Duration) -> Self {
         Self { rate, burst, paid_until: Duration::ZERO }
     }
 
@@ -31,7 +33,7 @@ impl Pacer {
     }
 
     /// When the next slice may go.
-    pub(crate) fn ready_at(&self) -> Duration {
+    pub fn ready_at(&self) -> Duration {
         self.paid_until.saturating_sub(self.burst)
     }
 
@@ -39,11 +41,13 @@ impl Pacer {
         self.rate.map(|rate| ((rate * SLICE_TIME.as_secs_f64()) as usize).max(MIN_SLICE_BYTES))
     }
 
-    pub(crate) fn pay(&mut self, bytes: usize, now: Duration) {
+    /// Counts `bytes` that have gone.
+    pub fn pay(&mut self, bytes: usize, now: Duration) {
         self.paid_until = self.paid_until.max(now) + self.time_for(bytes);
     }
 
-    pub(crate) fn refund(&mut self, bytes: usize) {
+    /// Takes back `bytes` that were counted.
+    pub fn refund(&mut self, bytes: usize) {
         self.paid_until = self.paid_until.saturating_sub(self.time_for(bytes));
     }
 

@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use crate::average::Average;
 use crate::flight::Delivery;
 use crate::pacer::MIN_SLICE_BYTES;
 
@@ -48,10 +49,10 @@ const DRAIN_FACTOR: u32 = 4;
 /// Any other queue is another program's, to which a limit would yield the whole link. There is none for this long.
 const COMPETING_TIME: Duration = Duration::from_secs(20);
 
-/// The limit while a crowd yields, as a share of the capacity, and for how long at most. The rest is what a
-/// crowd can lose to a peer that only pretends to want more.
-const YIELDING_GAIN: f64 = 0.85;
-const YIELDING_TIME: Duration = Duration::from_secs(3);
+/// It is also another's if it has kept this share of its length, while deliveries fell to this share and enough was
+/// withheld to halve it. While our own drains, the link delivers as much as before.
+const KEPT_DELAY_SHARE: f64 = 0.75;
+const FALLEN_RATE_SHARE: f64 = 0.8;
 
 /// The least capacity, in bytes a second: 128 kbit/s.
 const MIN_CAPACITY: f64 = 16_000.0;
@@ -108,20 +109,28 @@ pub(crate) struct Demand {
     pub was_limited: bool,
     /// Whether part of the limit is being left unused for a block.
     pub has_reserved: bool,
-    /// Whether a crowd of connections at one address may be taking the share of another.
-    pub is_crowded_out: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Phase {
     /// Nothing queues. The limit is `step` above the capacity, as a share of that.
     Rising { step: f64 },
-    /// Bytes have queued in every round `since` then, for at most `longest`.
-    Draining { since: Duration, longest: Duration },
-    /// Part of the link is left free, for the TCP of a connection that was crowded out to grow into.
-    Yielding { until: Duration },
+    /// Bytes have queued in every round lately.
+    Draining(Drain),
     /// Sending less did not shorten the queue.
     Competing { until: Duration },
+}
+
+/// An attempt to shorten a queue by sending less.
+#[derive(Clone, Copy, Debug)]
+struct Drain {
+    /// The queue has been at most `longest` since then.
+    since: Duration,
+    longest: Duration,
+    /// Its length when that last changed, the average rate then, and the link's time that was withheld since.
+    delay: Duration,
+    rate: f64,
+    withheld: Duration,
 }
 
 /// All rates are in bytes a second.
@@ -132,9 +141,10 @@ pub(crate) struct RateFinder {
     /// The limit, as a multiple of the capacity.
     gain: f64,
     last: Round,
-    /// What has lately been delivered, and over how long.
-    average: f64,
-    measured_for: Duration,
+    /// What has lately been delivered.
+    average: Average,
+    /// The same over a few rounds.
+    recent: Average,
 }
 
 impl RateFinder {
@@ -144,8 +154,8 @@ impl RateFinder {
             capacity: None,
             gain: 1.0,
             last: Round::default(),
-            average: 0.0,
-            measured_for: Duration::ZERO,
+            average: Average::default(),
+            recent: Average::default(),
         }
     }
 
@@ -166,7 +176,7 @@ impl RateFinder {
     /// Notes that nothing has been sent for a while, so that any queue has gone.
     pub(crate) fn on_idle(&mut self) {
         self.last = Round::default();
-        if matches!(self.phase, Phase::Draining { .. }) {
+        if matches!(self.phase, Phase::Draining(_)) {
             self.rise(0.0);
         }
     }
@@ -179,37 +189,54 @@ impl RateFinder {
             self.measure(round);
         }
         if is_full && round.common_delay > self.target() && self.capacity.is_some() {
-            self.capacity = Some(self.average.max(MIN_CAPACITY));
+            self.capacity = Some(self.average.rate.max(MIN_CAPACITY));
         }
         match self.phase {
             Phase::Competing { until } if now < until => {}
-            Phase::Yielding { until } if now < until && demand.is_crowded_out => {}
-            Phase::Competing { .. } | Phase::Yielding { .. } => self.rise(0.0),
+            Phase::Competing { .. } => self.rise(0.0),
             Phase::Rising { .. } if is_full && round.rate <= SLOW_START_FACTOR * last.rate => {
-                self.drain(round, now, round.delay);
+                self.drain(round, self.begin_draining(now));
             }
             Phase::Rising { .. } if has_queued => self.rise(0.0),
             Phase::Rising { step } => self.rise_further(step, &last, demand),
-            Phase::Draining { .. }
-                if demand.is_crowded_out
-                    && self.capacity.is_some()
-                    && round.common_delay <= self.target() =>
-            {
-                self.phase = Phase::Yielding { until: now + YIELDING_TIME };
-                self.gain = YIELDING_GAIN;
-            }
-            Phase::Draining { .. } if !is_full => self.rise(0.0),
-            Phase::Draining { since, longest } => {
-                let since = if demand.was_limited && round.delay <= longest { since } else { now };
-                if now > since + DRAIN_TIME + DRAIN_FACTOR * (longest + round.time) {
+            Phase::Draining(_) if !is_full => self.rise(0.0),
+            Phase::Draining(drain) => match self.go_on_draining(drain, demand, now) {
+                Some(drain) => {
+                    self.capacity.get_or_insert(self.average.rate.max(MIN_CAPACITY));
+                    self.drain(round, drain);
+                }
+                None => {
                     self.capacity = None;
                     self.phase = Phase::Competing { until: now + COMPETING_TIME };
-                } else {
-                    self.capacity.get_or_insert(self.average.max(MIN_CAPACITY));
-                    self.drain(round, since, longest.max(round.delay));
                 }
-            }
+            },
         }
+    }
+
+    /// The `drain` after one more round, unless the queue is not ours: another program's, or one of
+    /// acknowledgements on a full downlink.
+    fn go_on_draining(&self, mut drain: Drain, demand: Demand, now: Duration) -> Option<Drain> {
+        let (round, rate) = (self.last, self.recent.rate);
+        let has_grown = round.delay > drain.longest + TARGET_DELAY / 2;
+        if !demand.was_limited || has_grown {
+            return Some(Drain {
+                longest: drain.longest.max(round.delay),
+                ..self.begin_draining(now)
+            });
+        }
+        if round.delay < drain.delay.mul_f64(KEPT_DELAY_SHARE) {
+            drain = Drain { delay: round.delay, rate, withheld: Duration::ZERO, ..drain };
+        }
+        drain.withheld += round.time.mul_f64(1.0 - self.gain);
+        let is_in_vain = drain.withheld > drain.delay / 2 && rate < FALLEN_RATE_SHARE * drain.rate;
+        let is_overdue =
+            now > drain.since + DRAIN_TIME + DRAIN_FACTOR * (drain.longest + round.time);
+        (!is_in_vain && !is_overdue).then_some(drain)
+    }
+
+    fn begin_draining(&self, now: Duration) -> Drain {
+        let (delay, rate) = (self.last.delay, self.recent.rate);
+        Drain { since: now, longest: delay, delay, rate, withheld: Duration::ZERO }
     }
 
     /// Takes the next `step` after a round without a queue. `before` is the round before that.
@@ -236,10 +263,9 @@ impl RateFinder {
     /// Takes in a `round` in which more was wanted than was sent. Acknowledgements come in bunches, so picking
     /// only the rounds with a queue, or only the fast ones, would skew the average.
     fn measure(&mut self, round: &Round) {
-        let before = if self.capacity.is_some() { self.measured_for } else { Duration::ZERO };
-        self.measured_for = before.min(MEMORY) + round.time;
-        self.average +=
-            (round.rate - self.average) * round.time.div_duration_f64(self.measured_for);
+        let memory = if self.capacity.is_some() { MEMORY } else { Duration::ZERO };
+        self.average.add(round.rate, round.time, memory);
+        self.recent.add(round.rate, round.time, memory / 5);
     }
 
     fn rise(&mut self, step: f64) {
@@ -250,8 +276,8 @@ impl RateFinder {
         self.gain = 1.0 + step;
     }
 
-    fn drain(&mut self, round: &Round, since: Duration, longest: Duration) {
-        self.phase = Phase::Draining { since, longest };
+    fn drain(&mut self, round: &Round, drain: Drain) {
+        self.phase = Phase::Draining(drain);
         // A queue that only the busiest meet may be their own, so its length counts only up to a point.
         let delay = round.delay.min(round.common_delay + 2 * self.target());
         let excess = delay.div_duration_f64(round.time) / DRAIN_ROUNDS;

@@ -1,21 +1,27 @@
 //! The one queue for all that a node sends.
 //!
-//! A connection says how many bytes its next message has, and is granted them in slices. Two limits apply. The
-//! operator's *cap* holds for every byte. The rate that was *found* holds only for answers, and only on a
-//! connection that has itself met the link's end at about that rate. So peers that read slowly while nobody
-//! else asks for anything slow only themselves.
+//! A connection says how many bytes its next message has, and is granted them in slices. Three limits apply.
+//!
+//! - The operator's *cap* holds for every byte.
+//! - The rate that was *found* keeps a modem empty. It holds only for answers, and only on a connection that has
+//!   itself met the link's end at about that rate. So peers that read slowly while nobody else asks for anything
+//!   slow only themselves.
+//! - A crowd that takes another connection's share is [*held*](crate::hold) to a rate of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Response, Subnet};
 
-use crate::class::{Class, SentBlocks};
-use crate::crowd::is_crowded_out;
-use crate::flight::{Ack, Flight};
-use crate::lanes::{CLASS_WEIGHTS, Lane, Lanes, Rank};
+use crate::class::Class;
+use crate::connection::{Connection, Limits};
+use crate::flight::Ack;
+use crate::hold::Holds;
+use crate::lanes::{CLASS_WEIGHTS, Lane, Lanes, Rank, shares};
 use crate::pacer::Pacer;
 use crate::rate::{Demand, MIN_ROUND, RateFinder, Round};
+use crate::requests::Service;
+use crate::room::Room;
 
 /// What a limit saves up while it is not used. A burst at the found rate must not look like a queue.
 const CAP_BURST: Duration = Duration::from_millis(50);
@@ -32,8 +38,8 @@ const IDLE_TIME: Duration = Duration::from_millis(100);
 /// peers, so this spans ten blocks of a slow chain.
 const GIVER_TIME: Duration = Duration::from_secs(120);
 
-/// A connection is exempt from the found rate if it has seen the link carry this many times as much.
-const EXEMPT_FACTOR: f64 = 1.25;
+/// A connection without a queue is on our side of the modem if it delivers this many times as much as all that queue.
+const OUTRUN_FACTOR: u64 = 2;
 
 /// Blocks are reserved no more of the link than this at a time.
 const MAX_RESERVED_TIME: Duration = Duration::from_secs(2);
@@ -63,13 +69,16 @@ pub struct SendQueue {
     /// How many connections each subnet has.
     subnets: BTreeMap<Subnet, usize>,
     lanes: Lanes,
-    /// Those in the lanes that need not wait for the found rate.
-    exempt: BTreeSet<PeerId>,
+    /// How many of those in the lanes wait for each set of limits.
+    waiting: BTreeMap<Limits, usize>,
     /// Those with answers that wait or are on their way. Only their bytes are timed.
     busy: BTreeSet<PeerId>,
     cap: Pacer,
     found: Pacer,
     finder: RateFinder,
+    held: Pacer,
+    holds: Holds,
+    reviewed_at: Duration,
     /// The bytes of blocks that have been begun, and not yet paid for at the found rate.
     reserved_bytes: usize,
     /// Whether the found rate has kept anyone waiting in this round.
@@ -81,40 +90,6 @@ pub struct SendQueue {
     head: u64,
 }
 
-#[derive(Debug)]
-struct Connection {
-    host: Host,
-    dialled: bool,
-    gave_at: Option<Duration>,
-    blocks: SentBlocks,
-    /// The offset in `flight` at which its latest new block ends.
-    block_end: u64,
-    /// The lane of its latest message, and how much of that has yet to be granted.
-    lane: Lane,
-    wanted_bytes: usize,
-    /// Whether its latest grant was paid for at the found rate.
-    was_paced: bool,
-    /// Whether its socket is full.
-    is_blocked: bool,
-    flight: Flight,
-    /// The link's capacity as this connection has seen it.
-    seen_capacity: Option<f64>,
-}
-
-impl Connection {
-    fn is_bound_by(&self, capacity: Option<f64>) -> bool {
-        self.seen_capacity.zip(capacity).is_some_and(|(seen, now)| seen <= EXEMPT_FACTOR * now)
-    }
-
-    fn is_exempt(&self, capacity: Option<f64>) -> bool {
-        self.wanted_bytes > 0 && (self.lane.class == Class::Control || !self.is_bound_by(capacity))
-    }
-
-    fn has_more(&self) -> bool {
-        self.wanted_bytes > 0 || self.flight.has_unacked()
-    }
-}
-
 impl SendQueue {
     /// A queue that never grants more than `cap` bytes a second.
     pub fn new(cap: Option<u64>) -> Self {
@@ -122,11 +97,14 @@ impl SendQueue {
             connections: BTreeMap::new(),
             subnets: BTreeMap::new(),
             lanes: Lanes::new(),
-            exempt: BTreeSet::new(),
+            waiting: BTreeMap::new(),
             busy: BTreeSet::new(),
             cap: Pacer::new(cap.map(|cap| cap.max(1) as f64), CAP_BURST),
             found: Pacer::new(None, FOUND_BURST),
             finder: RateFinder::new(),
+            held: Pacer::new(None, CAP_BURST),
+            holds: Holds::default(),
+            reviewed_at: Duration::ZERO,
             reserved_bytes: 0,
             was_limited: false,
             round_began: Duration::ZERO,
@@ -138,32 +116,19 @@ impl SendQueue {
 
     /// Adds a connection with `host`, which we have `dialled` or accepted.
     pub fn handle_connected(&mut self, peer: PeerId, host: Host, dialled: bool) {
-        let connection = Connection {
-            host,
-            dialled,
-            gave_at: None,
-            blocks: SentBlocks::default(),
-            block_end: 0,
-            lane: Lane { class: Class::Control, rank: Rank::Other },
-            wanted_bytes: 0,
-            was_paced: false,
-            is_blocked: false,
-            flight: Flight::default(),
-            seen_capacity: None,
-        };
-        self.connections.insert(peer, connection);
+        self.connections.insert(peer, Connection::new(host, dialled));
         *self.subnets.entry(host.subnet()).or_default() += 1;
     }
 
     /// Forgets a connection. What its address has been charged stays.
     pub fn handle_disconnected(&mut self, peer: PeerId) {
+        self.end_waiting(peer);
         let Some(connection) = self.connections.remove(&peer) else { return };
         let subnet = connection.host.subnet();
         if let Some(count @ 2..) = self.subnets.remove(&subnet) {
             self.subnets.insert(subnet, count - 1);
         }
         self.lanes.remove(peer);
-        self.exempt.remove(&peer);
         self.busy.remove(&peer);
     }
 
@@ -215,22 +180,26 @@ impl SendQueue {
         connection.lane = Lane { class, rank };
         connection.wanted_bytes = bytes;
         connection.is_blocked = false;
-        self.lanes.push(connection.lane, peer, connection.host);
-        if connection.is_exempt(self.finder.capacity()) {
-            self.exempt.insert(peer);
+        if class != Class::Control {
+            connection.answer_lane = connection.lane;
         }
-        if class == Class::Block {
+        if class == Class::Block && !connection.is_near() {
             let start = connection.flight.granted();
             let end = start + bytes as u64;
             self.reserved_bytes += end.saturating_sub(start.max(connection.block_end)) as usize;
             connection.block_end = end;
         }
+        self.lanes.push(connection.lane, peer, connection.host);
+        self.begin_waiting(peer);
         if class == Class::Control {
             return;
         }
         if self.busy.is_empty() && now > self.moved_at + IDLE_TIME {
             self.finder.on_idle();
+            self.holds = Holds::default();
+            self.reviewed_at = now;
             self.begin_round(now);
+            self.apply_limits();
         }
         self.busy.insert(peer);
     }
@@ -238,19 +207,22 @@ impl SendQueue {
     /// Notes that the socket of `peer` is full, and has not taken the last `unused_bytes` that were granted.
     /// They go to others. When it has room, it is [ready](Self::handle_ready) with the rest of its message.
     pub fn handle_blocked(&mut self, peer: PeerId, unused_bytes: usize) {
+        self.end_waiting(peer);
         let Some(connection) = self.connections.get_mut(&peer) else { return };
-        connection.wanted_bytes = 0;
         connection.is_blocked = true;
+        connection.was_blocked = true;
         connection.flight.on_unused(unused_bytes);
-        self.exempt.remove(&peer);
         self.cap.refund(unused_bytes);
-        if connection.was_paced {
+        if connection.paid.found {
             self.found.refund(unused_bytes);
             if connection.lane.class == Class::Block {
                 self.reserved_bytes += unused_bytes;
             }
         }
-        let was_charged = connection.was_paced || self.cap.rate().is_some();
+        if connection.paid.held {
+            self.held.refund(unused_bytes);
+        }
+        let was_charged = connection.paid != Limits::default() || self.cap.rate().is_some();
         let refund = if was_charged { unused_bytes as u64 } else { 0 };
         self.lanes.withdraw(connection.lane, peer, refund);
     }
@@ -271,57 +243,57 @@ impl SendQueue {
         let quiet_for = now.saturating_sub(self.moved_at);
         self.next_poll = now + (quiet_for / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
 
-        let time = now.saturating_sub(self.round_began);
-        if time >= MIN_ROUND {
-            self.try_to_end_round(time, now);
+        let has_ended_round = self.try_to_end_round(now);
+        if self.try_to_review(now) || has_ended_round {
+            self.apply_limits();
         }
     }
 
     /// The next bytes that may be written.
     pub fn poll_grant(&mut self, now: Duration) -> Option<Grant> {
-        if self.lanes.is_empty() || now < self.cap.ready_at() {
+        if now < self.cap.ready_at() {
             return None;
         }
-        let is_due = now >= self.found.ready_at();
-        if !is_due && self.exempt.is_empty() {
-            self.was_limited = true;
+        let is_found_due = now >= self.found.ready_at();
+        if now < self.next_grant_at()? {
+            self.was_limited |= !is_found_due && self.waiting.keys().any(|limits| limits.found);
             return None;
         }
-        let paced_slice = self.found.slice_bytes().filter(|_| is_due);
-        let slice = paced_slice.into_iter().chain(self.cap.slice_bytes()).min();
+        let is_held_due = now >= self.held.ready_at();
+        let is_due = |peer| {
+            let Limits { found, held } = self.connections[&peer].limits;
+            (is_found_due || !found) && (is_held_due || !held)
+        };
+        // One that is exempt takes its turns at the found rate too, and only what it sends beyond them is free.
+        let paid = |it: &Connection| Limits {
+            found: is_found_due && self.found.rate().is_some() && !it.is_near(),
+            held: it.limits.held,
+        };
+        let slice = |Limits { found, held }| {
+            let pacers = [(&self.cap, true), (&self.found, found), (&self.held, held)];
+            pacers
+                .into_iter()
+                .filter(|(_, is_paid)| *is_paid)
+                .filter_map(|(it, _)| it.slice_bytes())
+                .min()
+        };
         // Bytes that no limit counts are taken from nobody, and so cost nothing.
-        let cost = |peer| self.connections[&peer].wanted_bytes.min(slice.unwrap_or(0)) as u64;
-        let peer = self.lanes.pop(|peer| is_due || self.exempt.contains(&peer), cost)?;
-
-        let connection = self.connections.get_mut(&peer).expect("a waiting peer is connected");
-        let bytes = connection.wanted_bytes.min(slice.unwrap_or(usize::MAX));
-        connection.wanted_bytes -= bytes;
-        connection.was_paced = paced_slice.is_some();
-        if connection.wanted_bytes > 0 {
-            self.lanes.push(connection.lane, peer, connection.host);
-        } else {
-            self.exempt.remove(&peer);
-        }
-        if self.busy.contains(&peer) {
-            connection.flight.on_granted(bytes, now);
-            self.moved_at = now;
-            self.next_poll = self.next_poll.min(now + MIN_POLL_INTERVAL);
-        }
-        let class = connection.lane.class;
-        self.pay(class, bytes, is_due, now);
-        Some(Grant { peer, bytes })
+        let cost = |peer| {
+            let connection = &self.connections[&peer];
+            connection.wanted_bytes.min(slice(paid(connection)).unwrap_or(0)) as u64
+        };
+        let peer = self.lanes.pop(is_due, cost)?;
+        let paid = paid(&self.connections[&peer]);
+        Some(self.grant(peer, slice(paid).unwrap_or(usize::MAX), paid, now))
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout) next.
     pub fn poll_timeout(&self) -> Option<Duration> {
         let next_poll = (!self.busy.is_empty()).then_some(self.next_poll);
-        if self.lanes.is_empty() {
-            return next_poll;
-        }
-        let found_at = if self.exempt.is_empty() { self.found.ready_at() } else { Duration::ZERO };
+        let Some(grant_at) = self.next_grant_at() else { return next_poll };
         // If a slice is due soon after, one wake-up serves both.
         let latest_poll = next_poll.map_or(Duration::MAX, |at| at + MIN_POLL_INTERVAL);
-        Some(found_at.max(self.cap.ready_at()).min(latest_poll))
+        Some(grant_at.max(self.cap.ready_at()).min(latest_poll))
     }
 
     /// The bytes a second that the uplink was found to carry, if it has been full lately.
@@ -338,14 +310,53 @@ impl SendQueue {
         ((rate * REPLY_TIME.as_secs_f64()) as u64).max(MIN_REPLY_BYTES)
     }
 
+    /// How much may be unsent to `peer` if it is to get another answer from `service`.
+    pub fn room(&self, peer: PeerId, service: Service, allows_busy: bool) -> Room {
+        let rate = self.connections.get(&peer).map_or(0.0, |it| it.average.rate);
+        Room::new(service, allows_busy, rate)
+    }
+
+    /// When the first of those that wait may send, but for the cap.
+    fn next_grant_at(&self) -> Option<Duration> {
+        let ready_at =
+            |pacer: &Pacer, applies| if applies { pacer.ready_at() } else { Duration::ZERO };
+        let limits = self.waiting.keys();
+        limits.map(|it| ready_at(&self.found, it.found).max(ready_at(&self.held, it.held))).min()
+    }
+
+    fn grant(&mut self, peer: PeerId, most_bytes: usize, paid: Limits, now: Duration) -> Grant {
+        let connection = self.connections.get_mut(&peer).expect("a waiting peer is connected");
+        let bytes = connection.wanted_bytes.min(most_bytes);
+        connection.paid = paid;
+        let class = connection.lane.class;
+        if class != Class::Control {
+            connection.on_answer_granted(bytes, now);
+        }
+        self.cap.pay(bytes, now);
+        if paid.held {
+            self.held.pay(bytes, now);
+        }
+        if self.busy.contains(&peer) {
+            connection.flight.on_granted(bytes, now);
+            self.moved_at = now;
+            self.next_poll = self.next_poll.min(now + MIN_POLL_INTERVAL);
+        }
+        if bytes < connection.wanted_bytes {
+            connection.wanted_bytes -= bytes;
+            self.lanes.push(connection.lane, peer, connection.host);
+        } else {
+            self.end_waiting(peer);
+        }
+        if paid.found {
+            self.pay_at_found_rate(class, bytes, now);
+        }
+        Grant { peer, bytes }
+    }
+
     /// A block that is exempt, or whose socket is full, uses the link without taking its turns. If state had
     /// those turns, the block would be left with one connection's share. So state pays for them and leaves them.
     /// Each block is paid for once, so a peer that does not read it costs no more than one that does.
-    fn pay(&mut self, class: Class, bytes: usize, is_due: bool, now: Duration) {
-        self.cap.pay(bytes, now);
-        if !is_due {
-            return;
-        }
+    fn pay_at_found_rate(&mut self, class: Class, bytes: usize, now: Duration) {
         let [_, blocks, state] = CLASS_WEIGHTS;
         let (own_bytes, block_bytes) = match class {
             Class::Block => (0, bytes),
@@ -359,24 +370,88 @@ impl SendQueue {
         self.found.pay(own_bytes + block_bytes, now);
     }
 
-    fn try_to_end_round(&mut self, time: Duration, now: Duration) {
-        let busy = self.busy.iter().map(|peer| &self.connections[peer]);
-        let demand = Demand {
-            was_limited: self.was_limited,
-            has_reserved: self.reserved_bytes > 0 && !self.lanes.has_waiting(Class::Block),
-            is_crowded_out: is_crowded_out(busy.map(|it| (it.host, it.flight.delivery))),
-        };
-        // A fast link can be full with hardly any delay. That needs no limit, unless a crowd is taking it.
-        if demand.is_crowded_out {
-            for connection in self.connections.values_mut().filter(|it| it.is_blocked) {
-                connection.flight.delivery.raise_delay(2 * self.finder.target());
-            }
+    /// Decides what the message of `peer` waits for.
+    fn begin_waiting(&mut self, peer: PeerId) {
+        let connection = self.connections.get_mut(&peer).expect("a waiting peer is connected");
+        let is_answer = connection.lane.class != Class::Control;
+        let found = is_answer && connection.is_bound_by(self.finder.capacity());
+        connection.limits = Limits { found, held: is_answer && !found && self.holds.is_held(peer) };
+        *self.waiting.entry(connection.limits).or_default() += 1;
+    }
+
+    fn end_waiting(&mut self, peer: PeerId) {
+        if let Some(connection) = self.connections.get_mut(&peer)
+            && std::mem::take(&mut connection.wanted_bytes) > 0
+            && let Some(count @ 2..) = self.waiting.remove(&connection.limits)
+        {
+            self.waiting.insert(connection.limits, count - 1);
         }
-        let deliveries = self.connections.values().map(|it| (it.flight.delivery, it.has_more()));
-        if let Some(round) = Round::complete(time, deliveries) {
-            self.finder.on_round(&round, demand, now);
-            self.note_who_saw_the_capacity(time);
-            self.begin_round(now);
+    }
+
+    fn apply_limits(&mut self) {
+        self.found.set_rate(self.finder.limit());
+        self.held.set_rate(self.holds.rate());
+        self.waiting.clear();
+        let waiting = self.connections.iter().filter(|(_, it)| it.wanted_bytes > 0);
+        for peer in Vec::from_iter(waiting.map(|(peer, _)| *peer)) {
+            self.begin_waiting(peer);
+        }
+    }
+
+    /// Compares what each connection gets with its share, if that is due.
+    fn try_to_review(&mut self, now: Duration) -> bool {
+        let time = now.saturating_sub(self.reviewed_at);
+        if time < MIN_ROUND {
+            return false;
+        }
+        self.reviewed_at = now;
+        let active =
+            Vec::from_iter(self.connections.iter_mut().filter(|(_, it)| it.is_active(now)));
+        let shares =
+            shares(&Vec::from_iter(active.iter().map(|(_, it)| (it.answer_lane, it.host))));
+        let usages = active.into_iter().zip(shares).filter_map(|((peer, connection), share)| {
+            let usage = connection.take_usage(*peer, share, time);
+            // The lanes give those at the found rate their shares.
+            (!connection.is_bound_by(self.finder.capacity())).then_some(usage)
+        });
+        self.holds.review(usages, time);
+        true
+    }
+
+    fn try_to_end_round(&mut self, now: Duration) -> bool {
+        let time = now.saturating_sub(self.round_began);
+        if time < MIN_ROUND {
+            return false;
+        }
+        self.note_who_outruns_the_modem();
+        let far = self.connections.values().filter(|it| !it.is_near());
+        let Some(round) = Round::complete(time, far.map(|it| (it.flight.delivery, it.has_more())))
+        else {
+            return false;
+        };
+        let has_reserved = self.reserved_bytes > 0 && !self.lanes.has_waiting(Class::Block);
+        self.finder.on_round(&round, Demand { was_limited: self.was_limited, has_reserved }, now);
+        self.note_who_saw_the_capacity(time);
+        self.begin_round(now);
+        true
+    }
+
+    /// If those that queue are only slow themselves, they are then the only ones that the found rate limits.
+    fn note_who_outruns_the_modem(&mut self) {
+        let target = self.finder.target();
+        let far = self.connections.values().filter(|it| !it.flight.is_near());
+        let queued = far.map(|it| it.flight.delivery).filter(|it| it.delay() > target);
+        let queued_bytes: u64 = queued.map(|it| it.bytes).sum();
+        for connection in self.connections.values_mut() {
+            let delivery = connection.flight.delivery;
+            if delivery.delay() > target / 2 {
+                connection.outruns_modem = false;
+            } else if connection.seen_capacity.is_none()
+                && queued_bytes > 0
+                && delivery.bytes > OUTRUN_FACTOR * queued_bytes
+            {
+                connection.outruns_modem = true;
+            }
         }
     }
 
@@ -396,19 +471,12 @@ impl SendQueue {
     }
 
     fn begin_round(&mut self, now: Duration) {
-        self.found.set_rate(self.finder.limit());
         self.round_began = now;
         self.was_limited = false;
-        let unread = |it: &Connection| it.block_end.saturating_sub(it.flight.read()) as usize;
+        let unread = |it: &Connection| it.block_end.saturating_sub(it.flight.acked()) as usize;
         let unread_bytes = self.connections.values().map(unread).sum();
         let most_bytes = self.finder.capacity().unwrap_or(0.0) * MAX_RESERVED_TIME.as_secs_f64();
         self.reserved_bytes = self.reserved_bytes.min(unread_bytes).min(most_bytes as usize);
-        self.exempt.clear();
-        for (peer, connection) in &mut self.connections {
-            connection.flight.delivery = Default::default();
-            if connection.is_exempt(self.finder.capacity()) {
-                self.exempt.insert(*peer);
-            }
-        }
+        self.connections.values_mut().for_each(|it| it.flight.delivery = Default::default());
     }
 }

@@ -7,7 +7,7 @@ use std::task::Waker;
 
 use alloy_rlp::EMPTY_LIST_CODE;
 use bytes::Bytes;
-use larkspur_queue::Class;
+use larkspur_queue::{Class, Room, Unsent};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -16,9 +16,6 @@ use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer};
 
 /// Several of the largest replies. A peer that lets more pile up is asking without reading.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
-
-/// A peer has room for another answer while less than this is unsent: 20 ms at 100 Mbit/s.
-const ROOM_BYTES: usize = 256 << 10;
 
 /// Small messages share a write up to this size, which is all that an urgent one waits for.
 const BATCH_BYTES: usize = 16 << 10;
@@ -45,12 +42,17 @@ struct State {
     /// By [`Class`].
     queues: [VecDeque<(Frame, Charge)>; 3],
     /// What is charged for the queues, and for the batch that is being written.
-    queued_bytes: usize,
-    writing_bytes: usize,
+    unsent: Unsent,
     /// All who were told that there is no room, each once. Blocks and state are served by different threads.
     waiters: Vec<Waker>,
     closed: bool,
     final_bytes: Option<FinalBytes>,
+}
+
+impl State {
+    fn is_drained(&self) -> bool {
+        Room::default().admits(&self.unsent, true)
+    }
 }
 
 impl Outbox {
@@ -60,12 +62,12 @@ impl Outbox {
 
     pub(super) fn push(&self, class: Class, frame: Frame) {
         let mut state = self.state.lock();
-        if state.queued_bytes > MAX_QUEUED_BYTES {
+        if state.unsent.queued() > MAX_QUEUED_BYTES {
             drop(state);
             self.close(DisconnectReason::TIMEOUT);
         } else if !state.closed {
             let charge = self.budget.charge_memory(frame.payload.len());
-            state.queued_bytes += charge.bytes();
+            state.unsent.queued_bytes[class as usize] += charge.bytes();
             state.queues[class as usize].push_back((frame, charge));
             drop(state);
             self.filled.notify_one();
@@ -97,16 +99,13 @@ impl Outbox {
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {
-        let state = self.state.lock();
-        state.queued_bytes + state.writing_bytes
+        self.state.lock().unsent.bytes()
     }
 
     /// See [`NetworkHandle::has_room`](crate::NetworkHandle::has_room).
-    pub(crate) fn has_room(&self, has_spare_memory: bool, waker: &Waker) -> bool {
+    pub(crate) fn has_room(&self, room: Room, has_spare_memory: bool, waker: &Waker) -> bool {
         let mut state = self.state.lock();
-        // If the next answer is made while the last is written, a fast link is not idle in between.
-        let writing_bytes = if has_spare_memory { 0 } else { state.writing_bytes };
-        let has_room = state.queued_bytes + writing_bytes < ROOM_BYTES;
+        let has_room = room.admits(&state.unsent, has_spare_memory);
         if !has_room && state.waiters.iter().all(|waiter| waiter.data() != waker.data()) {
             state.waiters.push(waker.clone());
         }
@@ -132,8 +131,10 @@ impl Outbox {
     pub(crate) fn written(&self, charges: Vec<Charge>) {
         drop(charges);
         let mut state = self.state.lock();
-        state.writing_bytes = 0;
-        wake_if_drained(state);
+        let was_block = matches!(state.unsent.writing.take(), Some((Class::Block, _)));
+        if was_block || state.is_drained() {
+            wake_waiters(state);
+        }
     }
 
     fn take(&self) -> Option<Next> {
@@ -155,19 +156,20 @@ impl Outbox {
         for queue in state.queues.iter_mut().filter(|queue| queue.is_empty()) {
             queue.shrink_to_fit();
         }
-        (state.queued_bytes, state.writing_bytes) = (state.queued_bytes - bytes, bytes);
-        wake_if_drained(state);
+        state.unsent.queued_bytes[class as usize] -= bytes;
+        state.unsent.writing = Some((class, bytes));
+        if state.is_drained() {
+            wake_waiters(state);
+        }
         Some(Next::Frames(class, frames, charges))
     }
 }
 
-fn wake_if_drained(mut state: MutexGuard<'_, State>) {
-    if state.queued_bytes < ROOM_BYTES {
-        let waiters = std::mem::take(&mut state.waiters);
-        // They may take a lock under which `has_room` is called.
-        drop(state);
-        waiters.into_iter().for_each(Waker::wake);
-    }
+fn wake_waiters(mut state: MutexGuard<'_, State>) {
+    let waiters = std::mem::take(&mut state.waiters);
+    // They may take a lock under which `has_room` is called.
+    drop(state);
+    waiters.into_iter().for_each(Waker::wake);
 }
 
 #[cfg(test)]
@@ -220,14 +222,14 @@ mod tests {
         let (outbox, woken) = (outbox(), Arc::<Flag>::default());
         let waker = Waker::from(woken.clone());
         (20..22).for_each(|id| outbox.push(Class::State, reply(id)));
-        assert!(!outbox.has_room(true, &waker));
+        assert!(!outbox.has_room(Room::default(), true, &waker));
         next_ids(&outbox);
         assert!(!woken.0.load(Relaxed));
         let Some(Next::Frames(_, _, charges)) = outbox.take() else { panic!("no frames") };
-        assert!(woken.0.swap(false, Relaxed) && outbox.has_room(true, &waker));
-        assert!(!outbox.has_room(false, &waker));
+        assert!(woken.0.swap(false, Relaxed) && outbox.has_room(Room::default(), true, &waker));
+        assert!(!outbox.has_room(Room::default(), false, &waker));
         outbox.written(charges);
-        assert!(woken.0.load(Relaxed) && outbox.has_room(false, &waker));
+        assert!(woken.0.load(Relaxed) && outbox.has_room(Room::default(), false, &waker));
     }
 
     #[test]
@@ -235,7 +237,7 @@ mod tests {
         let (outbox, flags) = (outbox(), [(); 2].map(|()| Arc::<Flag>::default()));
         outbox.push(Class::State, reply(20));
         for flag in flags.iter().cycle().take(10) {
-            assert!(!outbox.has_room(true, &Waker::from(flag.clone())));
+            assert!(!outbox.has_room(Room::default(), true, &Waker::from(flag.clone())));
         }
         assert!(flags.iter().all(|flag| Arc::strong_count(flag) == 2));
         next_ids(&outbox);

@@ -6,11 +6,25 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use larkspur_queue::Pacer;
 use larkspur_wire::{Host, Subnet};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
-use super::throttle::Throttle;
+/// A connection moves this share of a second's bytes at a turn, so that many take turns often.
+const TURNS_A_SECOND: u64 = 200;
+
+/// However low the cap is, a turn has room for a ping, a request or some gossip.
+const MIN_TURN_BYTES: usize = 1024;
+
+/// Unused time is saved up to this much, which makes up for timers that fire late.
+const BURST: Duration = Duration::from_millis(50);
+
+/// What the new connections of one subnet are let off together, in bytes a second and saved up for so long.
+const FREE_RATE: f64 = 8192.0;
+const FREE_TIME: Duration = Duration::from_secs(128);
 
 /// A connection pays once it has moved this much, or a turn's bytes if those are fewer. So pings, requests
 /// and gossip seldom wait behind replies. The credit is its own, and no other connection can use it up.
@@ -20,25 +34,70 @@ const CREDIT_BYTES: usize = 4096;
 type Place = tokio::sync::Mutex<()>;
 
 pub(crate) struct Cap {
-    throttle: Arc<Throttle>,
+    limit: Option<Arc<Limit>>,
     subnets: Places<Subnet>,
     hosts: Places<Host>,
 }
 
 impl Cap {
     pub(crate) fn new(rate: Option<u64>) -> Self {
-        let throttle = Arc::new(Throttle::new(rate));
-        Self { throttle, subnets: Places(Mutex::default()), hosts: Places(Mutex::default()) }
+        let limit = rate.map(|rate| {
+            Arc::new(Limit {
+                pacer: Mutex::new(Pacer::new(Some(rate.max(1) as f64), BURST)),
+                turn_bytes: ((rate / TURNS_A_SECOND) as usize).max(MIN_TURN_BYTES),
+                started: Instant::now(),
+                free_again_at: Mutex::default(),
+            })
+        });
+        Self { limit, subnets: Places(Mutex::default()), hosts: Places(Mutex::default()) }
     }
 
     /// The meter of a new connection with `host`.
     pub(crate) fn meter(&self, host: Host) -> Meter {
         Meter {
-            throttle: self.throttle.clone(),
+            limit: self.limit.clone(),
+            address: host.subnet(),
             subnet: self.subnets.get(host.subnet()),
             host: self.hosts.get(host),
             unpaid_bytes: 0,
         }
+    }
+}
+
+struct Limit {
+    pacer: Mutex<Pacer>,
+    turn_bytes: usize,
+    started: Instant,
+    /// When each subnet has all of its free bytes again. Those that have are forgotten.
+    free_again_at: Mutex<HashMap<Subnet, Duration>>,
+}
+
+impl Limit {
+    async fn pay(&self, bytes: usize) {
+        let now = self.started.elapsed();
+        let ready_at = {
+            let mut pacer = self.pacer.lock();
+            pacer.pay(bytes, now);
+            pacer.ready_at()
+        };
+        if ready_at > now {
+            let refund = Refund { limit: self, bytes };
+            sleep_until(self.started + ready_at).await;
+            std::mem::forget(refund);
+        }
+    }
+}
+
+/// Gives back the time of a connection that ends while it waits. Otherwise connections that come and go
+/// could run up a debt without limit, and those who stay would have to wait it off.
+struct Refund<'a> {
+    limit: &'a Limit,
+    bytes: usize,
+}
+
+impl Drop for Refund<'_> {
+    fn drop(&mut self) {
+        self.limit.pacer.lock().refund(self.bytes);
     }
 }
 
@@ -60,7 +119,8 @@ impl<K: Eq + Hash> Places<K> {
 
 /// One connection's use of a [`Cap`].
 pub(crate) struct Meter {
-    throttle: Arc<Throttle>,
+    limit: Option<Arc<Limit>>,
+    address: Subnet,
     subnet: Arc<Place>,
     host: Arc<Place>,
     unpaid_bytes: usize,
@@ -69,21 +129,33 @@ pub(crate) struct Meter {
 impl Meter {
     /// The most bytes to move before paying.
     pub(crate) fn turn_bytes(&self) -> usize {
-        self.throttle.turn_bytes()
+        self.limit.as_ref().map_or(usize::MAX, |limit| limit.turn_bytes)
+    }
+
+    /// How many of `bytes` its subnet can be let off. That outlasts the connection.
+    pub(crate) fn take_free(&self, bytes: u64) -> u64 {
+        let Some(limit) = self.limit.as_ref().filter(|_| bytes > 0) else { return bytes };
+        let (mut subnets, now) = (limit.free_again_at.lock(), limit.started.elapsed());
+        if subnets.len() == subnets.capacity() {
+            subnets.retain(|_, at| *at > now);
+        }
+        let at = subnets.entry(self.address).or_default();
+        let saved = FREE_TIME.saturating_sub(at.saturating_sub(now));
+        let bytes = bytes.min((saved.as_secs_f64() * FREE_RATE) as u64);
+        *at = now.max(*at) + Duration::from_secs_f64(bytes as f64 / FREE_RATE);
+        bytes
     }
 
     /// Pays for `bytes` that have been moved, by waiting.
     pub(crate) async fn pay(&mut self, bytes: usize) {
-        if self.throttle.rate().is_none() {
-            return;
-        }
+        let Some(limit) = &self.limit else { return };
         self.unpaid_bytes += bytes;
         while self.unpaid_bytes >= CREDIT_BYTES.min(self.turn_bytes()) {
             let turn_bytes = self.unpaid_bytes.min(self.turn_bytes());
             self.unpaid_bytes -= turn_bytes;
             let _host = self.host.lock().await;
             let _subnet = self.subnet.lock().await;
-            self.throttle.pay(turn_bytes).await;
+            limit.pay(turn_bytes).await;
         }
     }
 }

@@ -10,7 +10,6 @@ mod cap;
 mod cpu;
 mod memory;
 mod requests;
-mod throttle;
 mod unasked;
 
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};

@@ -32,7 +32,8 @@ const BONUS_STAY: Duration = Duration::from_secs(30);
 /// soon as we had caught up.
 const BONUS_PAUSE: Duration = Duration::from_secs(600);
 
-/// What a new connection has, for the top of a heal, where requests are larger than answers.
+/// What a new connection has, for the top of a heal, where requests are larger than answers. It comes out of
+/// what its subnet is let off.
 const FIRST_BYTES: u64 = 128 << 10;
 
 /// What can be saved up: as much as may wait to be served.
@@ -83,13 +84,14 @@ impl CodeBonus {
 pub(crate) struct RequestAllowance {
     unearned: Meter,
     saved_bytes: u64,
+    first_bytes: u64,
     /// How much had been sent to the peer at its last request.
     sent_bytes: u64,
 }
 
 impl RequestAllowance {
     pub(crate) fn new(unearned: Meter) -> Self {
-        Self { unearned, saved_bytes: FIRST_BYTES, sent_bytes: 0 }
+        Self { unearned, saved_bytes: 0, first_bytes: FIRST_BYTES, sent_bytes: 0 }
     }
 
     /// Pays for a request of `bytes` from a peer that has been sent `sent_bytes` in all, with its
@@ -100,7 +102,10 @@ impl RequestAllowance {
         self.saved_bytes = (self.saved_bytes + earned).min(MAX_SAVED_BYTES);
         let covered = if need_downlink { 0 } else { self.saved_bytes.min(bytes as u64) };
         self.saved_bytes -= covered;
-        self.unearned.pay(bytes - covered as usize).await;
+        let first = if need_downlink { 0 } else { self.first_bytes.min(bytes as u64 - covered) };
+        let free = self.unearned.take_free(first);
+        self.first_bytes -= free;
+        self.unearned.pay(bytes - (covered + free) as usize).await;
     }
 }
 
@@ -133,8 +138,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "were read at once")]
-    async fn known_issue_a_host_gains_nothing_by_spreading_its_requests_over_new_connections() {
+    async fn a_host_gains_nothing_by_spreading_its_requests_over_new_connections() {
         let (cap, start) = (Cap::new(Some(UNEARNED_RATE)), Instant::now());
         for _ in 0..100 {
             let meter = cap.meter(Host::of([10, 0, 0, 1].into()));

@@ -10,7 +10,6 @@ struct Info {
     acked_bytes: u64,
     /// Bytes that have arrived behind a lost packet.
     sacked_bytes: u64,
-    window_bytes: u32,
     min_rtt: Duration,
 }
 
@@ -18,13 +17,12 @@ struct Info {
 pub(super) struct AckReader {
     /// A SYN counts as a byte.
     acked_at_first: u64,
-    widest_window_bytes: u32,
 }
 
 impl AckReader {
     /// Nothing must have been written to `stream` yet.
     pub(super) fn new(stream: &TcpStream) -> Self {
-        Self { acked_at_first: info(stream).map_or(0, |it| it.acked_bytes), widest_window_bytes: 0 }
+        Self { acked_at_first: info(stream).map_or(0, |it| it.acked_bytes) }
     }
 
     /// What has become of the `granted_bytes` so far. If the system does not say, all count as delivered,
@@ -33,12 +31,7 @@ impl AckReader {
         let Some(info) = info(stream) else { return Ack::default() };
         let arrived_bytes =
             info.acked_bytes.saturating_sub(self.acked_at_first) + info.sacked_bytes;
-        self.widest_window_bytes = self.widest_window_bytes.max(info.window_bytes);
-        Ack {
-            unacked_bytes: granted_bytes.saturating_sub(arrived_bytes),
-            unread_bytes: (self.widest_window_bytes - info.window_bytes).into(),
-            min_rtt: info.min_rtt,
-        }
+        Ack { unacked_bytes: granted_bytes.saturating_sub(arrived_bytes), min_rtt: info.min_rtt }
     }
 }
 
@@ -58,7 +51,6 @@ fn info(stream: &TcpStream) -> Option<Info> {
     (result == 0).then(|| Info {
         acked_bytes: info.tcpi_bytes_acked,
         sacked_bytes: u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
-        window_bytes: info.tcpi_snd_wnd,
         min_rtt: Duration::from_micros(info.tcpi_min_rtt.into()),
     })
 }

@@ -187,7 +187,9 @@ impl Server {
                     net.send(peer, Raw::busy(id));
                 }
             }
-            if let Some(next) = queue.pop(|peer, _| net.has_room(peer, &waker)) {
+            if let Some(next) =
+                queue.pop(|peer, allows_busy| net.has_room(peer, service, allows_busy, &waker))
+            {
                 return Some(next);
             }
             let timeout = queue.poll_timeout();

@@ -131,7 +131,7 @@ impl Link {
         if self.queue.poll_timeout().is_some_and(|at| at <= self.now) {
             self.queue.handle_timeout(self.now, |peer| {
                 let Socket { unacked_bytes, peer, .. } = &self.sockets[peer as usize];
-                Ack { unacked_bytes: *unacked_bytes as u64, unread_bytes: 0, min_rtt: peer.rtt }
+                Ack { unacked_bytes: *unacked_bytes as u64, min_rtt: peer.rtt }
             });
         }
     }

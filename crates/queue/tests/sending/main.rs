@@ -2,5 +2,6 @@
 
 mod link;
 mod order;
+mod proxy;
 mod random;
 mod rate;

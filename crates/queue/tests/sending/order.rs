@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_queue::{Class, Grant, SendQueue};
+use larkspur_queue::{Class, Grant, SendQueue, Service, Unsent};
 use larkspur_wire::Host;
 
 use crate::link::{Link, Peer, peer};
@@ -41,6 +41,24 @@ fn givers_and_dialled_peers_get_four_and_three_eighths_however_many_others_there
         let peers: Vec<_> = (0..12).map(|n| Peer { class, dialled: n == 1, ..peer(n) }).collect();
         assert_shares(&peers, &[0], &[50.0, 37.5]);
     }
+}
+
+#[test]
+fn each_of_many_givers_goes_before_one_that_only_takes() {
+    let peers = Vec::from_iter((0..9).map(peer));
+    assert_shares(&peers, &Vec::from_iter(1..9), &[3.0, 12.0, 12.0]);
+}
+
+#[test]
+fn an_answer_that_allows_busy_is_made_only_if_it_can_begin_soon_at_the_peers_share() {
+    let piece = Unsent { writing: Some((Class::State, 100_000)), ..Unsent::default() };
+    let has_room = |peers, service, allows_busy| {
+        let mut link = Link::new(RATE, None, (0..peers).map(peer));
+        link.run(10);
+        link.queue.room(0, service, allows_busy).admits(&piece, true)
+    };
+    assert!(has_room(2, Service::State, true) && !has_room(20, Service::State, true));
+    assert!(has_room(20, Service::State, false) && has_room(20, Service::Blocks, true));
 }
 
 #[test]

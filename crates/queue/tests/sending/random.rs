@@ -66,7 +66,6 @@ fn run(seed: u64) -> bool {
         }
         queue.handle_timeout(now, |_| Ack {
             unacked_bytes: random.size(24),
-            unread_bytes: random.size(24),
             min_rtt: Duration::from_micros(random.size(if seed.is_multiple_of(5) {
                 32
             } else {

@@ -37,6 +37,16 @@ fn the_rate_of_any_link_is_found_with_few_or_many_connections() {
 }
 
 #[test]
+fn a_full_downlink_that_delays_every_acknowledgement_leaves_the_uplink_in_use() {
+    for delay_ms in [0, 30, 70, 150, 400] {
+        let ack_delay = Duration::from_millis(delay_ms);
+        let peers = (0..30).map(|n| Peer { ack_delay, window_bytes: 100_000, ..peer(n) });
+        let used = Link::new(3_750_000, None, peers).run(30).used();
+        assert!(used > 95.0, "{used}% at {delay_ms} ms");
+    }
+}
+
+#[test]
 fn a_rate_that_halves_and_doubles_is_followed() {
     let mut link = Link::new(RATE, None, (0..8).map(peer));
     for rate in [RATE, RATE / 2, RATE, 4 * RATE] {
@@ -102,8 +112,7 @@ fn a_slow_peer_with_the_largest_share_does_not_talk_the_rate_down() {
 }
 
 #[test]
-#[should_panic(expected = "the modem is full")]
-fn known_issue_a_busy_peer_on_our_side_of_the_modem_does_not_hide_a_full_uplink() {
+fn a_busy_peer_on_our_side_of_the_modem_does_not_hide_a_full_uplink() {
     let local = Peer { is_local: true, ..peer(0) };
     let mut link = Link::new(RATE, None, (1..5).map(peer).chain([local]));
     link.run(10);

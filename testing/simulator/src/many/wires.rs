@@ -261,7 +261,6 @@ impl Wires {
         self.stream(socket).map_or(Ack::default(), |stream| Ack {
             unacked_bytes: stream.tcp.unacked_bytes() as u64,
             min_rtt: stream.round_trip,
-            ..Ack::default()
         })
     }
 

@@ -4,16 +4,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use larkspur_queue::{Ack, Class, Grant, SendQueue};
+use larkspur_queue::{Ack, Class, Grant, SendQueue, Service, Unsent};
 use larkspur_wire::{Host, PeerId};
 
 use super::NodeEvent;
 use crate::many::wires::{Message, Socket};
 use crate::many::{Env, Event};
 use crate::timeline::Alarm;
-
-/// A peer has room for another answer while less than this waits in its outbox, as in the node.
-const ROOM_BYTES: usize = 256 << 10;
 
 /// The resolution of the node's timers.
 const TIMER_STEP: Duration = Duration::from_millis(1);
@@ -28,7 +25,7 @@ pub(super) struct Sender {
 struct Outbox {
     socket: Socket,
     waiting: BTreeMap<Class, VecDeque<Message>>,
-    waiting_bytes: usize,
+    unsent: Unsent,
     /// The class of the message that is being written, and how much is left of it.
     writing: Option<(Class, usize)>,
     /// Whether the queue knows of that.
@@ -43,8 +40,8 @@ impl Sender {
 
     pub(super) fn on_connected(&mut self, socket: Socket, host: Host, dialled: bool) {
         self.queue.handle_connected(socket.id, host, dialled);
-        let (waiting, waiting_bytes, writing, is_ready) = Default::default();
-        let outbox = Outbox { socket, waiting, waiting_bytes, writing, is_ready };
+        let (waiting, unsent, writing, is_ready) = Default::default();
+        let outbox = Outbox { socket, waiting, unsent, writing, is_ready };
         self.outboxes.insert(socket.id, outbox);
     }
 
@@ -61,13 +58,14 @@ impl Sender {
         self.outboxes.get(&peer).map(|outbox| outbox.socket)
     }
 
-    pub(super) fn has_room(&self, peer: PeerId) -> bool {
-        self.outboxes.get(&peer).is_some_and(|outbox| outbox.waiting_bytes < ROOM_BYTES)
+    pub(super) fn has_room(&self, peer: PeerId, service: Service, allows_busy: bool) -> bool {
+        let room = self.queue.room(peer, service, allows_busy);
+        self.outboxes.get(&peer).is_some_and(|outbox| room.admits(&outbox.unsent, true))
     }
 
     pub(super) fn send(&mut self, peer: PeerId, class: Class, message: Message, env: &mut Env) {
         if let Some(outbox) = self.outboxes.get_mut(&peer) {
-            outbox.waiting_bytes += message.bytes();
+            outbox.unsent.queued_bytes[class as usize] += message.bytes();
             outbox.waiting.entry(class).or_default().push_back(message);
             self.on_writable(peer, env);
         }
@@ -100,7 +98,8 @@ impl Sender {
         if outbox.writing.is_none()
             && let Some((class, message)) = outbox.waiting.iter_mut().find_map(next)
         {
-            outbox.waiting_bytes -= message.bytes();
+            outbox.unsent.queued_bytes[class as usize] -= message.bytes();
+            outbox.unsent.writing = Some((class, message.bytes()));
             outbox.writing = Some((class, message.bytes()));
             env.wires.begin(outbox.socket, message);
         }
@@ -118,6 +117,9 @@ impl Sender {
             let taken = bytes.min(env.wires.room(outbox.socket));
             env.wires.write(outbox.socket, taken, &mut env.time);
             outbox.writing = (taken < left).then_some((class, left - taken));
+            if taken == left {
+                outbox.unsent.writing = None;
+            }
             if taken < bytes {
                 self.queue.handle_blocked(peer, bytes - taken);
             }

@@ -61,7 +61,8 @@ impl Running {
             }
         }
         let requests = &mut self.requests[service as usize];
-        let (turn, raw) = requests.pop(|peer, _| self.sender.has_room(peer))?;
+        let (turn, raw) =
+            requests.pop(|peer, allows_busy| self.sender.has_room(peer, service, allows_busy))?;
         let Ok((id, encoding, mut request)) = Request::decode(&raw) else {
             let liar = turn.peer();
             requests.charge(turn, 0);

@@ -1,0 +1,135 @@
+//! What the sending queue knows of one connection.
+
+use std::time::Duration;
+
+use larkspur_wire::{Host, PeerId};
+
+use crate::average::Average;
+use crate::class::{Class, SentBlocks};
+use crate::flight::Flight;
+use crate::hold::{RATE_MEMORY, Usage};
+use crate::lanes::{Lane, Rank};
+
+/// A connection is exempt from the found rate if it has seen the link carry this many times as much.
+const EXEMPT_FACTOR: f64 = 1.25;
+
+/// For this long after its last answer was granted, that may be in a proxy and the next request on its way.
+const ACTIVE_TIME: Duration = Duration::from_secs(2);
+
+/// Fewer bytes of blocks than this are not worth holding anyone back for.
+const MIN_BLOCK_BYTES: usize = 32 << 10;
+
+/// The limits, besides the cap, that a connection's bytes wait for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Limits {
+    pub found: bool,
+    pub held: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    pub host: Host,
+    pub dialled: bool,
+    pub gave_at: Option<Duration>,
+    pub blocks: SentBlocks,
+    /// The offset in `flight` at which its latest new block ends.
+    pub block_end: u64,
+    /// The lane of its latest message, how much of that has yet to be granted, and what it waits for.
+    pub lane: Lane,
+    pub wanted_bytes: usize,
+    pub limits: Limits,
+    /// The lane of its latest answer, and when that was last granted anything.
+    pub answer_lane: Lane,
+    answered_at: Option<Duration>,
+    /// The bytes of blocks that it has been granted without a pause or any state.
+    run_bytes: usize,
+    /// The limits at which its latest grant was paid for.
+    pub paid: Limits,
+    /// Whether its socket is full, and whether it has been since the last review.
+    pub is_blocked: bool,
+    pub was_blocked: bool,
+    pub flight: Flight,
+    /// How much had been acknowledged at the last review.
+    reviewed_bytes: u64,
+    pub average: Average,
+    /// The link's capacity as this connection has seen it.
+    pub seen_capacity: Option<f64>,
+    /// Whether it has lately sent far more than those that queue, and met no queue itself.
+    pub outruns_modem: bool,
+}
+
+impl Connection {
+    pub(crate) fn new(host: Host, dialled: bool) -> Self {
+        let lane = Lane { class: Class::State, rank: Rank::Other };
+        Self {
+            host,
+            dialled,
+            gave_at: None,
+            blocks: SentBlocks::default(),
+            block_end: 0,
+            lane,
+            wanted_bytes: 0,
+            limits: Limits::default(),
+            answer_lane: lane,
+            answered_at: None,
+            run_bytes: 0,
+            paid: Limits::default(),
+            is_blocked: false,
+            was_blocked: false,
+            flight: Flight::default(),
+            reviewed_bytes: 0,
+            average: Average::default(),
+            seen_capacity: None,
+            outruns_modem: false,
+        }
+    }
+
+    /// Whether its bytes are acknowledged on our side of the modem. The found rate neither counts nor limits it.
+    pub(crate) fn is_near(&self) -> bool {
+        self.flight.is_near() || self.outruns_modem
+    }
+
+    pub(crate) fn is_bound_by(&self, capacity: Option<f64>) -> bool {
+        let has_seen = |(seen, now)| seen <= EXEMPT_FACTOR * now;
+        !self.is_near() && self.seen_capacity.zip(capacity).is_some_and(has_seen)
+    }
+
+    pub(crate) fn has_more(&self) -> bool {
+        self.wanted_bytes > 0 || self.is_blocked || self.flight.has_unacked()
+    }
+
+    /// Whether it has answers to send, or has had lately.
+    pub(crate) fn is_active(&self, now: Duration) -> bool {
+        self.answered_at.is_some_and(|at| self.has_more() || now < at + ACTIVE_TIME)
+    }
+
+    /// Notes that `bytes` of an answer have been granted.
+    pub(crate) fn on_answer_granted(&mut self, bytes: usize, now: Duration) {
+        let is_afresh = self.answered_at.is_none_or(|at| now > at + ACTIVE_TIME);
+        if is_afresh && !self.flight.has_unacked() {
+            self.average = Average::default();
+        }
+        let goes_on = self.lane.class == Class::Block && !is_afresh;
+        self.run_bytes = if goes_on { self.run_bytes + bytes } else { 0 };
+        if self.lane.class == Class::State || self.run_bytes.max(bytes) >= MIN_BLOCK_BYTES {
+            self.answer_lane = self.lane;
+        }
+        self.answered_at = Some(now);
+    }
+
+    /// What it has done in the `time` since the last call.
+    pub(crate) fn take_usage(&mut self, peer: PeerId, share: f64, time: Duration) -> Usage {
+        let acked = self.flight.acked();
+        let delivered_bytes = acked - std::mem::replace(&mut self.reviewed_bytes, acked);
+        self.average.add(delivered_bytes as f64 / time.as_secs_f64(), time, RATE_MEMORY);
+        let was_blocked = std::mem::replace(&mut self.was_blocked, self.is_blocked);
+        Usage {
+            peer,
+            share,
+            delivered_bytes,
+            average: self.average,
+            was_blocked,
+            is_near: self.is_near(),
+        }
+    }
+}
