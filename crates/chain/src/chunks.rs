@@ -21,8 +21,9 @@ const SIGNING_DOMAIN: &[u8] = b"lark/2 chunks";
 /// The most chunks that a block has, so that any set of them fits in 16 bytes.
 pub const MAX_CHUNKS: usize = 128;
 
-/// The least size of any chunk but a block's last: 9 ms of a home uplink, and 500 times its hash.
-pub const MIN_CHUNK_BYTES: usize = 16 << 10;
+/// The least size of any chunk but a block's last: 16 ms of an uplink of 1 Mbit/s, and 64 times its hash. Faster
+/// peers are asked for many at once.
+pub const MIN_CHUNK_BYTES: usize = 2 << 10;
 
 /// How a block of a given size is cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

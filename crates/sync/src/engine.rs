@@ -1,5 +1,7 @@
 //! The engine: it routes each event to the part that owns it, and gathers the parts' actions.
 
+mod chunks;
+
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -7,7 +9,9 @@ use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_trie::Forgery;
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::chain::{Announcer, Chain, ChainReader, Freshness, Handovers, Offer, proof_message};
+use crate::chain::{
+    Announcer, Chain, ChainReader, ChunkFetcher, Freshness, Handovers, Offer, proof_message,
+};
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
@@ -38,6 +42,7 @@ pub struct Engine {
     clock: Clock,
     chain: Chain,
     announcer: Announcer,
+    chunks: ChunkFetcher,
     peers: Peers,
     pardons: Pardons,
     requests: Scheduler,
@@ -69,6 +74,7 @@ impl Engine {
         Self {
             clock: Clock::default(),
             announcer: Announcer::new(&config),
+            chunks: ChunkFetcher::new(&config),
             peers: Peers::new(config.request_limit_bytes()),
             pardons: Pardons::default(),
             requests: Scheduler::new(&config, chain.reader().clone()),
@@ -104,12 +110,6 @@ impl Engine {
         let was_applying = self.syncer.as_ref().is_some_and(Syncer::is_applying_blocks);
         self.writer_load.on_time_passed(passed, was_applying);
         self.chain.set_time(&self.clock);
-        for (peer, number) in self.chain.reader().take_sent_blocks() {
-            let (headers, now) = (self.chain.headers(), self.clock.now());
-            if let Some(probe) = self.announcer.on_block_sent(peer, number, headers, now) {
-                self.actions.push(Action::Send(peer, probe));
-            }
-        }
         for event in events {
             self.handle(event);
         }
@@ -121,6 +121,7 @@ impl Engine {
         self.advance_store();
         self.finish_submissions();
         self.review_readiness();
+        self.fetch_chunks();
         self.announce();
         if self.has_work() {
             self.run_pipeline();
@@ -133,9 +134,7 @@ impl Engine {
     /// For how long nothing is due by the clock.
     fn idle_time(&self) -> Duration {
         let longest = MAX_IDLE_TIME.min(self.config.network.root_interval / 2);
-        if self.announcer.has_line() {
-            Duration::ZERO
-        } else if !self.has_work() {
+        if !self.has_work() {
             longest
         } else if self.writer_load.is_the_limit() && self.requests.is_empty() {
             longest.min(self.config.checkpoint_interval / STEPS_IN_CHECKPOINT_INTERVAL)
@@ -233,7 +232,7 @@ impl Engine {
     fn on_connected(&mut self, peer: PeerId, connection: Connection) {
         self.peers.add(peer, connection, self.clock.now());
         if connection.lark {
-            self.announcer.add_peer(peer, connection);
+            self.announcer.add_peer(peer);
             // Before any other header, or it could answer from one of the two chains meanwhile.
             for proof in self.chain.proofs() {
                 self.actions.push(Action::Send(peer, proof_message(proof)));
@@ -246,6 +245,7 @@ impl Engine {
         self.requests.on_disconnected(peer);
         self.peers.remove(peer, self.clock.now());
         self.announcer.remove_peer(peer);
+        self.chunks.remove_peer(peer);
         self.chain.remove_peer(peer);
         self.on_offers_changed();
     }
@@ -253,9 +253,10 @@ impl Engine {
     fn on_message(&mut self, from: PeerId, raw: Raw) {
         let now = self.clock.now();
         match (raw.class(), self.peers.get_mut(from)) {
-            (Ok(Class::Response { id }), Some(peer)) if self.announcer.is_probe(from, id) => {
-                peer.on_answer(0, raw.payload.len(), now);
-                self.announcer.on_block_arrived(from, now);
+            (Ok(Class::Response { id }), Some(peer)) if self.chunks.awaits(from, id) => {
+                let (number, received) =
+                    self.chunks.on_reply((from, peer), id, &raw, &self.chain, now);
+                self.on_chunks(number, received);
             }
             (Ok(Class::Response { id }), Some(peer)) => {
                 if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
@@ -269,7 +270,8 @@ impl Engine {
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
-                Ok(Gossip::Status { .. } | Gossip::HaveChunks(_) | Gossip::Have(_)) => {}
+                Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),
+                Ok(Gossip::Status { .. } | Gossip::Have(_)) => {}
                 Err(_) => self.on_lie(from, &"malformed gossip"),
             },
             (Ok(_), _) => {}
@@ -451,12 +453,6 @@ impl Engine {
                 unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {
-                let now = self.clock.now();
-                let count = blocks.len().max(1);
-                let took = (now - reply.asked_at()) / count as u32;
-                let bytes = (reply.bytes() / count) as u64;
-                let (behind, headers) = (self.chain.lag_without(&blocks), self.chain.headers());
-                self.announcer.on_blocks_received(reply.peer(), took, bytes, behind, headers, now);
                 for (header, block) in blocks {
                     syncer.on_block(&header, self.clock.now());
                     self.chain.insert_block(header, block);
@@ -535,14 +531,9 @@ impl Engine {
     fn announce(&mut self) {
         let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
         let state_bytes = self.syncer.as_ref().and_then(Syncer::state_bytes);
-        let offer = Offer { roots, blocks: self.chain.blocks().numbers(), state_bytes };
+        let offer = Offer { roots, blocks: self.offered_blocks(), state_bytes };
         let (headers, now) = (self.chain.headers(), self.clock.now());
-        // Blocks come faster than we can apply them, so if they seem slow that is for want of processor time.
-        if self.writer_load.is_the_limit() {
-            self.announcer.forget_times();
-        }
-        let mut messages =
-            self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
+        let mut messages = self.announcer.announce(headers, &offer, &self.offered_chunks(), now);
         for equivocation in self.chain.take_equivocations() {
             messages.extend(self.announcer.announce_equivocation(&equivocation));
         }
@@ -559,9 +550,7 @@ impl Engine {
         {
             self.actions.push(Action::Run(Job::Verify(verify)));
         }
-        self.requests.set_blocks_are_slow(
-            self.announcer.is_uplink_thin() || self.writer_load.is_the_limit(),
-        );
+        self.requests.set_blocks_are_slow(self.writer_load.is_the_limit());
         let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
         self.actions
             .extend(dispatched.requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));

@@ -113,6 +113,8 @@ pub(crate) struct Capacity {
     pub earlier_roots: EarlierRoots,
     /// The numbers of the blocks that it serves.
     pub blocks: Option<RangeInclusive<u64>>,
+    /// Whether it also serves those in chunks.
+    pub sends_chunks: bool,
     /// The epoch from which it should have handovers that we lack.
     pub handovers_from: Option<u64>,
     /// How large its reply should be.

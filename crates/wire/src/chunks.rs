@@ -25,6 +25,11 @@ impl ChunkSet {
         Self(u128::MAX.unbounded_shr((MAX_CHUNKS - chunking.count()) as u32))
     }
 
+    /// What the `blocks` of a `HaveChunks` say of block `number`.
+    pub fn of_block(number: u64, blocks: &[(u64, Self)]) -> Self {
+        blocks.iter().find(|it| it.0 == number).map_or(Self::NONE, |it| it.1)
+    }
+
     /// Whether it has none.
     pub fn is_empty(self) -> bool {
         self == Self::NONE

@@ -40,6 +40,9 @@ pub enum Gossip {
 }
 
 impl Gossip {
+    /// What tells a new peer that we answer `GetChunks`.
+    pub const NO_CHUNKS: Self = Self::HaveChunks(Vec::new());
+
     /// Encodes it for lark/1.
     pub fn encode(&self) -> Raw {
         match self {

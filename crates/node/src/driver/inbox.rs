@@ -52,7 +52,6 @@ struct Waiting {
     messages: FairQueue<(Raw, Permit)>,
     /// Peers that have disconnected, and whose last messages wait.
     leaving: BTreeSet<PeerId>,
-    is_woken: bool,
     is_closed: bool,
 }
 
@@ -69,7 +68,6 @@ impl Inbox {
             own: VecDeque::new(),
             messages: FairQueue::unbounded(),
             leaving: BTreeSet::new(),
-            is_woken: false,
             is_closed: false,
         };
         Self { waiting: Mutex::new(waiting), filled: Condvar::new() }
@@ -77,12 +75,6 @@ impl Inbox {
 
     pub(super) fn send(&self, input: Input) {
         self.waiting.lock().own.push_back(input);
-        self.filled.notify_one();
-    }
-
-    /// Ends the engine's wait for input once.
-    pub(super) fn wake(&self) {
-        self.waiting.lock().is_woken = true;
         self.filled.notify_one();
     }
 
@@ -124,8 +116,7 @@ impl Inbox {
     /// the next is taken, because the time in between is what its sender is charged.
     pub(super) fn batch(&self, timeout: Duration) -> Batch<'_> {
         let is_empty = |waiting: &mut Waiting| {
-            let is_woken = std::mem::take(&mut waiting.is_woken) || waiting.is_closed;
-            waiting.own.is_empty() && waiting.messages.is_empty() && !is_woken
+            waiting.own.is_empty() && waiting.messages.is_empty() && !waiting.is_closed
         };
         self.filled.wait_while_for(&mut self.waiting.lock(), is_empty, timeout);
         Batch { inbox: self, deadline: None, current: None }

@@ -142,9 +142,6 @@ impl Server {
                     charge = cost(&request, &response, began.elapsed());
                     self.record(peer, &request, &response);
                     net.answer(peer, id, encoding, &request, &response);
-                    if self.shared.chain.on_answered(peer, &response) {
-                        self.shared.inbox.wake();
-                    }
                 }
                 Err(_) => net.report_peer(peer, Reputation::Liar),
             }

@@ -50,8 +50,14 @@ impl Blocks {
     }
 
     /// The size of block `number`, if it is here.
-    pub(super) fn bytes(&self, number: u64) -> Option<usize> {
+    pub(crate) fn bytes(&self, number: u64) -> Option<usize> {
         self.usable.read().get(&number).map(|(_, block)| block.len())
+    }
+
+    /// Block `number`, if it is here and has this hash.
+    pub(super) fn with_hash(&self, number: u64, block_hash: B256) -> Option<Bytes> {
+        let blocks = self.usable.read();
+        blocks.get(&number).filter(|it| it.0.block_hash == block_hash).map(|it| it.1.clone())
     }
 
     /// Up to `count` consecutive blocks from `first` on: as many as fit in `bytes`, or else one.
@@ -135,9 +141,15 @@ impl Blocks {
 
     /// The numbers of the newest blocks with none missing between.
     pub(crate) fn numbers(&self) -> Option<RangeInclusive<u64>> {
+        let newest = *self.usable.read().keys().next_back()?;
+        self.numbers_to(newest)
+    }
+
+    /// The same, among those up to `newest`, if that one is here.
+    pub(crate) fn numbers_to(&self, newest: u64) -> Option<RangeInclusive<u64>> {
         let blocks = self.usable.read();
-        let newest = *blocks.keys().next_back()?;
-        let run = blocks.keys().rev().zip((0..=newest).rev()).take_while(|(is, next)| *is == next);
+        let numbers = blocks.range(..=newest).map(|(number, _)| number);
+        let run = numbers.rev().zip((0..=newest).rev()).take_while(|(is, next)| *is == next);
         let (_, oldest) = run.last()?;
         Some(oldest..=newest)
     }

@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_wire::LARGE_ITEM_BYTES;
+use larkspur_wire::{LARGE_ITEM_BYTES, MAX_CHUNKED_BLOCKS};
 
 use super::{Blocks, Chain, ChainReader};
 use crate::config::Config;
 use crate::engine::QUIET_ROOTS;
 use crate::ewma::Ewma;
+use crate::peers::PATIENCE;
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// A guess at a block whose header is not known, until one has arrived: 2,000 changes.
@@ -19,7 +20,7 @@ const BLOCK_BYTES: f64 = 200_000.0;
 /// A peer is given as long to send a block as this rate needs, in bytes a second: that of a thin
 /// uplink which many share. All nodes want a block at once, so asking again for one that is late
 /// only makes it later.
-pub(super) const CROWDED_RATE: f64 = 100_000.0;
+const CROWDED_RATE: f64 = 100_000.0;
 
 /// That time is at most this share of a root interval, since a gang can hold a block up for all of
 /// it.
@@ -28,9 +29,9 @@ const MAX_PATIENCE_SHARE: f64 = 0.75;
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
 
-/// The expected size of an answer with handovers. It is that of one small handover: a follower
-/// needs only one, and we cannot know how many more a peer has.
-const HANDOVER_BYTES: usize = 400;
+/// The expected size of an answer with headers alone. It is that of one small header: a follower
+/// needs only one handover, and we cannot know how many more a peer has.
+const HEADER_BYTES: usize = 400;
 
 /// The most that is asked for at once: 64 handovers between 20 validators, or 7 between 256.
 const MAX_HANDOVERS_BYTES: usize = 128 << 10;
@@ -46,6 +47,8 @@ pub(crate) struct Fetcher {
     /// The most that the wanted blocks may take. They are only in memory until they are applied.
     lookahead_bytes: usize,
     root_interval: Duration,
+    /// The number of the newest header.
+    newest: u64,
     wanted: Range<u64>,
     /// Those of them that have not come. A node that is behind has most, and looks here for every peer
     /// at every step.
@@ -53,6 +56,8 @@ pub(crate) struct Fetcher {
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
     block_bytes: Ewma,
+    /// When a new chunk of one of them last came.
+    chunk_at: Option<Duration>,
     /// The epochs from which some peer is counted on to send handovers, and for each whether it was
     /// the newest that we knew.
     asked_epochs: BTreeMap<u64, bool>,
@@ -67,10 +72,12 @@ impl Fetcher {
             max_bytes: config.block_cache_bytes,
             lookahead_bytes: config.block_lookahead_bytes(),
             root_interval: config.network.root_interval,
+            newest: 0,
             wanted: 0..0,
             lacking: Vec::new(),
             asked: BTreeSet::new(),
             block_bytes: Ewma::default(),
+            chunk_at: None,
             asked_epochs: BTreeMap::new(),
         }
     }
@@ -91,6 +98,7 @@ impl Fetcher {
         self.wanted = next..next;
         self.lacking.clear();
         let Some(newest) = chain.headers().newest() else { return };
+        self.newest = newest.number;
         if next < oldest || !chain.can_check_block(next) {
             return;
         }
@@ -118,6 +126,16 @@ impl Fetcher {
         self.block_bytes.add(bytes as f64, 1.0);
     }
 
+    /// Notes that new chunks of a wanted block have come.
+    pub(crate) fn on_chunks(&mut self, now: Duration) {
+        self.chunk_at = Some(now);
+    }
+
+    /// Whether a new chunk has come lately.
+    pub(crate) fn chunks_are_coming(&self, now: Duration) -> bool {
+        self.chunk_at.is_some_and(|at| now < at + PATIENCE)
+    }
+
     /// Handovers come first, because no newer header can be checked without them.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         self.take_handovers(peer).or_else(|| self.take_blocks(peer))
@@ -137,12 +155,20 @@ impl Fetcher {
             task: Task::Handovers(first),
             pivot: Pivot::default(),
             lists: Vec::new(),
-            expected_bytes: HANDOVER_BYTES,
+            expected_bytes: HEADER_BYTES,
             // The bisection in `claims.rs` needs only one handover at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },
             patience: Duration::ZERO,
             max_wait: Duration::MAX,
         })
+    }
+
+    /// Whether block `number` would likely come in chunks if its header were known. A request for a large block
+    /// that leaves no room for it is answered with the header alone.
+    fn needs_header_first(&self, number: u64) -> bool {
+        !self.chain.has_header(number)
+            && self.newest - number < MAX_CHUNKED_BLOCKS as u64
+            && self.size(self.newest) > LARGE_ITEM_BYTES
     }
 
     fn take_blocks(&mut self, peer: &Capacity) -> Option<Assignment> {
@@ -153,6 +179,11 @@ impl Fetcher {
                 && !self.blocks.has_come(*number)
         };
         let first = self.lacking.iter().copied().find(is_free)?;
+        if peer.sends_chunks && self.needs_header_first(first) {
+            self.asked.insert(first);
+            let header = Assignment::new(Task::Blocks(first..first + 1), Pivot::default(), 0, 0);
+            return Some(Assignment { expected_bytes: HEADER_BYTES, ..header });
+        }
         let (mut numbers, mut bytes, mut largest) = (first..first, 0, 0);
         for number in (first..self.wanted.end).take(MAX_BLOCKS).take_while(is_free) {
             let size = self.size(number);

@@ -14,12 +14,10 @@ mod own;
 mod proofs;
 mod reader;
 mod standing;
-mod turns;
-mod uplink;
 
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Address, Bytes};
 use larkspur_chain::{
     Equivocation, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted,
     ValidatorHistory, Verdict,
@@ -29,6 +27,7 @@ use larkspur_wire::PeerId;
 
 pub(crate) use self::blocks::Blocks;
 use self::chunks::ServedChunks;
+pub(crate) use self::chunks::{ChunkFetcher, Received};
 use self::claims::Claims;
 pub use self::equivocations::Equivocations;
 pub(crate) use self::fetcher::Fetcher;
@@ -110,11 +109,9 @@ impl Chain {
         &self.reader
     }
 
-    /// How many roots we are behind for want of these `blocks`. That is none if they are second copies.
-    pub(crate) fn lag_without(&self, blocks: &[(TrustedHeader, Bytes)]) -> u64 {
-        let lacked = blocks.iter().find(|(header, _)| !self.blocks().contains(header.number));
-        let Some(((first, _), head)) = lacked.zip(self.headers().newest()) else { return 0 };
-        head.number.saturating_sub(first.number).saturating_add(1)
+    /// The validators who have signed `header`, if they are still trusted.
+    fn signers(&self, header: &Header) -> Option<&[Address]> {
+        self.known.validators.signers(header, self.known.unix_ms).ok()
     }
 
     pub(crate) fn headers(&self) -> &Headers {

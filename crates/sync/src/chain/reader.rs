@@ -1,13 +1,12 @@
 //! What other threads may know of the chain: those that serve peers, verify replies and answer reads.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Distrust, SignedHeader, TrustedHeader, ValidatorHistory};
-use larkspur_wire::{PeerId, Request, Response};
-use parking_lot::{Mutex, RwLock};
+use larkspur_wire::{Request, Response};
+use parking_lot::RwLock;
 
 use super::blocks::Blocks;
 use super::standing::Standing;
@@ -30,20 +29,12 @@ pub struct ChainReader {
     chunks: ServedChunks,
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
-    /// The first block that each peer has been sent since the engine's last step.
-    sent_blocks: Arc<Mutex<BTreeMap<PeerId, u64>>>,
 }
 
 impl ChainReader {
     pub(super) fn new(blocks: Blocks, freshness: Freshness, snapshot: Snapshot) -> Self {
         let snapshot = Arc::new(RwLock::new(snapshot));
-        Self {
-            blocks,
-            chunks: ServedChunks::default(),
-            freshness,
-            snapshot,
-            sent_blocks: Arc::default(),
-        }
+        Self { blocks, chunks: ServedChunks::default(), freshness, snapshot }
     }
 
     pub(crate) fn chunks(&self) -> &ServedChunks {
@@ -75,22 +66,6 @@ impl ChainReader {
             }
             _ => None,
         }
-    }
-
-    /// Notes that `response` has been queued for `peer`. New blocks are offered no faster than they arrive.
-    /// Returns whether the engine should step now, to time a block.
-    pub fn on_answered(&self, peer: PeerId, response: &Response) -> bool {
-        let Response::Blocks(blocks) = response else { return false };
-        // A header that comes without its block is quick on any uplink.
-        let Some((signed, _)) = blocks.iter().find(|(_, block)| !block.is_empty()) else {
-            return false;
-        };
-        self.sent_blocks.lock().entry(peer).or_insert(signed.header.number);
-        true
-    }
-
-    pub(crate) fn take_sent_blocks(&self) -> BTreeMap<PeerId, u64> {
-        std::mem::take(&mut self.sent_blocks.lock())
     }
 
     /// The number of the newest trusted header, for a node that is `synced` at a header or at none.
@@ -142,6 +117,10 @@ impl ChainReader {
         let snapshot = self.snapshot.read();
         let known = snapshot.headers.get(signed.header.number)?;
         (known.is_signed() && known.signed() == signed).then(|| known.clone())
+    }
+
+    pub(super) fn has_header(&self, number: u64) -> bool {
+        self.snapshot.read().headers.get(number).is_some()
     }
 
     /// The size of block `number`, if its header is known. That of an access list is known only once it is here.

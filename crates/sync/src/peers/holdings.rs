@@ -2,6 +2,9 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use larkspur_chain::{Chunking, Header};
+use larkspur_wire::ChunkSet;
+
 use super::EarlierRoots;
 
 /// A peer on a thin uplink offers only the blocks that it knows us to have, and one more in our turn. It hears
@@ -14,6 +17,10 @@ pub(crate) struct Holdings {
     roots: Option<RangeInclusive<u64>>,
     earlier_roots: EarlierRoots,
     blocks: Option<RangeInclusive<u64>>,
+    /// What it has of other blocks, by number, if it answers `GetChunks`.
+    chunks: Option<Vec<(u64, ChunkSet)>>,
+    /// The first of its blocks that we fetch in chunks, and so must not ask it for whole.
+    chunked_from: Option<u64>,
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
     state_bytes: Option<u64>,
@@ -46,6 +53,38 @@ impl Holdings {
         self.blocks.clone()
     }
 
+    /// Those of its blocks that it may be asked for whole.
+    pub(super) fn whole_blocks(&self) -> Option<RangeInclusive<u64>> {
+        let (first, last) = self.blocks()?.into_inner();
+        let last = self.chunked_from.map_or(Some(last), |end| end.checked_sub(1))?.min(last);
+        (first <= last).then_some(first..=last)
+    }
+
+    pub(crate) fn set_chunked_from(&mut self, number: Option<u64>) {
+        self.chunked_from = number;
+    }
+
+    /// What it has of the block that `header` names.
+    pub(crate) fn chunks_of(&self, header: &Header) -> ChunkSet {
+        if self.has_block(header.number) {
+            return ChunkSet::all(Chunking::of(header));
+        }
+        self.part_of(header.number)
+    }
+
+    fn part_of(&self, number: u64) -> ChunkSet {
+        ChunkSet::of_block(number, self.chunks.as_deref().unwrap_or_default())
+    }
+
+    pub(super) fn sends_chunks(&self) -> bool {
+        self.chunks.is_some()
+    }
+
+    /// Takes in the peer's `HaveChunks` message.
+    pub(crate) fn announced_chunks(&mut self, chunks: Vec<(u64, ChunkSet)>) {
+        self.chunks = Some(chunks);
+    }
+
     pub(crate) fn handovers_from(&self) -> Option<u64> {
         self.handovers_from
     }
@@ -67,10 +106,13 @@ impl Holdings {
         self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }
 
-    /// Whether it offers block `number`, or has applied that and is waiting for our turn.
+    /// Whether it offers block `number`, or chunks of it. A lark/1 peer that has applied it may be
+    /// waiting for our turn.
     pub(crate) fn will_offer_block(&self, number: u64) -> bool {
         let has_root = self.roots().is_some_and(|roots| roots.contains(&number));
-        self.has_block(number) || (has_root && self.has_block(number.saturating_sub(1)))
+        self.has_block(number)
+            || !self.part_of(number).is_empty()
+            || (has_root && self.has_block(number.saturating_sub(1)))
     }
 
     /// Whether it offers block `number`, or may once it has heard how far we are.

@@ -41,6 +41,7 @@ pub(crate) struct Peer {
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
+    has_sent_chunks: bool,
     /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
@@ -76,6 +77,7 @@ impl Peer {
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
             delivered_bytes: 0,
+            has_sent_chunks: false,
             allowance,
             is_suspended: false,
             is_spared: false,
@@ -94,6 +96,10 @@ impl Peer {
 
     pub(crate) fn holdings(&self) -> &Holdings {
         &self.holdings
+    }
+
+    pub(crate) fn holdings_mut(&mut self) -> &mut Holdings {
+        &mut self.holdings
     }
 
     pub(crate) fn pace(&self) -> &Pace {
@@ -218,6 +224,13 @@ impl Peer {
         self.allowance.spend(wasted_bytes, Floor::LEAST, now);
     }
 
+    /// Books `bytes` of new chunks. They are too small to show its pace.
+    pub(crate) fn on_chunks(&mut self, bytes: usize, now: Duration) {
+        self.has_sent_chunks = true;
+        self.conduct.on_success();
+        self.on_answer(bytes, 0, now);
+    }
+
     /// Books `bytes` of its answers to guesses, which were charged as waste, and have now verified.
     pub(crate) fn on_guess_used(&mut self, bytes: usize, now: Duration) {
         self.allowance.grant(bytes as f64, Floor::LEAST, now);
@@ -263,7 +276,7 @@ impl Peer {
 
     /// Whether it has sent anything that verified.
     pub(crate) fn has_delivered(&self) -> bool {
-        self.pace.round_trip().is_some()
+        self.pace.round_trip().is_some() || self.has_sent_chunks
     }
 
     /// Whether its word on which roots it holds counts for anything: we chose it or it has
@@ -314,7 +327,8 @@ impl Peer {
         Capacity {
             roots: state.roots(),
             earlier_roots: state.earlier_roots().clone(),
-            blocks: holdings.blocks().filter(|_| !self.is_late_with_blocks),
+            blocks: holdings.whole_blocks().filter(|_| !self.is_late_with_blocks),
+            sends_chunks: holdings.sends_chunks(),
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.heal_bytes(),

@@ -376,6 +376,17 @@ impl Syncer {
         self.snap.on_sketched(sketches);
     }
 
+    /// The numbers of the blocks that are to be fetched, unless they have come.
+    pub(crate) fn wanted_blocks(&self) -> Range<u64> {
+        self.fetcher.wanted()
+    }
+
+    /// Notes that new chunks of block `number` have arrived.
+    pub(crate) fn on_chunks(&mut self, number: u64, now: Duration) {
+        self.fetcher.on_chunks(now);
+        self.follower.on_delivery(number);
+    }
+
     /// Notes that an access list of this size has arrived, before the chain takes it in.
     pub(crate) fn on_list(&mut self, header: &TrustedHeader, bytes: usize, now: Duration) {
         self.fetcher.measure(bytes);
@@ -711,7 +722,10 @@ impl Syncer {
                     || self.backlog.is_writing_from_before(pivot)
                     || self.snap.debts().has_requests_before(pivot)
             },
-            blocks_are_coming: &|| requests.expects(&|it| matches!(it.task, Task::Blocks(_))),
+            blocks_are_coming: &|| {
+                self.fetcher.chunks_are_coming(now)
+                    || requests.expects(&|it| matches!(it.task, Task::Blocks(_)))
+            },
             heal_waits: self.snap.is_download_ending(lead_bytes),
             has_base: self.held.position.base().is_some(),
             now,

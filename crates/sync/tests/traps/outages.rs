@@ -239,8 +239,8 @@ fn offers_freely_after_slow_blocks(disk_stalled: bool) -> bool {
 }
 
 #[test]
-fn a_node_that_waits_for_its_own_writer_does_not_take_slow_blocks_for_a_thin_uplink() {
-    assert!(!offers_freely_after_slow_blocks(false));
+fn a_node_offers_all_its_blocks_however_slowly_they_came_or_are_applied() {
+    assert!(offers_freely_after_slow_blocks(false));
     assert!(offers_freely_after_slow_blocks(true));
 }
 

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use larkspur_sync::{Connection, Event, PeerId, Subnet};
-use larkspur_wire::{Class, Encoding, Gossip, Raw, Request, Response};
+use larkspur_queue::Class;
+use larkspur_sync::{Connection, Event, PeerId, TICK};
+use larkspur_wire::{Encoding, Gossip, Host, Raw, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
 use crate::chain::{Chain, GIANT};
 use crate::joiner::{Exchange, Joiner, TURN};
+use crate::uplink::Uplink;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const ONE_WAY: Duration = Duration::from_millis(30);
@@ -30,15 +32,34 @@ const CLAIMER: PeerId = 102;
 const FIRST_POSER: PeerId = 200;
 const DIALLED_POSERS: PeerId = 4;
 
-/// Messages that wait for an uplink, each with how many of its bytes are left to send.
-type Queue = VecDeque<(usize, Raw)>;
+/// The sending queue works in shorter steps than a turn.
+const STEPS_IN_TURN: u32 = 4;
 
 struct Follower {
     node: Joiner,
-    queues: BTreeMap<PeerId, Queue>,
+    uplink: Uplink,
     dialled: BTreeSet<PeerId>,
     /// The newest root that it has been complete at.
     reached: u64,
+    /// What each peer had delivered at the last report.
+    delivered_bytes: BTreeMap<PeerId, u64>,
+}
+
+impl Follower {
+    /// Tells the sending queue what a node's driver does, and as often.
+    fn report(&mut self, now: Duration) {
+        if !now.as_millis().is_multiple_of(TICK.as_millis()) {
+            return;
+        }
+        let report = self.node.engine.report();
+        self.uplink.queue.handle_head(report.head.map_or(0, |head| head.number));
+        for peer in report.peers {
+            let before = self.delivered_bytes.insert(peer.id, peer.delivered_bytes);
+            if peer.delivered_bytes > before.unwrap_or(0) {
+                self.uplink.queue.handle_verified(peer.id, now);
+            }
+        }
+    }
 }
 
 struct Network {
@@ -89,7 +110,13 @@ impl Network {
             node.finish(&chain);
             node.disconnect(SERVER);
             node.sent = Some(Vec::new());
-            Follower { node, queues: BTreeMap::new(), dialled: BTreeSet::new(), reached: 1 }
+            Follower {
+                node,
+                uplink: Uplink::new(2 * ONE_WAY),
+                dialled: BTreeSet::new(),
+                reached: 1,
+                delivered_bytes: BTreeMap::new(),
+            }
         };
         let followers = (0..FOLLOWERS).map(follower).collect();
         let mut network = Self {
@@ -108,8 +135,8 @@ impl Network {
         };
         let mut rng = StdRng::seed_from_u64(seed);
         for from in (0..FOLLOWERS / 2).flat_map(|_| 0..FOLLOWERS) {
-            let known = &network.followers[from as usize].queues;
-            let strangers = (0..FOLLOWERS).filter(|to| *to != from && !known.contains_key(to));
+            let known = BTreeSet::from_iter(network.followers[from as usize].uplink.peers());
+            let strangers = (0..FOLLOWERS).filter(|to| *to != from && !known.contains(to));
             if let Some(to) = strangers.choose(&mut rng) {
                 network.connect(from, to, true);
                 network.connect(to, from, false);
@@ -136,10 +163,11 @@ impl Network {
     }
 
     fn connect(&mut self, follower: PeerId, peer: PeerId, dialled: bool) {
-        let subnet = Subnet::of([10, 1, peer as u8, 1].into());
+        let host = Host::of([10, 1, peer as u8, 1].into());
+        let subnet = host.subnet();
         let follower = &mut self.followers[follower as usize];
         follower.node.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled }));
-        follower.queues.insert(peer, Queue::new());
+        follower.uplink.connect(peer, host, dialled);
         if dialled {
             follower.dialled.insert(peer);
         }
@@ -153,9 +181,10 @@ impl Network {
         }
         self.on_the_way.clear();
         for id in 0..FOLLOWERS {
-            let Follower { node, queues, dialled, .. } = &mut self.followers[id as usize];
+            let Follower { node, uplink, dialled, .. } = &mut self.followers[id as usize];
             node.crash();
-            let peers = Vec::from_iter(queues.keys().map(|peer| (*peer, dialled.contains(peer))));
+            let peers = Vec::from_iter(uplink.peers().map(|peer| (peer, dialled.contains(&peer))));
+            *uplink = Uplink::new(2 * ONE_WAY);
             peers.into_iter().for_each(|(peer, dialled)| self.connect(id, peer, dialled));
         }
     }
@@ -182,6 +211,7 @@ impl Network {
         let blocks = Some(self.chain.window.clone());
         let holding = Gossip::Holding { roots: None, blocks, state_bytes: None };
         for to in 0..FED {
+            self.send(VALIDATOR, to, Gossip::NO_CHUNKS.encode());
             self.send(VALIDATOR, to, headers.encode());
             self.send(VALIDATOR, to, holding.encode());
         }
@@ -196,7 +226,7 @@ impl Network {
         if to >= FIRST_POSER {
             return self.tell_poser(from, to, &raw);
         }
-        if raw.class() != Ok(Class::Request) {
+        if raw.class() != Ok(larkspur_wire::Class::Request) {
             if let Some(follower) = self.followers.get_mut(to as usize) {
                 follower.node.handle(Event::Message(from, raw));
             }
@@ -208,15 +238,14 @@ impl Network {
             *answers = left;
         }
         let (id, encoding, request) = Request::decode(&raw).unwrap();
-        let Some(Follower { node, queues, .. }) = self.followers.get_mut(to as usize) else {
+        let Some(Follower { node, uplink, .. }) = self.followers.get_mut(to as usize) else {
             return self.send(to, from, self.chain.answer(&request, encoding).encode(id, encoding));
         };
         let response = node.engine.chain().answer(&request).unwrap_or_else(|| {
             larkspur_serve::answer(&node.store().reader(), &request, encoding).unwrap()
         });
-        node.engine.chain().on_answered(from, &response);
-        let raw = response.encode(id, encoding);
-        queues.get_mut(&from).unwrap().push_back((raw.payload.len(), raw));
+        let class = uplink.queue.classify(from, &response);
+        uplink.push(from, class, response.encode(id, encoding), self.now);
     }
 
     fn tell_poser(&mut self, follower: PeerId, poser: PeerId, raw: &Raw) {
@@ -226,21 +255,20 @@ impl Network {
             let refusal = Response::refusal(&request).encode(id, encoding);
             self.send_after(delay, poser, follower, refusal);
         }
-        let Follower { node, reached, queues, .. } = &mut self.followers[follower as usize];
+        let Follower { node, reached, uplink, .. } = &mut self.followers[follower as usize];
         let is_offered = match Gossip::decode(raw) {
             Ok(Gossip::Holding { blocks: Some(blocks), .. }) => blocks.contains(reached),
             _ => false,
         };
-        let (reads, queue) = (self.posers_answer_after.is_some(), queues.get_mut(&poser).unwrap());
-        let is_reading = reads && !queue.is_empty();
+        let reads = self.posers_answer_after.is_some();
+        let is_reading = reads && uplink.has_more_for(poser);
         if self.posers_ask && (is_offered || self.posers_ask_unoffered) && !is_reading {
             let request = Request::GetBlocks { first: *reached, count: 1, bytes: u64::MAX };
             let chain = node.engine.chain();
             let response = chain.answer(&request).unwrap();
-            chain.on_answered(poser, &response);
             if reads {
-                let raw = response.encode(0, Encoding::Packed);
-                queue.push_back((raw.payload.len(), raw));
+                let class = uplink.queue.classify(poser, &response);
+                uplink.push(poser, class, response.encode(0, Encoding::Packed), self.now);
             }
             if self.posers_fake_receipts {
                 let (roots, blocks) = (Some(0..=*reached), Some(0..=*reached));
@@ -258,7 +286,7 @@ impl Network {
         let turns = INTERVAL.div_duration_f64(TURN) as usize;
         let uplink_bytes = self.chain.blocks[1].len() * 100 / self.load_percent / turns;
         for from in 0..FOLLOWERS {
-            let Follower { node, queues, reached, .. } = &mut self.followers[from as usize];
+            let Follower { node, uplink, reached, .. } = &mut self.followers[from as usize];
             node.unix_ms = self.now.as_millis() as u64;
             node.turn(&self.chain, |_| true);
             if let Some(number) = node.store().head().map(|head| head.number)
@@ -269,9 +297,17 @@ impl Network {
                 self.posers.iter().for_each(|poser| node.gossip(*poser, &claim));
             }
             for (to, raw) in node.sent.replace(Vec::new()).unwrap() {
-                queues.get_mut(&to).unwrap().push_back((raw.payload.len(), raw));
+                uplink.push(to, Class::of(&raw), raw, self.now);
             }
-            for (to, raw) in share_uplink(queues, uplink_bytes) {
+            self.followers[from as usize].report(self.now);
+            let uplink = &mut self.followers[from as usize].uplink;
+            let step = |step| {
+                uplink.send(
+                    uplink_bytes / STEPS_IN_TURN as usize,
+                    self.now + TURN * step / STEPS_IN_TURN,
+                )
+            };
+            for (to, raw) in Vec::from_iter((0..STEPS_IN_TURN).flat_map(step)) {
                 self.send(from, to, raw);
             }
         }
@@ -295,26 +331,6 @@ impl Network {
     fn assert_lag(&mut self, roots: u32, most: u64) {
         let lag = self.worst_lag(roots);
         assert!(lag <= most, "a follower was {lag} behind by root {}", self.chain.head().number);
-    }
-}
-
-/// Sends `bytes`, in equal shares for the busy connections. Returns the messages that this finishes.
-fn share_uplink(queues: &mut BTreeMap<PeerId, Queue>, mut bytes: usize) -> Vec<(PeerId, Raw)> {
-    let mut finished = Vec::new();
-    loop {
-        let busy = queues.values().filter(|queue| !queue.is_empty()).count();
-        if busy == 0 || bytes < busy {
-            return finished;
-        }
-        let share = bytes / busy;
-        for (to, queue) in queues.iter_mut() {
-            let Some((left, _)) = queue.front_mut() else { continue };
-            let sent = share.min(*left);
-            (*left, bytes) = (*left - sent, bytes - sent);
-            if let Some((_, raw)) = queue.pop_front_if(|(left, _)| *left == 0) {
-                finished.push((*to, raw));
-            }
-        }
     }
 }
 
@@ -362,8 +378,7 @@ fn posers_that_outnumber_the_followers_do_not_hold_up_every_run() {
 }
 
 #[test]
-#[should_panic(expected = "a follower was")]
-fn known_issue_a_hundred_posers_at_each_follower_do_not_jam_thin_uplinks() {
+fn a_hundred_posers_at_each_follower_do_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
     network.add_posers(100);
     network.assert_lag(20, 7);
@@ -469,8 +484,7 @@ fn a_gang_that_really_fetches_every_block_from_every_follower_does_not_jam_thin_
 }
 
 #[test]
-#[should_panic(expected = "a follower was")]
-fn known_issue_peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks() {
+fn peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
     network.add_posers(3);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));

@@ -313,7 +313,11 @@ impl Liar {
                 ("messages broken off", vec![Act::BreakOff(raw)].into())
             }
             Behaviour::Stale if !once && !truth().is_refusal() => return None,
-            Behaviour::Refuser if matches!(request, Request::GetBlocks { .. }) => return None,
+            Behaviour::Refuser
+                if matches!(request, Request::GetBlocks { .. } | Request::GetChunks { .. }) =>
+            {
+                return None;
+            }
             Behaviour::Stale | Behaviour::Refuser | Behaviour::Leech | Behaviour::Flood => {
                 refusal()
             }

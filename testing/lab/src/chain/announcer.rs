@@ -135,7 +135,7 @@ impl Announcer {
                 };
                 self.peers.insert(peer, node);
                 self.recipients.seen(node, Instant::now());
-                self.network.send(peer, Gossip::HaveChunks(Vec::new()).encode());
+                self.network.send(peer, Gossip::NO_CHUNKS.encode());
                 self.announce(peer, MAX_HEADERS);
             }
             Event::Message { peer, raw, .. } => {

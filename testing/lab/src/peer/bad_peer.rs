@@ -206,6 +206,7 @@ impl BadPeer {
                         hints: Hints::default(),
                     },
                 );
+                self.network.send(peer, Gossip::NO_CHUNKS.encode());
                 self.announce(peer);
             }
             Event::Message { peer, raw, .. } => self.read(peer, &raw)?,

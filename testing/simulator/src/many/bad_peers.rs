@@ -122,6 +122,7 @@ impl BadPeers {
                 }
                 bad.sockets.insert(socket.other, (socket, true));
                 bad.peer.on_connected(socket.id);
+                perform(socket, [Act::Send(Gossip::NO_CHUNKS.encode())], env);
                 self.announce(socket, env);
                 self.take(socket, LEECH_REQUESTS, env);
             }

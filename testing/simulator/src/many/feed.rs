@@ -105,7 +105,7 @@ impl Feed {
                 .is_some_and(|number| number.saturating_add(1) >= env.chain.head().number),
             Some(_) => {
                 self.sockets.insert(socket);
-                let offer = Gossip::HaveChunks(Vec::new()).encode();
+                let offer = Gossip::NO_CHUNKS.encode();
                 env.wires.send(socket, Message::Data(offer, 0), &mut env.time);
                 announce(socket, MAX_HEADERS, env);
                 true

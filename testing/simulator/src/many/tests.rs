@@ -124,8 +124,7 @@ fn a_synced_node_whose_disk_is_wrong_is_found_out() {
 
 /// One copy of a block takes 13% of an interval on each uplink.
 #[test]
-#[should_panic = "a block took longer than an interval"]
-fn known_issue_large_blocks_reach_every_home_node_before_the_next() {
+fn large_blocks_reach_every_home_node_before_the_next() {
     let mut plan = Plan::new(1, state(4_000), chain(12, 128, 20), vec![peer(1_500); 48]);
     plan.padding_bytes = 300_000;
     let lag = run(plan, |world| world.run_until(seconds(61))).worst_lag();

@@ -280,11 +280,6 @@ impl Process {
         now >= self.step_due || !self.inbox.lock().is_empty()
     }
 
-    /// Makes a step due.
-    pub(crate) fn wake(&mut self) {
-        self.step_due = Duration::ZERO;
-    }
-
     /// Gives the engine its events, unless it has none and is resting. Returns a thread for each new job, and what concerns the network.
     pub(crate) fn think(&mut self, now: Now) -> (Vec<Thread>, Vec<Action>) {
         let (mut threads, mut rest) = (Vec::new(), Vec::new());

@@ -29,11 +29,9 @@ impl ServedChunks {
         let all = self.0.read();
         let listed = all.get(&wanted.number).filter(|it| it.block_hash == wanted.block_hash);
         let list = || listed.map(|it| ChunkList::clone(&it.list));
-        match blocks.run(wanted.number, 1, 0).pop() {
-            Some((header, block)) if header.block_hash == wanted.block_hash => {
-                wanted.answer_from(bytes, &block, list)
-            }
-            _ => wanted.answer(bytes, |index| listed?.chunks.get(&index).cloned(), list),
+        match blocks.with_hash(wanted.number, wanted.block_hash) {
+            Some(block) => wanted.answer_from(bytes, &block, list),
+            None => wanted.answer(bytes, |index| listed?.chunks.get(&index).cloned(), list),
         }
     }
 
@@ -45,5 +43,22 @@ impl ServedChunks {
         }
         let listed = Listed { block_hash: header.block_hash, list, chunks: BTreeMap::new() };
         all.insert(header.number, listed);
+    }
+
+    /// Serves a `chunk` that matches the list of `header`.
+    pub(super) fn insert_chunk(&self, header: &Header, index: usize, chunk: Bytes) {
+        let mut all = self.0.write();
+        if let Some(listed) =
+            all.get_mut(&header.number).filter(|it| it.block_hash == header.block_hash)
+        {
+            listed.chunks.insert(index, chunk);
+        }
+    }
+
+    /// Drops the chunks of block `number`, which is whole or no longer wanted.
+    pub(crate) fn remove_chunks(&self, number: u64) {
+        if let Some(listed) = self.0.write().get_mut(&number) {
+            listed.chunks.clear();
+        }
     }
 }

@@ -118,9 +118,6 @@ impl Running {
         let (peer, Made { response, raw, work }) = (turn.peer(), &*made);
         let class = self.sender.queue.classify(peer, response);
         self.send(peer, class, Message::Data(raw.clone(), block_bytes(response)), env);
-        if self.process.engine().chain().on_answered(peer, response) {
-            self.process.wake();
-        }
         self.requests[service as usize].charge(turn, work.charged_bytes);
     }
 }

@@ -1,0 +1,438 @@
+//! Which chunks are asked of whom, and what becomes of the replies.
+//!
+//! 1. **The rarest chunks go first**, and the peer that takes the largest requests is asked first.
+//! 2. **A request is late** after a few times what most peers need. Its peer is then asked for nothing more
+//!    until it answers, and its chunks go to a random peer, if possible one that we dialled.
+//! 3. **A peer whose request brought nothing is doubted.** It is asked only for what no other offers, and
+//!    nobody waits for it.
+//! 4. **Peers that have no chunks are asked for the whole block**, by the scheduler, unless chunks are coming
+//!    fast enough. All peers are, if chunks that could not be checked did not give the block.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{MAX_BLOCK_BYTES, MAX_CHUNKS, TrustedHeader};
+use larkspur_wire::{
+    ChunkSet, Chunks, Encoding, MAX_CHUNKED_BLOCKS, PeerId, Raw, Request, Response, WantedChunks,
+};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::assembly::Assembly;
+use super::supplier::{OpenRequest, Supplier};
+use crate::chain::Chain;
+use crate::config::Config;
+use crate::peers::{Peer, Peers, quantile};
+use crate::requests::REPLY_TIMEOUT;
+
+/// A block of no more than this is fetched whole, which takes fewer messages.
+const SMALL_BLOCK_BYTES: u64 = 32 << 10;
+
+/// The scheduler's ids count from one, and never get here.
+const FIRST_ID: u64 = 1 << 48;
+
+/// A request is late after this many times the usual time, and this much more.
+const LATE_FACTOR: u32 = 3;
+const LATE_SLACK: Duration = Duration::from_millis(150);
+
+/// Up to this, a peer's own usual time counts however fast the others are: it may be across an ocean.
+const FAR_REPLY_TIME: Duration = Duration::from_millis(200);
+
+/// A block's list is asked of this many peers at a time, since one may lack it or keep it back.
+const LISTS_AT_ONCE: usize = 2;
+
+/// For how many root intervals a peer is doubted, unless it delivers.
+const DOUBT_ROOTS: u32 = 4;
+
+/// The first chunk is waited for one part in this many of a root interval, and the rest for one interval,
+/// before the whole block is asked for as well.
+const FIRST_CHUNK_DIVISOR: u32 = 4;
+
+/// The blocks that are being fetched in chunks, and the requests for them.
+#[derive(Debug)]
+pub(crate) struct ChunkFetcher {
+    root_interval: Duration,
+    /// By number. The blocks that are wanted at one time are bounded in size.
+    assemblies: BTreeMap<u64, Assembly>,
+    /// The peers that answer `GetChunks`.
+    suppliers: BTreeMap<PeerId, Supplier>,
+    /// Whether the last large block came in chunks, so that those of the next are worth waiting for.
+    expects_chunks: bool,
+    last_id: u64,
+    rng: ChaCha8Rng,
+}
+
+/// What a reply has brought.
+#[derive(Debug, Default)]
+pub(crate) struct Received {
+    /// The size of the chunks that had not come before.
+    pub new_bytes: usize,
+    /// The block that they complete.
+    pub block: Option<(TrustedHeader, Bytes)>,
+    /// The peers that it shows to have lied.
+    pub liars: BTreeSet<PeerId>,
+}
+
+/// A peer that offers chunks of one block.
+struct Holder {
+    id: PeerId,
+    offered: ChunkSet,
+    dialled: bool,
+}
+
+impl ChunkFetcher {
+    pub(crate) fn new(config: &Config) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        rng.set_stream(1);
+        Self {
+            root_interval: config.network.root_interval,
+            assemblies: BTreeMap::new(),
+            suppliers: BTreeMap::new(),
+            expects_chunks: false,
+            last_id: FIRST_ID,
+            rng,
+        }
+    }
+
+    /// Notes that `peer` answers requests for chunks.
+    pub(crate) fn add_peer(&mut self, peer: PeerId) {
+        self.suppliers.entry(peer).or_default();
+    }
+
+    pub(crate) fn remove_peer(&mut self, peer: PeerId) {
+        self.suppliers.remove(&peer);
+        for assembly in self.assemblies.values_mut() {
+            assembly.without_list.remove(&peer);
+            assembly.refusers.remove(&peer);
+        }
+    }
+
+    /// The number of the first block that is being put together.
+    pub(crate) fn first_number(&self) -> Option<u64> {
+        self.assemblies.keys().next().copied()
+    }
+
+    /// The chunks of block `number` that may be passed on before it is whole.
+    pub(crate) fn checked(&self, number: u64) -> ChunkSet {
+        self.assemblies.get(&number).map_or(ChunkSet::NONE, Assembly::checked)
+    }
+
+    /// Whether `peer` has been sent request `id`, and has not answered it.
+    pub(crate) fn awaits(&self, peer: PeerId, id: u64) -> bool {
+        self.suppliers.get(&peer).is_some_and(|it| it.open.iter().any(|request| request.id == id))
+    }
+
+    /// Takes in the reply to a request that it [awaits](Self::awaits). Also returns the number of its block.
+    pub(crate) fn on_reply(
+        &mut self,
+        (from, peer): (PeerId, &mut Peer),
+        id: u64,
+        raw: &Raw,
+        chain: &Chain,
+        now: Duration,
+    ) -> (u64, Received) {
+        let supplier = self.suppliers.get_mut(&from).expect("the reply is awaited");
+        let request = supplier.open.extract_if(.., |it| it.id == id).next().expect("it is awaited");
+        let number = request.wanted.number;
+        if raw.is_busy() {
+            supplier.on_busy(now);
+            return (number, Received::default());
+        }
+        let assembly = self.assemblies.get_mut(&number);
+        let assembly = assembly.filter(|it| it.header.block_hash == request.wanted.block_hash);
+        let mut received = Received::default();
+        match Response::decode(raw) {
+            Ok(Response::Chunks(reply)) if reply == Chunks::default() => {
+                peer.conduct_mut().on_failure(request.sent_at, now);
+                if let Some(assembly) = assembly {
+                    assembly.refusers.insert(from);
+                }
+            }
+            Ok(Response::Chunks(reply)) if answers(&reply, &request) => {
+                supplier.on_reply(&request, reply.bytes(), now);
+                if let Some(assembly) = assembly {
+                    received = take_in(reply, (from, &request), assembly, chain);
+                }
+            }
+            _ => _ = received.liars.insert(from),
+        }
+        if received.liars.contains(&from) {
+            received.new_bytes = 0;
+        }
+        if received.new_bytes > 0 {
+            supplier.doubted_until = Duration::ZERO;
+            peer.on_chunks(received.new_bytes, now);
+        } else {
+            supplier.on_failure(now + self.root_interval * DOUBT_ROOTS);
+        }
+        if received.block.is_some() {
+            self.assemblies.remove(&number);
+            self.expects_chunks = true;
+        }
+        received.liars.iter().for_each(|liar| self.on_lie(*liar));
+        (number, received)
+    }
+
+    /// It is asked no more while it is being disconnected.
+    fn on_lie(&mut self, liar: PeerId) {
+        for assembly in self.assemblies.values_mut() {
+            assembly.distrust(liar);
+            assembly.refusers.insert(liar);
+        }
+    }
+
+    /// Begins on the large blocks among those that are `wanted`, and gives up on all others. Returns the peers
+    /// whose chunks are refuted by blocks that have come whole.
+    pub(crate) fn want(
+        &mut self,
+        wanted: Range<u64>,
+        chain: &Chain,
+        now: Duration,
+    ) -> BTreeSet<PeerId> {
+        let (headers, blocks) = (chain.headers(), chain.blocks());
+        let end = headers.newest().map_or(0, |newest| newest.number.saturating_add(1));
+        let recent = wanted.start.max(end.saturating_sub(MAX_CHUNKED_BLOCKS as u64))..wanted.end;
+        let is_over = |number: &u64, assembly: &mut Assembly| {
+            !wanted.contains(number)
+                || blocks.has_come(*number)
+                || !headers.contains(&assembly.header)
+        };
+        let mut liars = BTreeSet::new();
+        for (number, assembly) in self.assemblies.extract_if(.., is_over) {
+            chain.reader().chunks().remove_chunks(number);
+            if let Some(block) = blocks.with_hash(number, assembly.header.block_hash) {
+                liars.extend(assembly.refuted_by(&block));
+                self.expects_chunks = false;
+            }
+        }
+        liars.iter().for_each(|liar| self.on_lie(*liar));
+        if !self.suppliers.is_empty() {
+            let lacking = recent.filter(|number| !blocks.has_come(*number));
+            for header in lacking.filter_map(|number| headers.get(number)).filter(|it| is_large(it))
+            {
+                let begin = || Assembly::new(header.clone(), now);
+                self.assemblies.entry(header.number).or_insert_with(begin);
+            }
+        }
+        liars
+    }
+
+    /// The requests to send now. Also tells `peers` which blocks they must not be asked for whole.
+    pub(crate) fn dispatch(&mut self, peers: &mut Peers, now: Duration) -> Vec<(PeerId, Raw)> {
+        let mut requests = Vec::new();
+        if !self.assemblies.is_empty() {
+            self.review_requests(peers, now);
+        }
+        for number in Vec::from_iter(self.assemblies.keys().copied()) {
+            self.ask_for_block(number, peers, now, &mut requests);
+        }
+        for (id, peer) in peers.iter_mut() {
+            let mut offered =
+                self.assemblies.values().filter(|it| peer.holdings().has_block(it.header.number));
+            let first = offered.find(|assembly| !self.may_ask_whole(id, assembly, now));
+            let first = first.map(|assembly| assembly.header.number);
+            peer.holdings_mut().set_chunked_from(first);
+        }
+        requests
+    }
+
+    /// Rule 4.
+    fn may_ask_whole(&self, peer: PeerId, assembly: &Assembly, now: Duration) -> bool {
+        if assembly.is_full() {
+            return true;
+        }
+        if self.suppliers.contains_key(&peer) && !assembly.refusers.contains(&peer) {
+            return false;
+        }
+        let allowed = self.root_interval / FIRST_CHUNK_DIVISOR
+            + self.root_interval.mul_f64(assembly.progress());
+        let expects_chunks = self.expects_chunks || !assembly.asked.is_empty();
+        !expects_chunks || now >= assembly.began_at + allowed
+    }
+
+    /// Rule 2. Requests that are still open count toward the usual time, or a link that has just filled would
+    /// have everything asked for twice.
+    fn review_requests(&mut self, peers: &mut Peers, now: Duration) {
+        let time = |(id, supplier): (&PeerId, &Supplier)| {
+            let peer = peers.get(*id).filter(|peer| peer.connection().dialled)?;
+            Some((supplier.present_reply_time(now)?, peers.weight(peer)))
+        };
+        let usual = quantile(self.suppliers.iter().filter_map(time).collect(), 0.5);
+        let usual = usual.unwrap_or(FAR_REPLY_TIME).min(self.root_interval);
+        for (id, supplier) in &mut self.suppliers {
+            let own = supplier.reply_time().unwrap_or_default().min(FAR_REPLY_TIME);
+            let allowed = usual.max(own) * LATE_FACTOR + LATE_SLACK;
+            for request in &mut supplier.open {
+                request.is_late = now > request.sent_at + allowed;
+            }
+            while let Some(sent_at) = supplier.open.first().map(|oldest| oldest.sent_at)
+                && now > sent_at + allowed + REPLY_TIMEOUT
+            {
+                supplier.open.remove(0);
+                supplier.on_failure(now + self.root_interval * DOUBT_ROOTS);
+                peers[*id].conduct_mut().on_timeout(sent_at, now);
+            }
+            supplier.restart_if_idle(now);
+        }
+    }
+
+    fn ask_for_block(
+        &mut self,
+        number: u64,
+        peers: &Peers,
+        now: Duration,
+        requests: &mut Vec<(PeerId, Raw)>,
+    ) {
+        let assembly = &self.assemblies[&number];
+        let coming = |is_doubted: bool| {
+            let suppliers = self.suppliers.values().filter(|it| it.is_doubted(now) == is_doubted);
+            let open = suppliers.flat_map(|supplier| &supplier.open);
+            union(
+                open.filter(|it| it.wanted.number == number && !it.is_late)
+                    .map(|it| it.wanted.indices),
+            )
+        };
+        let free = assembly.lacking() - coming(false);
+        if free.is_empty() {
+            return;
+        }
+        let holder = |id: &PeerId| {
+            let peer = peers.get(*id).filter(|_| !assembly.refusers.contains(id))?;
+            let offered = peer.holdings().chunks_of(&assembly.header) & free;
+            (!offered.is_empty()).then_some(Holder {
+                id: *id,
+                offered,
+                dialled: peer.connection().dialled,
+            })
+        };
+        let (mut doubted, mut trusted): (Vec<_>, Vec<_>) = self
+            .suppliers
+            .keys()
+            .filter_map(holder)
+            .partition(|it| self.suppliers[&it.id].is_doubted(now));
+        let is_on_time =
+            |holder: &&Holder| self.suppliers[&holder.id].open.iter().all(|it| !it.is_late);
+        let mut copies = [0; MAX_CHUNKS];
+        for index in trusted.iter().filter(is_on_time).flat_map(|holder| holder.offered.iter()) {
+            copies[index] += 1;
+        }
+        let unoffered = (free - coming(true)).iter().filter(|index| copies[*index] == 0).collect();
+        let retried = free & assembly.asked;
+
+        trusted.shuffle(&mut self.rng);
+        trusted.sort_by_key(|holder| !holder.dialled);
+        self.ask_in_order(number, retried, &trusted, &copies, now, requests);
+        trusted.sort_by_key(|holder| Reverse(self.suppliers[&holder.id].room_bytes(now)));
+        self.ask_in_order(number, free - retried, &trusted, &copies, now, requests);
+        doubted.shuffle(&mut self.rng);
+        doubted.sort_by_key(|holder| !holder.dialled);
+        self.ask_in_order(number, unoffered, &doubted, &copies, now, requests);
+    }
+
+    /// Asks each of `holders` in turn for the rarest of the `free` chunks, until none has room for more.
+    fn ask_in_order(
+        &mut self,
+        number: u64,
+        mut free: ChunkSet,
+        holders: &[Holder],
+        copies: &[u32; MAX_CHUNKS],
+        now: Duration,
+        requests: &mut Vec<(PeerId, Raw)>,
+    ) {
+        let chunk_bytes = self.assemblies[&number].chunking().chunk_bytes();
+        let mut before = ChunkSet::NONE;
+        while std::mem::replace(&mut before, free) != free {
+            for holder in holders {
+                let mut indices = Vec::from_iter((holder.offered & free).iter());
+                let room_bytes = self.suppliers[&holder.id].room_bytes(now);
+                let Some(room_bytes) = room_bytes.filter(|_| !indices.is_empty()) else { continue };
+                indices.shuffle(&mut self.rng);
+                indices.sort_by_key(|index| copies[*index]);
+                let indices = indices.into_iter().take((room_bytes / chunk_bytes).max(1)).collect();
+                free = free - indices;
+                requests.push((holder.id, self.request(holder.id, number, indices, now)));
+            }
+        }
+    }
+
+    fn request(&mut self, to: PeerId, number: u64, indices: ChunkSet, now: Duration) -> Raw {
+        let assembly = self.assemblies.get_mut(&number).expect("the block is being fetched");
+        let open = self.suppliers.values().filter(|it| !it.is_doubted(now)).flat_map(|it| &it.open);
+        let lists =
+            open.filter(|it| it.wanted.number == number && it.wanted.with_list && !it.is_late);
+        let with_list = !assembly.has_list()
+            && !assembly.without_list.contains(&to)
+            && lists.count() < LISTS_AT_ONCE;
+        let wanted =
+            WantedChunks { number, block_hash: assembly.header.block_hash, indices, with_list };
+        assembly.asked = assembly.asked | indices;
+        self.last_id += 1;
+        let request = OpenRequest {
+            id: self.last_id,
+            wanted,
+            chunking: assembly.chunking(),
+            sent_at: now,
+            is_late: false,
+        };
+        self.suppliers.entry(to).or_default().open.push(request);
+        Request::GetChunks { wanted, bytes: request.bytes() as u64 }
+            .encode(request.id, Encoding::Packed)
+    }
+}
+
+/// Whether the block of `header` is worth fetching in chunks. No header gives the size of an access list.
+fn is_large(header: &TrustedHeader) -> bool {
+    header.block_bytes > SMALL_BLOCK_BYTES && header.block_bytes <= MAX_BLOCK_BYTES as u64
+}
+
+fn union(sets: impl Iterator<Item = ChunkSet>) -> ChunkSet {
+    sets.fold(ChunkSet::NONE, |all, set| all | set)
+}
+
+/// Whether `reply` has something, only what was asked for, and each chunk in its size.
+fn answers(reply: &Chunks, OpenRequest { wanted, chunking, .. }: &OpenRequest) -> bool {
+    let mut chunks = reply.indices.iter().zip(&reply.chunks);
+    reply.number == wanted.number
+        && !reply.indices.is_empty()
+        && (reply.indices - wanted.indices).is_empty()
+        && (wanted.with_list || reply.list.is_none())
+        && chunks.all(|(index, chunk)| chunk.len() == chunking.range(index).len())
+}
+
+/// Adds the `reply` of a peer to one of our requests to its `assembly`.
+fn take_in(
+    reply: Chunks,
+    (from, request): (PeerId, &OpenRequest),
+    assembly: &mut Assembly,
+    chain: &Chain,
+) -> Received {
+    let served = chain.reader().chunks();
+    match (reply.list, chain.signers(&assembly.header)) {
+        _ if assembly.has_list() || !request.wanted.with_list => {}
+        (Some(list), Some(validators)) => match list.verify(&assembly.header, validators) {
+            Ok(list) => assembly.set_list(list, served),
+            Err(_) => return Received { liars: [from].into(), ..Received::default() },
+        },
+        _ => _ = assembly.without_list.insert(from),
+    }
+    let new = reply.indices & assembly.lacking();
+    let new_bytes = new.iter().map(|index| assembly.chunking().range(index).len()).sum();
+    for (index, chunk) in reply.indices.iter().zip(&reply.chunks) {
+        assembly.insert(index, chunk, from);
+    }
+    if let Some(block) = assembly.block() {
+        let block = Some((assembly.header.clone(), block));
+        return Received { new_bytes, block, liars: BTreeSet::new() };
+    }
+    let mut liars = assembly.check(served);
+    if assembly.is_full()
+        && let Some(sender) = assembly.only_sender().filter(|_| !assembly.has_list())
+    {
+        liars.insert(sender);
+    }
+    Received { new_bytes, block: None, liars }
+}
