@@ -13,7 +13,7 @@ use secp256k1::{Message, SecretKey};
 
 use crate::header::{sign_digest, signers_of};
 use crate::trust::{check_signature_count, check_signers};
-use crate::{Header, Signature, Untrusted};
+use crate::{Header, MAX_BLOCK_BYTES, Signature, Untrusted};
 
 /// Goes before the hashes that are signed, so that the signature is good for nothing but a list of chunks.
 const SIGNING_DOMAIN: &[u8] = b"lark/2 chunks";
@@ -24,6 +24,9 @@ pub const MAX_CHUNKS: usize = 128;
 /// The least size of any chunk but a block's last: 16 ms of an uplink of 1 Mbit/s, and 64 times its hash. Faster
 /// peers are asked for many at once.
 pub const MIN_CHUNK_BYTES: usize = 2 << 10;
+
+/// A block of no more than this is fetched whole, which takes fewer messages.
+const SMALL_BLOCK_BYTES: usize = 32 << 10;
 
 /// How a block of a given size is cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +43,11 @@ impl Chunking {
     /// For the block that `header` names.
     pub fn of(header: &Header) -> Self {
         Self::new(usize::try_from(header.block_bytes).unwrap_or(usize::MAX))
+    }
+
+    /// Whether nodes fetch the block in chunks. They never do an access list, whose size no header gives.
+    pub fn is_used(self) -> bool {
+        (SMALL_BLOCK_BYTES + 1..=MAX_BLOCK_BYTES).contains(&self.block_bytes)
     }
 
     /// The size of every chunk but the last.

@@ -148,7 +148,7 @@ fn a_key_is_private_and_never_overwritten_and_a_wrong_network_file_is_never_prin
 fn the_chunks_of_a_large_block_are_signed_and_only_a_wrong_signature_has_it_refused() {
     let (place, node) = network();
     for (number, kept) in [(1, 2), (2, 1)] {
-        let code = format!("0x{}", format!("0{number}").repeat(20_000));
+        let code = format!("0x{}", format!("0{number}").repeat(40_000));
         make_block(&place, &json!([{"address": KEPT, "code": code}]), "--key a.key");
         let signed = place.output("sign block.json --key a.key --key b.key");
         let mut file: serde_json::Value = serde_json::from_str(&signed).unwrap();

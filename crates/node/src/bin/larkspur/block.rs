@@ -65,7 +65,7 @@ impl BlockFile {
 
     /// Signs its chunks with those of `keys` that have not yet. `header` is its own, decoded.
     pub(crate) fn sign_chunks(mut self, header: &Header, keys: &[SecretKey]) -> Self {
-        if Chunking::of(header).count() > 1 {
+        if Chunking::of(header).is_used() {
             for signature in ChunkList::sign(header, &self.block, keys).signatures {
                 if !self.chunk_signatures.contains(&signature) {
                     self.chunk_signatures.push(signature);

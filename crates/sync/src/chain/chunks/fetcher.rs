@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{MAX_BLOCK_BYTES, MAX_CHUNKS, TrustedHeader};
+use larkspur_chain::{Chunking, MAX_CHUNKS, TrustedHeader};
 use larkspur_wire::{
     ChunkSet, Chunks, Encoding, MAX_CHUNKED_BLOCKS, PeerId, Raw, Request, Response, WantedChunks,
 };
@@ -28,9 +28,6 @@ use crate::chain::Chain;
 use crate::config::Config;
 use crate::peers::{Peer, Peers, quantile};
 use crate::requests::REPLY_TIMEOUT;
-
-/// A block of no more than this is fetched whole, which takes fewer messages.
-const SMALL_BLOCK_BYTES: u64 = 32 << 10;
 
 /// The scheduler's ids count from one, and never get here.
 const FIRST_ID: u64 = 1 << 48;
@@ -212,7 +209,9 @@ impl ChunkFetcher {
         liars.iter().for_each(|liar| self.on_lie(*liar));
         if !self.suppliers.is_empty() {
             let lacking = recent.filter(|number| !blocks.has_come(*number));
-            for header in lacking.filter_map(|number| headers.get(number)).filter(|it| is_large(it))
+            for header in lacking
+                .filter_map(|number| headers.get(number))
+                .filter(|it| Chunking::of(it).is_used())
             {
                 let begin = || Assembly::new(header.clone(), now);
                 self.assemblies.entry(header.number).or_insert_with(begin);
@@ -382,11 +381,6 @@ impl ChunkFetcher {
         Request::GetChunks { wanted, bytes: request.bytes() as u64 }
             .encode(request.id, Encoding::Packed)
     }
-}
-
-/// Whether the block of `header` is worth fetching in chunks. No header gives the size of an access list.
-fn is_large(header: &TrustedHeader) -> bool {
-    header.block_bytes > SMALL_BLOCK_BYTES && header.block_bytes <= MAX_BLOCK_BYTES as u64
 }
 
 fn union(sets: impl Iterator<Item = ChunkSet>) -> ChunkSet {
