@@ -84,7 +84,7 @@ impl Uplink {
             let on_the_way: usize =
                 it.unacked.iter().filter(|run| run.0 > now).map(|run| run.1).sum();
             let unacked_bytes = (it.socket_bytes + on_the_way) as u64;
-            Ack { unacked_bytes, min_rtt: self.round_trip, ..Ack::default() }
+            Ack { unacked_bytes, min_rtt: self.round_trip }
         });
         while let Some(Grant { peer, bytes }) = self.queue.poll_grant(now) {
             let it = self.connections.get_mut(&peer).unwrap();
