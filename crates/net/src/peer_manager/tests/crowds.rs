@@ -308,3 +308,26 @@ fn a_gang_of_joiners_gains_no_slots_by_turning_into_servers_during_our_dial_or_a
     }
     assert_eq!(world.connected().range(2000..).count(), 6);
 }
+
+#[test]
+fn a_useful_fellow_that_was_lost_comes_back_as_a_fellow_and_not_as_a_server() {
+    let mut world = joiner_at_a_site();
+    world.discover([1000], false);
+    world.run(2, |_| Some(Useful));
+    world.run(1, |_| None);
+    world.run(5, |_| Some(Useful));
+    assert_eq!([Pool::Fellows, Pool::Servers].map(|pool| count(&world, pool)), [1, 0]);
+}
+
+#[test]
+fn a_full_joiner_gives_new_callers_only_the_slots_of_those_that_have_given_it_nothing() {
+    let mut world = joiner_at_a_site();
+    world.discover([1000], false);
+    assert_eq!((2000..2040).filter(|n| world.inbound(*n).is_ok()).count(), 30);
+    let admitted = (3000..3010).filter(|new| {
+        world.run(6, |n| Some(if n == 2007 { Unknown } else { Useful }));
+        world.inbound(*new).is_ok()
+    });
+    assert_eq!(admitted.count(), 1);
+    assert!(!world.connected().contains(&2007));
+}

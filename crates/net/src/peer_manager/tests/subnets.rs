@@ -331,3 +331,24 @@ fn a_record_that_names_another_address_than_its_peer_has_is_neither_passed_on_no
     }
     assert_eq!(world.manager.known_peers(), ["1"]);
 }
+
+#[test]
+fn a_crowded_subnet_takes_the_slots_of_useless_servers_only_if_its_own_are_useful() {
+    for (sybils, is_replaced) in [(Unknown, false), (Useful, true)] {
+        let mut world = world(10, true, sybils_in::<1>);
+        world.discover(SYBILS.chain(0..2), true);
+        world.run(20, |n| Some([Useful, Useless].get(n as usize).copied().unwrap_or(sybils)));
+        assert_eq!(world.dials.len() > 10, is_replaced);
+    }
+}
+
+#[test]
+fn a_joiner_swaps_no_useful_server_for_one_that_it_has_found_useless() {
+    let mut world = world(4, true, |n| n << 8);
+    world.discover([0], true);
+    let behaviour = |n| Some(if n == 0 { Useless } else { Useful });
+    world.run(1, behaviour);
+    world.discover(1..5, true);
+    world.run(120, behaviour);
+    assert_eq!((world.connected(), world.dials.len()), ((1..5).collect(), 5));
+}
