@@ -28,6 +28,10 @@ use crate::order::FIRST_FEW;
 /// The time between dials once a burst is spent. Each costs both sides a handshake.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A dial to a joiner keeps its slot for this long. Handshakes are slow while a crowd starts, and more dials
+/// make them slower.
+const FELLOW_PATIENCE: Duration = Duration::from_secs(2);
+
 /// Enough for a joiner to dial all its peers at once. It bounds the sockets that dials hold.
 const MAX_DIALS: usize = 64;
 
@@ -244,7 +248,8 @@ impl<'a> Round<'a> {
         for (_, node) in self.table.nodes() {
             let Some(since) = node.dialling_since() else { continue };
             under_way += 1;
-            if self.now < since + FEW_ROUND_TRIPS
+            let patience = if node.holds_state() { FEW_ROUND_TRIPS } else { FELLOW_PATIENCE };
+            if self.now < since + patience
                 && node.connection().is_none()
                 && let Some(host) = node.host()
                 && let Some(room) = self.slots.room(planned(node, host))

@@ -128,11 +128,11 @@ impl<'a> PeerSlots<'a> {
         vacancy.or_else(|| pools.find_map(|pool| self.replace(pool, newcomer)))
     }
 
-    /// Any empty slot, for a dial that is answered after its pool has filled or shrunk. The [surplus](Self::surplus)
+    /// Any empty slot, for a server that answers after its pool has filled or shrunk. The [surplus](Self::surplus)
     /// is dropped at random, where refusing it would leave us the peers that answered first.
     pub(super) fn spare_room(&self, newcomer: Newcomer) -> Option<Room> {
         let pool = self.pools_of(newcomer).last()?;
-        (newcomer.call.is_none() && !self.is_full()).then_some(Room::empty(pool))
+        (pool == Pool::Servers && !self.is_full()).then_some(Room::empty(pool))
     }
 
     /// Counts `room` as taken by a dial to `host`.

@@ -331,3 +331,20 @@ fn a_full_joiner_gives_new_callers_only_the_slots_of_those_that_have_given_it_no
     assert_eq!(admitted.count(), 1);
     assert!(!world.connected().contains(&2007));
 }
+
+#[test]
+fn a_joiner_whose_dials_are_slow_makes_few_more_and_gets_no_more_fellows() {
+    let mut world = joiner_at_a_site();
+    world.discover(1000..1100, false);
+    let mut dials = Vec::new();
+    for _ in 0..12 {
+        dials.extend(world.manager.poll(world.now));
+        world.now += STEP;
+    }
+    for dial in &dials {
+        let Action::Dial(contact) = dial else { panic!("{dial:?}") };
+        let n = u32::from(contact.addr.port());
+        _ = world.arrive(n, n << 8, false);
+    }
+    assert_eq!((dials.len(), world.connected().len()), (20, 10));
+}
