@@ -1,6 +1,6 @@
 # A useful peer that was lost waited for a swap
 
-Fixed.
+Fixed. Since [pools](peer-pools.md) it takes the slot of any server that is not useful, as long as the node has fewer useful peers than it had.
 
 ## How it showed
 

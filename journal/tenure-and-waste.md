@@ -1,6 +1,6 @@
 # Rank earns no tenure, and each peer has an allowance for waste
 
-**Status: partly replaced.** Random swaps and the two allowances stand. The charge for a late true reply, and the timer that freed a
+**Status: partly replaced.** The two allowances stand, and so do swaps, which [now take the oldest peer](peer-pools.md). The charge for a late true reply, and the timer that freed a
 task 5 s after its deadline, [were removed](fewer-mechanisms.md#deleted).
 
 **Problem.** The [rules for requests](bounded-harm.md) held, and sixteen of fifty peers went around them without a lie. They were the

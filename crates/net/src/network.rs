@@ -165,7 +165,7 @@ impl NetworkHandle {
         self.hub.uplink.queue().handle_head(number);
     }
 
-    /// A node that needs peers, because it is syncing or has fallen behind, fills all its slots and
+    /// A node that needs peers, because it is syncing or has fallen behind, dials more of them and
     /// swaps useless peers quickly. Any other dials few, and leaves the rest of its slots to joiners.
     /// Once a node has not needed peers, its record says that it holds state.
     pub fn set_needs_peers(&self, needs_peers: bool) {
