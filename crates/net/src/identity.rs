@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use alloy_primitives::{B256, B512, keccak256};
-use enr::EnrPublicKey;
 use secp256k1::{PublicKey, SecretKey};
 
 /// The hash of a node's public key.
@@ -39,7 +38,9 @@ pub(crate) fn key_from_bytes(bytes: B512) -> Result<PublicKey, secp256k1::Error>
 
 /// `None` unless it is a key of secp256k1.
 pub(crate) fn key_of_record(record: &Enr) -> Option<PublicKey> {
-    PublicKey::from_slice(&record.public_key().encode()).ok()
+    // The library would work out the point, only for us to compress it and work it out again.
+    let compressed: [u8; 33] = record.get_decodable("secp256k1")?.ok()?;
+    PublicKey::from_slice(&compressed).ok()
 }
 
 /// All that is needed to dial a node. It is written and parsed as an enode URL.

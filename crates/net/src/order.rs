@@ -13,6 +13,9 @@ use twox_hash::XxHash3_64;
 /// first would follow a gang, which tells us of all its nodes before we have heard of the honest ones.
 pub(crate) const FIRST_FEW: usize = 96;
 
+/// Discovery looks for this many, since those that we have as peers are not drawn again.
+pub(crate) const SOUGHT: usize = FIRST_FEW + 48;
+
 /// The seed of the order. It is no secret: by the time that others hear it they have their addresses.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SubnetOrder(pub(crate) u64);

@@ -7,26 +7,30 @@
 //!
 //! A large one cannot be found whole, and each step through nodes that list only each other would
 //! leave more of what we know to them. So we look for a fixed part of it: the first subnets in our
-//! [order](crate::order). We query those, and ask each for more of them.
+//! [order](crate::order). We query those, and ask each for more of them. A bootnode
+//! [knows them all](super::directory), so each is asked for all the first few.
 //!
 //! Places in the list and turns to be queried are shared out by subnet, so that many identities on
 //! a few addresses cannot become all that we know. A node that has not answered yet counts for the
 //! subnet that told us of it, since a made-up record can name any.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use alloy_primitives::U256;
+use alloy_rlp::Header;
 use enr::NodeId;
 use larkspur_wire::Host;
 use rand::seq::IteratorRandom;
 
 use super::record::Queryable;
 use super::sample::Sample;
+use crate::Enr;
 use crate::census::{Census, MAX_NODES};
 use crate::discv5::REQUEST_TIMEOUT;
-use crate::order::{FIRST_FEW, SubnetOrder};
+use crate::order::{FIRST_FEW, SOUGHT, SubnetOrder};
 
 /// A node is forgotten when it has failed to answer this many times in a row.
 const MAX_FAILURES: u32 = 3;
@@ -34,6 +38,9 @@ const MAX_FAILURES: u32 = 3;
 /// A node that has answered nothing for this long is asked whether it is still there. Random queries
 /// would take days to go through a list that a gang has filled and left.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
+
+/// A starting node hears of each neighbour dozens of times. The peer manager needs a reminder only now and then.
+const NEWS_PAUSE: Duration = Duration::from_secs(10);
 
 /// One random query in this many goes to a bootnode, so that nodes which list only each other cannot
 /// become all that we know.
@@ -52,12 +59,33 @@ const WIDEST: [u64; 3] = [256, 255, 254];
 /// A bucket in which we know fewer nodes than this is asked for too: they may all be dead or lying.
 const ENOUGH_KNOWN: usize = 3;
 
+/// A joiner that knows fewer fellows than this asks every node for more. It dials a third as many.
+const ENOUGH_FELLOWS: usize = 32;
+
 /// The requests for one node.
 pub(super) struct Query {
     pub(super) node: Queryable,
     /// Each is a FINDNODE: a list of distances from the node. Distance 0 is its own latest record.
     pub(super) requests: Vec<Vec<u64>>,
-    pub(super) sample: Option<Sample>,
+    /// For servers.
+    pub(super) samples: Vec<Sample>,
+    /// For fellow joiners. Only a joiner sends it.
+    pub(super) fellows: Option<Sample>,
+}
+
+impl Query {
+    /// Asks `node` for nothing but its own record.
+    pub(super) fn of_record(node: Queryable) -> Self {
+        Self { node, requests: vec![vec![0]], samples: Vec::new(), fellows: None }
+    }
+}
+
+/// A record that we have already.
+pub(super) enum Known {
+    /// Its signature need not be checked again.
+    Checked(Enr),
+    /// It was listed a moment ago too, and needs no attention at all.
+    Lately(NodeId),
 }
 
 struct Entry {
@@ -66,6 +94,11 @@ struct Entry {
     sponsor: Host,
     is_bootnode: bool,
     is_queried: bool,
+    has_sent_page: bool,
+    /// The bootnodes that have named it as one of the first few.
+    paged_by: Vec<NodeId>,
+    /// When it is news again that somebody lists it.
+    next_news: Duration,
     failures: u32,
     last_failure: Option<Duration>,
     /// Set by the first look for due checks after it was inserted, or has answered.
@@ -100,7 +133,7 @@ impl Crawl {
     }
 
     /// The nodes that we have heard from ourselves, and that have not failed us since.
-    pub(super) fn live_nodes(&self) -> impl Iterator<Item = &Queryable> {
+    fn live_nodes(&self) -> impl Iterator<Item = &Queryable> {
         let is_live = |entry: &&Entry| entry.sponsor == entry.node.host() && entry.failures == 0;
         self.entries.values().filter(is_live).map(|entry| &entry.node)
     }
@@ -114,7 +147,31 @@ impl Crawl {
         self.entries.get(&id).is_some_and(|entry| entry.failures < MAX_FAILURES)
     }
 
-    pub(super) fn is_full(&self) -> bool {
+    /// What we know of the record that is `encoded` so, which another node has just listed.
+    pub(super) fn on_listed(&mut self, now: Duration, encoded: &[u8]) -> Option<Known> {
+        let mut fields = Header::decode_bytes(&mut &*encoded, true).ok()?;
+        let signature = Header::decode_bytes(&mut fields, false).ok()?;
+        let is_it =
+            |record: &Enr| record.signature() == signature && alloy_rlp::encode(record) == encoded;
+        let entry = self.entries.values_mut().find(|entry| is_it(entry.node.record()))?;
+        if now < entry.next_news {
+            return Some(Known::Lately(entry.node.id()));
+        }
+        entry.next_news = now + NEWS_PAUSE;
+        Some(Known::Checked(entry.node.record().clone()))
+    }
+
+    /// That of the record which we have of node `id`.
+    pub(super) fn sequence(&self, id: NodeId) -> Option<u64> {
+        Some(self.entries.get(&id)?.node.sequence())
+    }
+
+    /// Whether we know many more nodes than we choose among.
+    pub(super) fn is_large(&self) -> bool {
+        self.entries.len() >= 2 * FIRST_FEW
+    }
+
+    fn is_full(&self) -> bool {
         self.entries.len() >= MAX_NODES
     }
 
@@ -146,6 +203,9 @@ impl Crawl {
                 sponsor,
                 is_bootnode,
                 is_queried: false,
+                has_sent_page: false,
+                paged_by: Vec::new(),
+                next_news: Duration::ZERO,
                 failures: 0,
                 last_failure: None,
                 next_check: None,
@@ -169,7 +229,38 @@ impl Crawl {
         self.entries.entry(id).and_modify(|entry| (entry.failures, entry.next_check) = (0, None));
     }
 
-    /// At most `limit` silent nodes that are to be asked now: those that have been due for longest.
+    /// Takes note of a page from `bootnode`, once the nodes that it has `listed` are inserted.
+    pub(super) fn on_page(&mut self, bootnode: NodeId, listed: &[NodeId]) {
+        self.entries.entry(bootnode).and_modify(|entry| entry.has_sent_page = true);
+        for id in listed {
+            if let Some(entry) = self.entries.get_mut(id)
+                && !entry.paged_by.contains(&bootnode)
+            {
+                entry.paged_by.push(bootnode);
+            }
+        }
+    }
+
+    /// Whether half of them have. Other clients send no pages.
+    pub(super) fn have_most_bootnodes_answered(&self) -> bool {
+        let entries = self.bootnodes.iter().filter_map(|id| self.entries.get(id));
+        let answered = entries.filter(|entry| entry.has_sent_page || !entry.node.is_larkspur());
+        2 * answered.count() >= self.bootnodes.iter().filter(|id| **id != self.local).count()
+    }
+
+    /// Whether they crowd the start of our order as over five hundred subnets would.
+    pub(super) fn pages_show_large_network(&self) -> bool {
+        let paged = self.entries.values().filter(|entry| !entry.paged_by.is_empty());
+        let places = self.places(paged.map(|entry| &entry.node));
+        places.get(25).is_some_and(|place| *place < u64::MAX / 20)
+    }
+
+    pub(super) fn bootnodes(&self) -> impl Iterator<Item = &Queryable> {
+        self.bootnodes.iter().filter_map(|id| Some(&self.entries.get(id)?.node))
+    }
+
+    /// At most `limit` silent nodes that are to be asked now: bootnodes, which would forget us, and then those
+    /// that have been due for longest.
     pub(super) fn take_due_checks(&mut self, now: Duration, limit: usize) -> Vec<Queryable> {
         let mut due = Vec::new();
         for entry in self.entries.values_mut() {
@@ -177,7 +268,7 @@ impl Crawl {
                 due.push(entry);
             }
         }
-        due.sort_by_key(|entry| entry.next_check);
+        due.sort_by_key(|entry| (!entry.is_bootnode, entry.next_check));
         let take = |entry: &mut Entry| {
             entry.next_check = Some(now + CHECK_INTERVAL);
             entry.node.clone()
@@ -221,13 +312,23 @@ impl Crawl {
         self.neighbour_queries
     }
 
-    /// A query of a node that has had none: a bootnode, or else one from the subnets that have had the
-    /// fewest. It is among the first in our order, or the nearest to us while we look for our neighbours.
+    /// A query of a node that has had none: a bootnode, one that the most bootnodes have named, or else one from the
+    /// subnets that have had the fewest. It is among the first in our order, or the nearest to us while we look
+    /// for our neighbours.
     pub(super) fn next_query(&mut self) -> Option<Query> {
-        let queried = self.census(|entry| entry.is_queried);
         let wants_neighbour = self.neighbour_queries > 0;
-        let turn = |entry: &Entry| (!entry.is_bootnode, queried.share(entry.sponsor));
         let mut waiting: Vec<_> = self.entries.values().filter(|entry| !entry.is_queried).collect();
+        if !wants_neighbour && !waiting.is_empty() {
+            waiting.retain(self.may_be_among_the_first());
+        }
+        if waiting.is_empty() {
+            return None;
+        }
+        let queried = self.census(|entry| entry.is_queried);
+        let turn = |entry: &Entry| {
+            let named = if wants_neighbour { 0 } else { entry.paged_by.len() };
+            (!entry.is_bootnode, Reverse(named), queried.share(entry.sponsor))
+        };
         let next = if wants_neighbour {
             waiting.iter().min_by_key(|it| (turn(it), distance(&self.local, &it.node.id())))
         } else {
@@ -239,12 +340,37 @@ impl Crawl {
         self.query(id, wants_neighbour)
     }
 
+    /// Tells whether a node is worth a query. Those after the first few subnets that have answered are not, so a start
+    /// costs the same however large the network is. Joiners do not count against servers, or a crowd would hide those.
+    fn may_be_among_the_first(&self) -> impl Fn(&&Entry) -> bool {
+        let end =
+            |places: Vec<u64>, count: usize| places.get(count - 1).copied().unwrap_or(u64::MAX);
+        let servers = self.live_nodes().filter(|node| node.holds_state());
+        let of_servers = end(self.places(servers), SOUGHT);
+        let of_all = end(self.places(self.live_nodes()), FIRST_FEW);
+        move |entry| {
+            let end = if entry.node.holds_state() { of_servers } else { of_all };
+            entry.is_bootnode || self.order.place(entry.node.host()) <= end
+        }
+    }
+
+    /// Those of the subnets of `nodes`, ascending.
+    fn places<'a>(&self, nodes: impl Iterator<Item = &'a Queryable>) -> Vec<u64> {
+        let mut places: Vec<_> = nodes.map(|node| self.order.place(node.host())).collect();
+        places.sort_unstable();
+        places.dedup();
+        places
+    }
+
     /// A query of any node, in case it has news.
     pub(super) fn random_query(&mut self) -> Option<Query> {
         self.random_queries += 1;
         let preferred = match self.random_queries % BOOTNODE_TURN {
             1 => self.random(|entry| entry.is_bootnode),
-            2 if self.entries.values().any(|entry| !entry.is_queried) => return self.next_query(),
+            2 => match self.next_query() {
+                Some(query) => return Some(query),
+                None => self.random(|entry| !entry.is_queried),
+            },
             _ => None,
         };
         self.query(preferred.or_else(|| self.random(|_| true))?, false)
@@ -254,27 +380,40 @@ impl Crawl {
         let entry = self.entries.get_mut(&id)?;
         // A bootnode is all that we have at first, and a second query is for what the first missed.
         let is_thorough = std::mem::replace(&mut entry.is_queried, true) || entry.is_bootnode;
+        let wants_pages = entry.is_bootnode && !entry.has_sent_page;
         let node = entry.node.clone();
+        // Where bootnodes agree they know the whole network, and we need only see that the node is there.
+        if !is_thorough
+            && !wants_neighbour
+            && entry.paged_by.len() > (self.bootnodes.len() / 2).max(1)
+        {
+            return Some(Query::of_record(node));
+        }
         let sample = (node.is_larkspur() && !wants_neighbour).then(|| self.sample());
-        // Once the list is full, nodes that were not picked by our order would only be forgotten again.
-        let requests = if sample.is_some() && self.is_full() && !is_thorough {
+        // In a large network, nodes that were not picked by our order would be checked and never used.
+        let requests = if sample.is_some() && self.is_large() && !is_thorough {
             vec![vec![0]]
         } else {
             self.buckets_to_ask(id, is_thorough, wants_neighbour)
         };
-        Some(Query { node, requests, sample })
+        let mut query = Query { node, requests, samples: Vec::from_iter(sample), fellows: None };
+        if query.node.is_larkspur() {
+            if wants_pages {
+                query.samples.extend(Sample::first_pages(self.order));
+            }
+            let fellows = self.nodes().filter(|node| !node.holds_state()).take(ENOUGH_FELLOWS);
+            if self.is_bootnode(id) || fellows.count() < ENOUGH_FELLOWS {
+                query.fellows = Some(Sample::new(self.order, rand::random()));
+            }
+        }
+        Some(query)
     }
 
     /// A request for the subnets around one of the first that we know. Made-up records can take all
     /// the first places, so half of the time only live nodes count.
     fn sample(&self) -> Sample {
-        let place = |node: &Queryable| self.order.place(node.host());
-        let mut places: Vec<_> = match rand::random() {
-            true => self.live_nodes().map(place).collect(),
-            false => self.nodes().map(place).collect(),
-        };
-        places.sort_unstable();
-        places.dedup();
+        let places =
+            if rand::random() { self.places(self.live_nodes()) } else { self.places(self.nodes()) };
         let place = places.into_iter().take(FIRST_FEW).choose(&mut rand::rng());
         Sample::new(self.order, place.unwrap_or(0))
     }
@@ -347,8 +486,11 @@ pub(super) fn distance(a: &NodeId, b: &NodeId) -> U256 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::discovery::directory;
     use crate::discovery::record::tests::{node_at, signed};
     use crate::discovery::record::{Families, Node, Source};
+    use crate::discovery::service::CHECKS_PER_TICK;
+    use crate::hub::RESTING_TICK;
 
     #[test]
     fn a_flood_of_records_neither_grows_the_list_nor_keeps_us_from_the_bootnode() {
@@ -392,6 +534,22 @@ mod tests {
         };
         assert_eq!(run(0..15), (1, 201));
         assert_eq!(run(15..35), (1, 1));
+    }
+
+    #[test]
+    fn a_resting_node_with_a_full_list_calls_on_its_bootnode_before_that_forgets_it() {
+        let bootnode = node_at("10.9.0.1");
+        let mut crawl = Crawl::new(NodeId::random(), SubnetOrder(0), [bootnode.id()].into());
+        crawl.insert(bootnode.clone());
+        (0..MAX_NODES).for_each(|_| _ = crawl.insert(node_at("10.0.0.1")));
+        let mut last_call = Duration::ZERO;
+        for now in (0..4_000).map(|tick| RESTING_TICK * tick) {
+            if crawl.take_due_checks(now, CHECKS_PER_TICK).iter().any(|it| it.id() == bootnode.id())
+            {
+                last_call = now;
+            }
+            assert!(now < last_call + directory::LIFETIME);
+        }
     }
 
     #[test]

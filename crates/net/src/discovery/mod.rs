@@ -6,7 +6,8 @@
 //! |---|---|
 //! | `bootnodes` | where to start |
 //! | `crawl`, `schedule` | whom to ask for nodes, and when |
-//! | `sample` | asking for nodes by subnet, and answering |
+//! | `sample`, `directory` | asking for servers and fellow joiners by subnet, and whom we name in answer |
+//! | `first_dials` | when the peer manager may hear of them |
 //! | `exchange` | asking a peer by TCP, when UDP does not get through |
 //! | `record`, `scope` | which addresses in a record we may use |
 //! | `table` | whom we list to those who ask us |
@@ -22,7 +23,9 @@
 mod bootnodes;
 mod crawl;
 mod dial_back;
+mod directory;
 mod exchange;
+mod first_dials;
 mod flood;
 mod local_node;
 mod lost;

@@ -98,9 +98,9 @@ pub(super) fn one_answer<'a>(records: impl Iterator<Item = &'a Enr>) -> Vec<Enr>
     records
 }
 
-/// The valid records of an answer. Each costs a signature check, so a longer answer is cut short.
-pub(super) fn decode(records: &[impl AsRef<[u8]>]) -> impl Iterator<Item = Enr> {
-    records.iter().take(RECORDS_PER_ANSWER).flat_map(alloy_rlp::decode_exact)
+/// The record that is `encoded` so, if its signature is right.
+pub(super) fn decode(encoded: impl AsRef<[u8]>) -> Option<Enr> {
+    alloy_rlp::decode_exact(encoded).ok()
 }
 
 /// The address families in which we have a socket.
@@ -144,12 +144,27 @@ pub(super) struct Node {
     udp: Vec<SocketAddr>,
     tcp: Option<SocketAddr>,
     relay: Option<Host>,
+    holds_state: bool,
 }
 
 impl Node {
     pub(super) fn new(record: Enr, source: Source, families: Families) -> Self {
+        Self::with_key(key_of_record(&record), record, source, families)
+    }
+
+    /// The same record, as it has come from `source`. This spares working out its key again.
+    pub(super) fn heard_from(&self, source: Source, families: Families) -> Self {
+        Self::with_key(self.key, self.record.clone(), source, families)
+    }
+
+    fn with_key(key: Option<PublicKey>, record: Enr, source: Source, families: Families) -> Self {
         let ipv4 = (record.ip4().map(IpAddr::V4), record.udp4(), record.tcp4());
-        let ipv6 = (record.ip6().map(IpAddr::V6), record.udp6(), record.tcp6());
+        // A record names ports for IPv6 only if they differ.
+        let ipv6 = (
+            record.ip6().map(IpAddr::V6),
+            record.udp6().or(record.udp4()),
+            record.tcp6().or(record.tcp4()),
+        );
         let entries = match (families, source) {
             (Families::Ipv6, Source::Operator) => vec![ipv6, ipv4],
             // The address that it has proved comes first.
@@ -183,7 +198,9 @@ impl Node {
             }
             _ => None,
         };
-        Self { key: key_of_record(&record), record, udp, tcp, relay }
+        let holds_state = record.get_decodable(LARK_ENTRY) == Some(Ok(true))
+            || record.get_raw_rlp(SNAP_ENTRY).is_some();
+        Self { key, record, udp, tcp, relay, holds_state }
     }
 
     /// The host whose word we have for the address, if the node was not heard from there.
@@ -210,16 +227,19 @@ impl Node {
 
     /// What the peer manager needs to dial it.
     pub(super) fn discovered(&self) -> Option<Discovered> {
-        let holds_state = self.record.get_decodable(LARK_ENTRY) == Some(Ok(true))
-            || self.record.get_raw_rlp(SNAP_ENTRY).is_some();
         let (record, sequence) = (self.record.to_base64(), self.sequence());
         Some(Discovered {
             record,
             contact: self.contact()?,
             sequence,
-            holds_state,
+            holds_state: self.holds_state(),
             relay: self.relay,
         })
+    }
+
+    /// Whether it says that it has state to serve.
+    pub(super) fn holds_state(&self) -> bool {
+        self.holds_state
     }
 
     pub(super) fn is_larkspur(&self) -> bool {
@@ -326,6 +346,23 @@ pub(super) mod tests {
             assert_eq!(used(&record, source), [None, None]);
         }
         assert_eq!(used(&record, Source::Operator), [Some("192.0.2.1:22".into()), None]);
+    }
+
+    #[test]
+    fn the_ports_of_a_record_count_for_ipv6_too_unless_it_names_others() {
+        let ip: IpAddr = "2001:db8::1".parse().unwrap();
+        let key = signing_key(&random_key());
+        for (record, ports) in [
+            (Enr::builder().ip(ip).tcp4(1).udp4(2).build(&key), [1, 2]),
+            (Enr::builder().ip(ip).tcp4(1).udp4(2).tcp6(3).build(&key), [3, 2]),
+            (Enr::builder().ip(ip).tcp4(1).udp4(2).udp6(4).build(&key), [1, 4]),
+            (Enr::builder().ip(ip).tcp6(3).udp6(4).build(&key), [3, 4]),
+        ] {
+            let expected = ports.map(|port| Some(SocketAddr::new(ip, port).to_string()));
+            for source in [Source::Operator, Source::Owner(ip), Source::Relayed(PUBLIC)] {
+                assert_eq!(used(record.as_ref().unwrap(), source), expected);
+            }
+        }
     }
 
     #[test]

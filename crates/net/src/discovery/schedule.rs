@@ -16,8 +16,8 @@ const RESTING_PAUSE: Duration = Duration::from_secs(60);
 /// each other at first.
 const NEIGHBOURS_PAUSE: Duration = Duration::from_secs(600);
 
-/// A joiner's burst has this many queries, however few peers it wants. In a network of 10,000 it takes about
-/// so many to find the first subnets in our order, if most of those that we ask are bad.
+/// A joiner's burst may have this many queries, however few peers it wants. In a network of 10,000 it takes about
+/// so many to find the first subnets in our order, if no bootnode names them and most of those that we ask are bad.
 const JOINER_BURST: usize = 600;
 
 pub(super) struct Schedule {

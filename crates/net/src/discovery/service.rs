@@ -6,23 +6,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use enr::NodeId;
+use larkspur_wire::Host;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use super::bootnodes::{Bootnodes, Located};
-use super::crawl::{Crawl, Query};
+use super::crawl::{Crawl, Known, Query};
 use super::dial_back::{self, Responder};
+use super::directory::{Directory, Listing};
 use super::exchange::{Exchanges, Received};
+use super::first_dials::FirstDials;
 use super::flood::{Pace, thread_time};
 use super::local_node::{LocalNode, Snapshot};
 use super::lost::Lost;
 use super::record::{self, Families, Node, Queryable, Source};
-use super::sample;
+use super::sample::{self, Sample};
 use super::schedule::Schedule;
 use super::sockets::Sockets;
-use super::table::Table;
+use super::table::{RECORDS_PER_ANSWER, Table};
 use crate::Enr;
 use crate::discv5::{Asker, Event, Protocol, Request, Response, Target};
 use crate::hub::Hub;
@@ -36,7 +40,7 @@ const MAX_REQUESTS: usize = 64;
 const LOST_PINGS_PER_TICK: usize = 2;
 
 /// The same for nodes in the crawl's list that have long been silent.
-const CHECKS_PER_TICK: usize = 2;
+pub(super) const CHECKS_PER_TICK: usize = 2;
 
 /// After this much work, the connections that share our thread have a turn.
 const TURN: Duration = Duration::from_millis(2);
@@ -47,6 +51,8 @@ enum Purpose {
     Record(Target),
     /// For other nodes, by FINDNODE or by a sample.
     Query(Queryable),
+    /// For a page of the first subnets.
+    Page(Queryable, Sample),
     Ping(Queryable),
     DialBack(Queryable),
 }
@@ -60,7 +66,9 @@ pub(super) struct Service {
     bootnodes: Bootnodes,
     crawl: Crawl,
     schedule: Schedule,
+    first_dials: FirstDials,
     table: Table,
+    directory: Directory,
     lost: Lost,
     exchanges: Exchanges,
     responder: Responder,
@@ -76,12 +84,15 @@ impl Service {
         table: Table,
     ) -> Self {
         let record = &local.snapshot().record;
+        let order = hub.inspect(PeerManager::order);
         let mut service = Self {
+            directory: Directory::new(order, bootnodes.ids().contains(&record.node_id())),
             protocol: Protocol::new(hub.config.key, record.clone()),
-            crawl: Crawl::new(record.node_id(), hub.inspect(PeerManager::order), bootnodes.ids()),
+            crawl: Crawl::new(record.node_id(), order, bootnodes.ids()),
             published: Arc::new(Mutex::new(local.snapshot().clone())),
             responder: Responder::new(hub.config.listen),
             schedule: Schedule::new(Duration::ZERO),
+            first_dials: FirstDials::default(),
             lost: Lost::default(),
             exchanges: Exchanges::default(),
             started: Instant::now(),
@@ -100,7 +111,9 @@ impl Service {
             service.learn(&node);
         }
         for record in service.hub.config.known_peers.clone().iter().flat_map(|text| text.parse()) {
-            service.learn(&service.node(record, Source::Saved));
+            let node = service.node(record, Source::Saved);
+            service.offer_if_on_our_chain(&node);
+            service.learn(&node);
         }
         service
     }
@@ -165,6 +178,7 @@ impl Service {
             }
         }
         if has_news {
+            self.end_first_dials();
             self.send_burst();
         }
         while let Some((to, packet)) = self.protocol.poll_packet() {
@@ -194,6 +208,14 @@ impl Service {
             self.crawl.restart();
             self.schedule = Schedule::new(self.now());
         }
+        // The bootnodes name us to newcomers, and need not be in the table.
+        if changes.record {
+            for node in Vec::from_iter(self.crawl.bootnodes().cloned()) {
+                if self.table.sequence(node.id()).is_none() {
+                    self.ping(node);
+                }
+            }
+        }
         let mut published = self.published.lock();
         if changes.record || published.reachable != self.local.snapshot().reachable {
             published.clone_from(self.local.snapshot());
@@ -204,6 +226,7 @@ impl Service {
         self.update_local_node();
         let now = self.now();
         self.protocol.expire(now);
+        self.directory.expire(now);
         let is_joiner = !self.hub.inspect(PeerManager::has_synced);
         self.schedule.set_wanted_nodes(self.hub.inspect(PeerManager::wanted_nodes), is_joiner);
         if self.schedule.take_neighbour_refresh(now) {
@@ -218,18 +241,23 @@ impl Service {
         let mut due = self.table.take_due_pings(now, room);
         due.extend(self.lost.take_due(now, LOST_PINGS_PER_TICK));
         for node in due {
-            let ping = Request::Ping(self.local.snapshot().record.seq());
-            self.protocol.request(now, node.target(), ping, Purpose::Ping(node));
+            self.ping(node);
         }
         for node in self.crawl.take_due_checks(now, CHECKS_PER_TICK) {
-            self.send_query(Query { node, requests: vec![vec![0]], sample: None });
+            self.send_query(Query::of_record(node));
         }
         if let Some((witness, request)) =
             self.local.take_dial_back(now, || self.table.random_larkspur_node())
         {
             self.protocol.request(now, witness.target(), request, Purpose::DialBack(witness));
         }
+        self.end_first_dials();
         self.send_burst();
+    }
+
+    fn ping(&mut self, node: Queryable) {
+        let ping = Request::Ping(self.local.snapshot().record.seq());
+        self.protocol.request(self.now(), node.target(), ping, Purpose::Ping(node));
     }
 
     fn on_located(&mut self, bootnode: &Located) {
@@ -261,11 +289,13 @@ impl Service {
                 let records = record::one_answer(ours.into_iter().chain(self.table.at(&distances)));
                 Response::Nodes(records.iter().map(|it| alloy_rlp::encode(it).into()).collect())
             }
-            Request::Talk { protocol, body } if protocol == sample::PROTOCOL => {
-                match self.table.recommended() {
-                    Some(nodes) => sample::respond(&body, nodes),
-                    None => sample::respond(&body, self.crawl.live_nodes()),
-                }
+            Request::Talk { protocol, body }
+                if protocol == sample::SERVERS || protocol == sample::FELLOWS =>
+            {
+                let sample = alloy_rlp::decode_exact(body);
+                Response::Talk(
+                    sample.map(|it| self.answer_sample(&protocol, it, &asker)).unwrap_or_default(),
+                )
             }
             Request::Talk { protocol, body } => {
                 if protocol == dial_back::PROTOCOL && self.responder.try_start(&asker, &body) {
@@ -277,21 +307,53 @@ impl Service {
         self.protocol.respond(self.now(), asker, response);
     }
 
+    fn answer_sample(&self, protocol: &[u8], sample: Sample, asker: &Asker) -> Bytes {
+        if let Some(nodes) = self.table.recommended() {
+            let nodes = Vec::from_iter(nodes.map(Listing::of));
+            return sample::encode(sample.choose(nodes.iter()));
+        }
+        let host = Host::of(asker.remote.addr.ip());
+        let fellows =
+            || sample.choose_fellows(self.directory.fellows_of(host), asker.remote.id, host);
+        if protocol == sample::FELLOWS {
+            return sample::encode(fellows());
+        }
+        let mut nodes = sample.choose(self.directory.servers());
+        // The first release has no other way to ask for joiners.
+        if nodes.len() < RECORDS_PER_ANSWER && !sample.is_page() {
+            for fellow in fellows() {
+                if nodes.iter().all(|node| node.host.subnet() != fellow.host.subnet()) {
+                    nodes.push(fellow);
+                }
+            }
+            nodes.truncate(RECORDS_PER_ANSWER);
+        }
+        sample::encode(nodes)
+    }
+
     fn on_response(&mut self, purpose: Purpose, response: Response) {
         let now = self.now();
         match (purpose, response) {
             (Purpose::Record(target), Response::Nodes(records)) => {
-                if let Some(record) = record::decode(&records).next()
+                if let Some(record) = records.first().and_then(record::decode)
                     && key_of_record(&record) == Some(target.key)
                 {
                     self.on_own_record(record, target.addr);
                 }
             }
             (Purpose::Query(node), Response::Nodes(records)) => {
-                self.on_listed(&node, record::decode(&records));
+                self.on_listed(&node, &records);
             }
             (Purpose::Query(node), Response::Talk(body)) => {
-                self.on_listed(&node, sample::decode_records(&body));
+                self.on_listed(&node, &sample::decode(&body));
+            }
+            (Purpose::Page(node, page), Response::Talk(body)) => {
+                let records = sample::decode(&body);
+                let listed = self.on_listed(&node, &records);
+                self.crawl.on_page(node.id(), &listed);
+                if let Some(next) = page.next_page().filter(|_| !listed.is_empty()) {
+                    self.ask_for_servers(node, next);
+                }
             }
             (Purpose::Ping(node), Response::Pong { sequence, seen }) => {
                 self.on_answer(&node);
@@ -315,7 +377,10 @@ impl Service {
     fn on_timeout(&mut self, purpose: Purpose) {
         let (now, ours) = (self.now(), &self.local.snapshot().record);
         let id = match purpose {
-            Purpose::Query(node) | Purpose::Ping(node) => node.id(),
+            Purpose::Query(node) | Purpose::Page(node, _) | Purpose::Ping(node) => {
+                self.directory.remove(node.id(), node.host());
+                node.id()
+            }
             Purpose::Record(target) => {
                 return self.exchanges.ask(now, &self.hub, node_id(&target.key), ours);
             }
@@ -329,42 +394,68 @@ impl Service {
         }
     }
 
-    /// `node` has answered a query with these `records`.
-    fn on_listed(&mut self, node: &Queryable, records: impl IntoIterator<Item = Enr>) {
+    /// `node` has answered a query with these `records`. Each may cost a signature check, so a long answer
+    /// is cut short. Returns the ids of the valid ones.
+    fn on_listed(&mut self, node: &Queryable, records: &[impl AsRef<[u8]>]) -> Vec<NodeId> {
         self.on_answer(node);
-        for record in records {
+        let mut listed = Vec::new();
+        for encoded in records.iter().take(RECORDS_PER_ANSWER) {
+            let record = match self.crawl.on_listed(self.now(), encoded.as_ref()) {
+                Some(Known::Lately(id)) => {
+                    listed.push(id);
+                    continue;
+                }
+                Some(Known::Checked(record)) => Some(record),
+                None => record::decode(encoded),
+            };
+            let Some(record) = record else { continue };
+            listed.push(record.node_id());
             self.learn(&self.node(record.clone(), Source::Relayed(node.addr().ip())));
             if record.node_id() == node.id() && record.seq() > node.sequence() {
                 self.on_own_record(record, node.addr());
             }
         }
+        listed
     }
 
     fn on_answer(&mut self, node: &Queryable) {
-        self.on_own_record(node.record().clone(), node.addr());
+        self.on_proved(
+            node.heard_from(Source::Owner(node.addr().ip()), self.families),
+            node.addr(),
+        );
         self.crawl.on_answer(node.id());
     }
 
-    /// The node of `record` has shown that it is at `sender`. This is the only way into the table.
     fn on_own_record(&mut self, record: Enr, sender: SocketAddr) {
-        let id = record.node_id();
-        let node = self.node(record.clone(), Source::Owner(sender.ip()));
+        self.on_proved(self.node(record, Source::Owner(sender.ip())), sender);
+    }
+
+    /// `node` has shown that it is at `sender`. This is the only way into the table and the directory.
+    fn on_proved(&mut self, node: Node, sender: SocketAddr) {
+        let id = node.id();
         match node.queryable() {
             Some(node) if node.addr() == sender => {
                 self.learn(&node);
                 self.lost.remove(id);
+                // An answer may come to a request that was made under an older record.
+                if self.crawl.sequence(id) <= Some(node.sequence())
+                    && (node.is_larkspur() || node.holds_state())
+                {
+                    self.directory.insert(self.now(), Listing::of(&node));
+                }
                 return self.table.insert(node);
             }
             // Its address in the other family is only its word, and counts for the sender.
             Some(node) if node.relay().is_some() => self.learn(&node),
             _ => {}
         }
-        if self.table.sequence(id) < Some(record.seq()) {
+        if self.table.sequence(id) < Some(node.sequence()) {
             self.table.remove(id);
         }
         // A bootnode's host name may lead to its private address, and its record to the public.
         if self.crawl.is_bootnode(id)
-            && let Some(node) = self.node(record, Source::Relayed(sender.ip())).queryable()
+            && let Some(node) =
+                node.heard_from(Source::Relayed(sender.ip()), self.families).queryable()
         {
             self.crawl.insert(node);
         }
@@ -376,9 +467,11 @@ impl Service {
 
     /// A node of another chain is not dialled, but it is queried: it may list nodes of ours.
     fn learn(&mut self, node: &Node) {
-        self.offer_if_on_our_chain(node);
-        // Once the list is full, nodes that it has forgotten would be news for ever.
-        if node.queryable().is_some_and(|node| self.crawl.insert(node)) && !self.crawl.is_full() {
+        if self.crawl.is_bootnode(node.id()) || self.first_dials.admits(node) {
+            self.offer_if_on_our_chain(node);
+        }
+        // In a large network there would be news for ever.
+        if node.queryable().is_some_and(|node| self.crawl.insert(node)) && !self.crawl.is_large() {
             self.schedule.on_new_node();
         }
     }
@@ -397,6 +490,12 @@ impl Service {
         }
     }
 
+    fn end_first_dials(&mut self) {
+        if self.first_dials.take_end(self.now(), &self.crawl) {
+            self.crawl.nodes().for_each(|node| self.offer_if_on_our_chain(node));
+        }
+    }
+
     fn send_burst(&mut self) {
         while self.protocol.requests() < MAX_REQUESTS
             && let Some(query) = self.schedule.take_from_burst(|| self.crawl.next_query())
@@ -405,10 +504,23 @@ impl Service {
         }
     }
 
-    fn send_query(&mut self, Query { node, requests, sample }: Query) {
-        let sample = sample.map(|sample| sample.request());
-        for request in sample.into_iter().chain(requests.into_iter().map(Request::FindNode)) {
+    fn send_query(&mut self, Query { node, requests, samples, fellows }: Query) {
+        for sample in samples {
+            self.ask_for_servers(node.clone(), sample);
+        }
+        let mut requests = Vec::from_iter(requests.into_iter().map(Request::FindNode));
+        if let Some(fellows) = fellows.filter(|_| !self.hub.inspect(PeerManager::has_synced)) {
+            requests.push(fellows.request(sample::FELLOWS));
+        }
+        for request in requests {
             self.protocol.request(self.now(), node.target(), request, Purpose::Query(node.clone()));
         }
+    }
+
+    fn ask_for_servers(&mut self, node: Queryable, sample: Sample) {
+        let target = node.target();
+        let purpose =
+            if sample.is_page() { Purpose::Page(node, sample) } else { Purpose::Query(node) };
+        self.protocol.request(self.now(), target, sample.request(sample::SERVERS), purpose);
     }
 }

@@ -126,7 +126,8 @@ fn next<T: Decodable>(fields: &mut &[u8]) -> Option<T> {
     T::decode(fields).ok()
 }
 
-fn list(items: &[u8]) -> Vec<u8> {
+/// The RLP list of `items`, which are encoded already.
+pub(crate) fn list(items: &[u8]) -> Vec<u8> {
     let mut list = Vec::new();
     Header { list: true, payload_length: items.len() }.encode(&mut list);
     list.extend_from_slice(items);

@@ -19,6 +19,7 @@ mod protocol;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::message::list;
 pub use keys::{Keys, handshake};
 pub use message::{MAX_RECORDS_BYTES, Message, Request, RequestId, Response};
 pub use packet::{Header, Kind, MAX_PACKET_BYTES};

@@ -177,6 +177,31 @@ async fn identities_that_filled_a_bootnodes_table_from_three_addresses_hide_no_s
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_bootnode_names_a_caller_as_a_fellow_until_it_has_synced_and_then_on_a_page() {
+    let bootnode = Node::start(Config { max_peers: 0, ..at([127, 1, 0, 1]) });
+    let bootnodes = vec![bootnode.network.enr()];
+    let caller = Node::start(Config { bootnodes, ..at([127, 3, 0, 1]) });
+    let asker = introduce(&bootnode, [127, 2, 0, 1], |_, _| {}).await;
+    let record = bootnode.network.enr().parse::<Enr>().unwrap();
+    let contact = NodeContact::try_from_enr(record, IpMode::Ip4).unwrap();
+    let names_caller = async |protocol: &str, body: Vec<u64>| {
+        let answer = asker.talk_req(contact.clone(), protocol.into(), alloy_rlp::encode(body));
+        let records: Vec<Enr> = alloy_rlp::decode_exact(answer.await.unwrap()).unwrap();
+        records.iter().any(|it| caller.contact().id() == it.node_id().raw())
+    };
+    for has_synced in [false, true] {
+        let start = Instant::now();
+        while names_caller("lark-fellows", vec![7, 0]).await == has_synced
+            || names_caller("lark-sample", vec![7, 0, 1]).await != has_synced
+        {
+            assert!(start.elapsed() < PATIENCE, "it is not named as what it is");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        caller.network.set_needs_peers(false);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_request_for_a_sample_is_answered_with_seven_nodes_in_one_packet() {
     let node = Node::start(Config { max_peers: 0, ..at([127, 1, 0, 1]) });
     let describe = |record: &mut enr::Builder<_>, udp: SocketAddr| {

@@ -46,6 +46,10 @@ pub(super) fn save_periodically(path: &Path, shared: &Shared, net: &NetworkHandl
 /// The `good` records, and as many other nodes' `saved` ones as keep the list from getting shorter. A few
 /// nodes that are cut off together would otherwise forget all but each other.
 fn topped_up(mut good: Vec<String>, saved: &[String]) -> Vec<String> {
+    // To parse a record is to check its signature.
+    if good.len() >= saved.len() {
+        return good;
+    }
     let id = |record: &String| record.parse::<Enr>().ok().map(|record| record.node_id());
     let listed: Vec<_> = good.iter().filter_map(id).collect();
     let others = saved.iter().filter(|record| id(record).is_some_and(|id| !listed.contains(&id)));
