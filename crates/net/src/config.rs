@@ -18,6 +18,9 @@ pub struct Config {
     /// Where others reach us, if that is not `listen`. If neither has an IP address, it is learned from
     /// the network interfaces and from what other nodes report. Port 0 stands for that of `listen`.
     pub advertise: Option<SocketAddr>,
+    /// Whether to ask the router to forward our port, which lets others reach a node at home. It is off unless the
+    /// operator asks, since it opens a firewall. See journal/port-mapping.md.
+    pub map_port: bool,
     /// How many peers we keep at most. Static peers are kept even beyond it.
     pub max_peers: usize,
     /// The nodes from which discovery starts, each a [`NodeUrl`](crate::NodeUrl).
@@ -67,6 +70,7 @@ impl Config {
             network,
             listen,
             advertise: None,
+            map_port: false,
             max_peers: 50,
             bootnodes: Vec::new(),
             static_peers: Vec::new(),

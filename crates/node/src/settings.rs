@@ -33,6 +33,10 @@ pub struct Settings {
     #[arg(long, value_name = "HOST[:PORT]")]
     pub advertise: Option<Advertised>,
 
+    /// Ask the home router to forward that port, by NAT-PMP or UPnP, so that other nodes can connect
+    #[arg(long)]
+    pub map_port: bool,
+
     /// A node to stay connected to, besides those that discovery finds: enode://KEY@HOST:PORT or
     /// a record; may be repeated
     #[arg(long = "peer", value_name = "ENODE", value_delimiter = ',')]

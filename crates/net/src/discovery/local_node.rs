@@ -1,15 +1,14 @@
 //! What we tell others about ourselves, and what we have learned about how they see us.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, SystemTime};
 
-use larkspur_wire::Host;
 use tracing::info;
 
 use super::dial_back::{self, Outcome};
 use super::own_address::OwnAddress;
 use super::reachability::Reachability;
-use super::record::{Content, ForkId, Queryable};
+use super::record::{Content, Endpoint, ForkId, Queryable};
 use super::scope::{Scope, may_relay};
 use crate::Enr;
 use crate::discv5::Request;
@@ -33,9 +32,17 @@ pub(super) struct Changes {
     pub(super) chain: bool,
 }
 
+/// What we remember of a request to try our address.
+pub(super) struct DialBack {
+    pub(super) witness: Queryable,
+    own_port_at: Option<IpAddr>,
+}
+
 pub(super) struct LocalNode {
     address: OwnAddress,
     reachability: Reachability,
+    /// The address at which the last witness was asked to try our own UDP port, and not that of our record.
+    own_port_tried_at: Option<IpAddr>,
     content: Content,
     snapshot: Snapshot,
 }
@@ -44,7 +51,13 @@ impl LocalNode {
     pub(super) fn new(hub: &Hub, address: OwnAddress) -> Self {
         let content = content(hub, &address);
         let snapshot = sign(hub, &content, 0);
-        Self { address, reachability: Reachability::new(Duration::ZERO), content, snapshot }
+        Self {
+            address,
+            reachability: Reachability::new(Duration::ZERO),
+            own_port_tried_at: None,
+            content,
+            snapshot,
+        }
     }
 
     pub(super) fn snapshot(&self) -> &Snapshot {
@@ -76,6 +89,9 @@ impl LocalNode {
         }
         self.snapshot.reachable =
             self.reachability.verdict(now, Scope::of(ours) == Scope::Loopback);
+        if self.snapshot.reachable == Some(false) {
+            self.address.on_unreachable();
+        }
         changes
     }
 
@@ -84,18 +100,26 @@ impl LocalNode {
         self.address.on_report(now, node.addr().ip(), seen);
     }
 
+    pub(super) fn on_mapped(&mut self, now: Duration, outside: Option<Endpoint>) {
+        self.address.on_mapped(now, outside);
+    }
+
     /// If it is time to have our address tried: the node that `choose` picks for it, and the request.
     pub(super) fn take_dial_back(
         &mut self,
         now: Duration,
         choose: impl FnOnce() -> Option<Queryable>,
-    ) -> Option<(Queryable, Request)> {
+    ) -> Option<(DialBack, Request)> {
         let witness = self.reachability.is_request_due(now).then(choose)??;
         let ours = self.address.toward(witness.addr().ip())?;
         self.reachability.on_request(now, witness.addr());
         let us = Contact { addr: ours.tcp(), ..self.snapshot.contact };
+        // The two ports take turns.
+        let own_port = self.address.port_to_try(ours).filter(|_| self.own_port_tried_at.is_none());
+        self.own_port_tried_at = own_port.map(|_| ours.udp.ip());
+        let request = dial_back::request(us, own_port.unwrap_or(ours.udp.port()));
         may_relay(ours.udp.ip(), witness.addr().ip())
-            .then_some((witness, dial_back::request(us, ours.udp.port())))
+            .then_some((DialBack { witness, own_port_at: self.own_port_tried_at }, request))
     }
 
     /// It may be the packet with which a witness tries our UDP port.
@@ -103,8 +127,12 @@ impl LocalNode {
         self.reachability.on_unasked_packet(now, sender);
     }
 
-    pub(super) fn on_dial_back(&mut self, now: Duration, witness: Host, outcome: Outcome) {
-        self.reachability.on_report(now, witness, outcome);
+    pub(super) fn on_dial_back(&mut self, now: Duration, asked: &DialBack, outcome: Outcome) {
+        match (asked.own_port_at, outcome) {
+            (Some(ip), Outcome::BothOpen) => self.address.on_forwarded(ip),
+            (Some(_), Outcome::UdpClosed) => {}
+            _ => self.reachability.on_report(now, asked.witness.host(), outcome),
+        }
     }
 }
 

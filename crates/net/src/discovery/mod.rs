@@ -18,6 +18,7 @@
 //! |---|---|
 //! | `local_node` | our record |
 //! | `own_address`, `votes` | the address in it |
+//! | `port_mapping` | having the router forward our port |
 //! | `reachability`, `dial_back` | whether others can connect to that address |
 
 mod bootnodes;
@@ -30,6 +31,7 @@ mod flood;
 mod local_node;
 mod lost;
 mod own_address;
+mod port_mapping;
 mod reachability;
 mod record;
 mod sample;
@@ -79,7 +81,10 @@ impl Discovery {
         let config = &hub.config;
         let urls = parse_all(&config.bootnodes)?;
         let bootnode_ips: Vec<_> = urls.iter().flat_map(NodeUrl::ips).collect();
-        let address = OwnAddress::new(config.advertise.unwrap_or(config.listen), &bootnode_ips);
+        let mut address = OwnAddress::new(config.advertise.unwrap_or(config.listen), &bootnode_ips);
+        if config.map_port && config.advertise.is_none() {
+            address.allow_changes();
+        }
         let families = choose_families(&mut sockets, &address);
         let bootnodes = Bootnodes::new(urls, families);
         let recommend_only = config.recommend_only.as_deref().map(parse_all).transpose()?;

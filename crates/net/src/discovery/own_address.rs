@@ -7,7 +7,10 @@
 //! behind NAT, so it has a vote of its own, and one report does not move it.
 //!
 //! Between a liar and one honest node there is no telling who is right, and while our record is wrong no third
-//! node may ever hear of us. So addresses that tie take turns.
+//! node may ever hear of us. So addresses that tie take turns. A router that has mapped our port has a vote, as an
+//! interface does, and so breaks such a tie.
+//!
+//! The port that others see us send from may lead nowhere for a stranger. One that is known to be forwarded comes first.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
@@ -36,6 +39,10 @@ pub(super) struct OwnAddress {
     interfaces: Vec<IpAddr>,
     /// `None` if the operator has named the address.
     reports: Option<Votes<SocketAddr>>,
+    /// Where the router says that it forwards from.
+    mapped: Option<Endpoint>,
+    /// An address at which a stranger has reached our own UDP port.
+    forwarded: Option<IpAddr>,
     next_change: Duration,
     next_turn: Duration,
     /// The addresses that had the most votes at the last election.
@@ -60,6 +67,8 @@ impl OwnAddress {
             tcp_port: port,
             interfaces: ips,
             reports: (!is_known).then_some(reports),
+            mapped: None,
+            forwarded: None,
             next_change: Duration::ZERO,
             next_turn: Duration::ZERO,
             last_leaders: Vec::new(),
@@ -85,6 +94,35 @@ impl OwnAddress {
         {
             reports.cast(now, Host::of(reporter), seen);
         }
+    }
+
+    /// Makes the address that we listen on only the first guess.
+    pub(super) fn allow_changes(&mut self) {
+        self.reports.get_or_insert_with(Votes::new);
+    }
+
+    /// The router has been asked to forward our port, and says that it does so from `outside`.
+    pub(super) fn on_mapped(&mut self, now: Duration, outside: Option<Endpoint>) {
+        // Behind a second NAT, the router's address is of no use to strangers.
+        self.mapped = outside.filter(|it| Scope::of(it.udp.ip()) == Scope::Public);
+        if let Some((reports, Endpoint { udp, .. })) = self.reports.as_mut().zip(self.mapped) {
+            reports.cast(now, Host::of(udp.ip()), udp);
+            self.next_change = now;
+        }
+    }
+
+    /// Our own port, if `ours` names another for UDP only because others see us send from that.
+    pub(super) fn port_to_try(&self, ours: Endpoint) -> Option<u16> {
+        (ours.udp.port() != self.tcp_port && self.mapped != Some(ours)).then_some(self.tcp_port)
+    }
+
+    /// Takes note that our own port has been reached at `ip`.
+    pub(super) fn on_forwarded(&mut self, ip: IpAddr) {
+        (self.forwarded, self.next_change) = (Some(ip), Duration::ZERO);
+    }
+
+    pub(super) fn on_unreachable(&mut self) {
+        self.forwarded = None;
     }
 
     /// Follows the reports, and says whether that has changed an endpoint.
@@ -119,10 +157,14 @@ impl OwnAddress {
         };
         self.last_leaders.retain(|last| last.is_ipv4() != family.is_ipv4());
         self.last_leaders.extend(ips);
+        if let Some(mapped) = self.mapped.filter(|it| it.udp.ip() == ip) {
+            return Some(mapped);
+        }
         let reports = self.reports.as_ref()?;
         let at_ip = |seen: SocketAddr| (seen.ip() == ip).then_some(seen.port());
         // A port that is forwarded to us is our own, and no other is of use to a stranger.
-        let is_own_port = reports.leaders(now, at_ip).contains(&self.tcp_port);
+        let is_own_port =
+            self.forwarded == Some(ip) || reports.leaders(now, at_ip).contains(&self.tcp_port);
         let port =
             if is_own_port { self.tcp_port } else { reports.winner(now, current.port(), at_ip)? };
         Some(Endpoint { udp: (ip, port).into(), tcp_port: self.tcp_port })
@@ -133,8 +175,10 @@ impl OwnAddress {
     fn take_turns(&mut self, now: Duration, current: IpAddr, tied: &[IpAddr]) -> IpAddr {
         let rivals =
             tied.iter().filter(|&&ip| ip != current && Scope::of(ip) == Scope::of(current));
+        let is_ours = self.interfaces.contains(&current)
+            || self.mapped.is_some_and(|it| it.udp.ip() == current);
         match rivals.min_by_key(|&&ip| (ip < current, ip)) {
-            Some(&next) if now >= self.next_turn && !self.interfaces.contains(&current) => {
+            Some(&next) if now >= self.next_turn && !is_ours => {
                 self.next_turn = now + TURN;
                 next
             }
@@ -167,7 +211,7 @@ fn interface_address(in_family: fn(&IpAddr) -> bool) -> Option<IpAddr> {
 }
 
 /// Connecting a UDP socket asks the kernel for a route, and sends nothing.
-fn source_toward(remote: IpAddr) -> Option<IpAddr> {
+pub(super) fn source_toward(remote: IpAddr) -> Option<IpAddr> {
     let any: IpAddr =
         if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0)).ok()?;
@@ -262,6 +306,23 @@ mod tests {
             "192.0.2.1:7 192.0.2.1:7",
             "it follows the liar"
         );
+    }
+
+    #[test]
+    fn one_liar_cannot_move_a_node_off_the_address_that_its_router_names() {
+        let own = &mut on_interface([10, 0, 0, 1]);
+        own.on_mapped(Duration::ZERO, Some(Endpoint::at("192.0.2.99:9".parse().unwrap())));
+        own.update(Duration::ZERO);
+        assert_eq!(report(own, 1, "192.0.2.66:7"), "192.0.2.99:9 192.0.2.99:9");
+        assert!(changes(own, 0..500).is_empty());
+    }
+
+    #[test]
+    fn a_router_behind_another_nat_has_no_say() {
+        let own = &mut on_interface([10, 0, 0, 1]);
+        own.on_mapped(Duration::ZERO, Some(Endpoint::at("100.64.0.1:9".parse().unwrap())));
+        own.update(Duration::ZERO);
+        assert_eq!(report(own, 1, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7");
     }
 
     #[test]

@@ -20,8 +20,9 @@ use super::directory::{Directory, Listing};
 use super::exchange::{Exchanges, Received};
 use super::first_dials::FirstDials;
 use super::flood::{Pace, thread_time};
-use super::local_node::{LocalNode, Snapshot};
+use super::local_node::{DialBack, LocalNode, Snapshot};
 use super::lost::Lost;
+use super::port_mapping;
 use super::record::{self, Families, Node, Queryable, Source};
 use super::sample::{self, Sample};
 use super::schedule::Schedule;
@@ -35,6 +36,9 @@ use crate::peer_manager::{Discovered, PeerManager};
 
 /// Requests in flight. Their answers fit a socket's default receive buffer many times over.
 const MAX_REQUESTS: usize = 64;
+
+/// A request that any caller can bring about is sent only while less than this part of those is in flight.
+const STRANGERS_DIVISOR: usize = 2;
 
 /// Lost nodes seldom answer, so their pings must leave most of those places to others.
 const LOST_PINGS_PER_TICK: usize = 2;
@@ -54,7 +58,7 @@ enum Purpose {
     /// For a page of the first subnets.
     Page(Queryable, Sample),
     Ping(Queryable),
-    DialBack(Queryable),
+    DialBack(DialBack),
 }
 
 pub(super) struct Service {
@@ -130,6 +134,7 @@ impl Service {
     ) {
         let mut pace = Pace::start(sockets.all());
         let mut located = self.bootnodes.locate(self.hub.config.listen);
+        let mut mappings = port_mapping::start(&self.hub.config);
         let hub = self.hub.clone();
         let mut ticks = hub.ticks_by_demand();
         let mut turn_began = Instant::now();
@@ -151,6 +156,7 @@ impl Service {
                 Some((asker, response)) = self.responder.next_response() => {
                     self.protocol.respond(self.now(), asker, response);
                 }
+                Some(outside) = mappings.recv() => self.local.on_mapped(self.now(), outside),
                 Some(bootnode) = located.recv() => self.on_located(&bootnode),
                 Some(received) = exchanges.recv() => self.on_exchange(received),
             }
@@ -246,10 +252,10 @@ impl Service {
         for node in self.crawl.take_due_checks(now, CHECKS_PER_TICK) {
             self.send_query(Query::of_record(node));
         }
-        if let Some((witness, request)) =
+        if let Some((asked, request)) =
             self.local.take_dial_back(now, || self.table.random_larkspur_node())
         {
-            self.protocol.request(now, witness.target(), request, Purpose::DialBack(witness));
+            self.protocol.request(now, asked.witness.target(), request, Purpose::DialBack(asked));
         }
         self.end_first_dials();
         self.send_burst();
@@ -363,10 +369,10 @@ impl Service {
                     self.protocol.request(now, node.target(), Request::FindNode(vec![0]), purpose);
                 }
             }
-            (Purpose::DialBack(node), Response::Talk(body)) => {
+            (Purpose::DialBack(asked), Response::Talk(body)) => {
                 if let Some(outcome) = dial_back::decode_response(&body) {
-                    self.on_answer(&node);
-                    self.local.on_dial_back(now, node.host(), outcome);
+                    self.on_answer(&asked.witness);
+                    self.local.on_dial_back(now, &asked, outcome);
                 }
             }
             // The protocol passes on only a response of the type that the request calls for.
@@ -438,15 +444,17 @@ impl Service {
                 self.learn(&node);
                 self.lost.remove(id);
                 // An answer may come to a request that was made under an older record.
-                if self.crawl.sequence(id) <= Some(node.sequence())
-                    && (node.is_larkspur() || node.holds_state())
-                {
+                if self.crawl.sequence(id) <= Some(node.sequence()) {
                     self.directory.insert(self.now(), Listing::of(&node));
                 }
                 return self.table.insert(node);
             }
             // Its address in the other family is only its word, and counts for the sender.
             Some(node) if node.relay().is_some() => self.learn(&node),
+            // Its router may forward the port that it names, and send from another.
+            Some(node) if self.protocol.requests() < MAX_REQUESTS / STRANGERS_DIVISOR => {
+                self.ping(node)
+            }
             _ => {}
         }
         if self.table.sequence(id) < Some(node.sequence()) {

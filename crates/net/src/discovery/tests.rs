@@ -154,7 +154,9 @@ impl Network {
             return Vec::new();
         }
         let mut buckets = HashMap::<u64, Vec<_>>::new();
-        for other in if is_bad(ip) { &self.gang } else { &self.servers } {
+        let known = if is_bad(ip) { &self.gang } else { &self.servers };
+        let asks_for_others = requests.iter().flatten().any(|asked| *asked > 0);
+        for other in if asks_for_others { &known[..] } else { &[] } {
             let bucket = distance(&node.id(), &other.id()).bit_len() as u64;
             if requests.iter().flatten().any(|asked| *asked == bucket) {
                 buckets.entry(bucket).or_default().push(other.record());
@@ -169,7 +171,7 @@ impl Network {
         if is_bad(ip) {
             let listed = advertised.take(samples.len() * RECORDS_PER_ANSWER);
             records.extend(listed.map(|it| it.record().clone()));
-        } else {
+        } else if !samples.is_empty() {
             let directory = self.directory_of(&node);
             let listed = samples.iter().flat_map(|sample| sample.choose(directory.servers()));
             records.extend(listed.map(|it| self.listings[&it.id].1.record().clone()));

@@ -180,7 +180,7 @@ async fn identities_that_filled_a_bootnodes_table_from_three_addresses_hide_no_s
 async fn a_bootnode_names_a_caller_as_a_fellow_until_it_has_synced_and_then_on_a_page() {
     let bootnode = Node::start(Config { max_peers: 0, ..at([127, 1, 0, 1]) });
     let bootnodes = vec![bootnode.network.enr()];
-    let caller = Node::start(Config { bootnodes, ..at([127, 3, 0, 1]) });
+    let caller = Node::start(Config { bootnodes, needs_peers: true, ..at([127, 3, 0, 1]) });
     let asker = introduce(&bootnode, [127, 2, 0, 1], |_, _| {}).await;
     let record = bootnode.network.enr().parse::<Enr>().unwrap();
     let contact = NodeContact::try_from_enr(record, IpMode::Ip4).unwrap();

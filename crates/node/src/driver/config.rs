@@ -111,6 +111,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
     let speaks_eth = network.eth.is_some() || settings.root_source.is_some();
     larkspur_net::Config {
         max_peers: settings.max_peers.into(),
+        map_port: settings.map_port,
         bootnodes: network.bootnodes.clone(),
         static_peers: [&network.static_peers[..], &settings.peers].concat(),
         download_rate: settings.download_rate,

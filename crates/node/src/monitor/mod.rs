@@ -189,8 +189,8 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
         let address = status.enode.rsplit('@').next().unwrap_or_default();
         warnings.push(format!(
             "Other nodes cannot connect to this one at {address}, by TCP or by UDP. It still syncs, \
-             but newcomers may not find it. Open or forward that port for both, or set \
-             --advertise if the address is wrong."
+             but newcomers may not find it. Open or forward that port for both (--map-port \
+             asks a home router to), or set --advertise if the address is wrong."
         ));
     }
     warnings

@@ -45,6 +45,13 @@ impl Machine {
         assert!(status.success(), "{script}");
     }
 
+    /// Has a home router forward its `outside` port to the `inside` one of its machine.
+    pub(crate) fn forward(&self, protocol: &str, outside: u16, inside: u16) {
+        self.shell(&format!(
+            "nft add rule ip home inward iifname eth0 {protocol} dport {outside} dnat to 192.168.1.2:{inside}"
+        ));
+    }
+
     /// Makes a machine whose `eth0` has the address `ip`/24 and leads to our interface `port`.
     fn attach(&self, port: &str, ip: &str) -> Self {
         let machine = Self::new().expect("one namespace could be made");
@@ -89,23 +96,29 @@ impl Bridge {
     /// A machine at 192.168.1.2, behind a home router that has the address of `host`. The router
     /// drops all that comes unasked, except on the `forwarded` port.
     pub(crate) fn machine_behind_nat(&mut self, host: usize, forwarded: Option<u16>) -> Machine {
+        let (router, machine) = self.home(host, "masquerade");
+        if let Some(port) = forwarded {
+            router.forward("tcp", port, port);
+            router.forward("udp", port, port);
+        }
+        self.routers.push(router);
+        machine
+    }
+
+    /// Such a router, with this rule for `outward` packets and no port forwarded, and its machine.
+    pub(crate) fn home(&self, host: usize, outward: &str) -> (Machine, Machine) {
         let router = self.machine(host);
         let machine = router.attach("lan", "192.168.1.2");
-        let forward = forwarded.map(|port| {
-            format!("iifname eth0 meta l4proto {{ tcp, udp }} th dport {port} dnat to 192.168.1.2;")
-        });
         router.shell(&format!(
             "ip address add 192.168.1.1/24 dev lan
             echo 1 > /proc/sys/net/ipv4/ip_forward
             nft 'table ip home {{
-                chain inward {{ type nat hook prerouting priority dstnat; {} }}
-                chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 masquerade; }}
-                chain unasked {{ type filter hook input priority filter; policy drop; }}
-            }}'",
-            forward.unwrap_or_default()
+                chain inward {{ type nat hook prerouting priority dstnat; }}
+                chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 {outward}; }}
+                chain unasked {{ type filter hook input priority filter; policy drop; iifname lan accept; }}
+            }}'"
         ));
         machine.shell("ip route add default via 192.168.1.1");
-        self.routers.push(router);
-        machine
+        (router, machine)
     }
 }

@@ -1,0 +1,147 @@
+//! Nodes behind home routers are found and reached. Each router is a network namespace, with a mock of its services.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::thread;
+
+use larkspur_chain::Network;
+use larkspur_net::Enr;
+use serde_json::Value;
+
+use crate::common;
+use crate::harness::{Place, skip};
+use crate::namespaces::{Bridge, Machine};
+
+const ROUTER: Ipv4Addr = Ipv4Addr::new(192, 168, 1, 1);
+const OUTSIDE: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
+
+/// Starts a node with `flags` behind a router that gives each outgoing flow a random port, and then does `its_part`.
+/// The node must come to announce `outside_port`, and a newcomer must find it there.
+fn assert_is_reached(flags: &str, outside_port: u16, its_part: fn(&Machine)) {
+    let Some(bridge) = Bridge::new() else { return skip("root, for network namespaces") };
+    let place = Place::new();
+    let start = |machine: &Machine, datadir: &str, flags: &str| {
+        machine.enter(|| {
+            place.start(&format!("run --network network.toml --datadir {datadir} {flags}"))
+        })
+    };
+    let url = place.output(&format!("key enode --datadir first --at {}:30303", Bridge::ip(1)));
+    let bootnodes = vec![url.trim().to_owned()];
+    place.write("network.toml", &Network { bootnodes, ..common::network() }.to_toml());
+
+    let (router, home) = bridge.home(2, "masquerade fully-random");
+    let router = thread::spawn(move || {
+        router.enter(|| its_part(&router));
+        router
+    });
+    let first = bridge.machine(1);
+    let _bootnode = start(&first, "first", "");
+    let node = start(&home, "home", flags);
+    let is_open = |status: &Value| {
+        let record: Enr = status["enr"].as_str().unwrap().parse().unwrap();
+        let announced = (record.ip4(), record.tcp4(), record.udp4());
+        announced == (Some(OUTSIDE), Some(outside_port), Some(outside_port))
+            && status["reachable"] == true
+    };
+    home.enter(|| node.wait_until("its open port", is_open));
+    let _router = router.join().unwrap();
+
+    // Nobody can dial the newcomer, so it is the one that must find the other.
+    let (_other_router, other_home) = bridge.home(3, "masquerade");
+    let _newcomer = start(&other_home, "newcomer", "");
+    let has_newcomer = |status: &Value| status["peers"].to_string().contains(&Bridge::ip(3));
+    home.enter(|| node.wait_until("the newcomer's call", has_newcomer));
+}
+
+#[test]
+fn a_forwarded_port_is_kept_behind_a_router_that_changes_ports() {
+    assert_is_reached("", 30303, |router| {
+        router.forward("tcp", 30303, 30303);
+        router.forward("udp", 30303, 30303);
+    });
+}
+
+#[test]
+fn a_router_opens_a_port_of_its_own_choice_by_nat_pmp() {
+    assert_is_reached("--map-port", 40404, |router| {
+        let socket = UdpSocket::bind((ROUTER, 5351)).unwrap();
+        let mut asked = BTreeMap::new();
+        while asked.len() < 2 {
+            let mut request = [0; 12];
+            let (_, from) = socket.recv_from(&mut request).unwrap();
+            let operation = request[1];
+            // The version, the operation, success, and the seconds since the router started.
+            let mut answer = vec![0, 128 + operation, 0, 0, 0, 0, 0, 1];
+            if operation == 0 {
+                answer.extend(OUTSIDE.octets());
+            } else {
+                let inside = u16::from_be_bytes([request[4], request[5]]);
+                asked.insert(if operation == 1 { "udp" } else { "tcp" }, inside);
+                answer.extend([&request[4..6], &40404_u16.to_be_bytes(), &request[8..]].concat());
+            }
+            socket.send_to(&answer, from).unwrap();
+        }
+        for (protocol, inside) in asked {
+            router.forward(protocol, 40404, inside);
+        }
+    });
+}
+
+#[test]
+fn a_router_opens_the_port_by_upnp() {
+    assert_is_reached("--map-port", 30303, |router| {
+        let web = TcpListener::bind((ROUTER, 5000)).unwrap();
+        let search = UdpSocket::bind("0.0.0.0:1900").unwrap();
+        search.join_multicast_v4(&Ipv4Addr::new(239, 255, 255, 250), &ROUTER).unwrap();
+        let (_, from) = search.recv_from(&mut [0; 1500]).unwrap();
+        let found = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{ROUTER}:5000/device\r\n\r\n");
+        search.send_to(found.as_bytes(), from).unwrap();
+        // Two descriptions, two mappings and the address.
+        for stream in web.incoming().take(5) {
+            let mut stream = stream.unwrap();
+            let body = answer_upnp(router, &read_request(&stream));
+            write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+                .unwrap();
+        }
+    });
+}
+
+fn read_request(stream: impl Read) -> String {
+    let (mut stream, mut request) = (BufReader::new(stream), String::new());
+    while stream.read_line(&mut request).unwrap() > 2 {}
+    let length = |line: &str| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok();
+    let length = request.lines().find_map(length).unwrap_or(0);
+    stream.take(length).read_to_string(&mut request).unwrap();
+    request
+}
+
+fn answer_upnp(router: &Machine, request: &str) -> String {
+    let field = |name| request.split(&format!("<{name}>")).nth(1)?.split('<').next();
+    if request.starts_with("GET /device") {
+        let service = "<serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>\
+                       <SCPDURL>/actions</SCPDURL><controlURL>/control</controlURL>";
+        nested("root device serviceList service", service)
+    } else if request.starts_with("GET /actions") {
+        let names = ["NewExternalPort", "NewProtocol", "NewInternalPort", "NewInternalClient"];
+        let argument =
+            |name| nested("argument", &(nested("name", name) + &nested("direction", "in")));
+        let arguments = nested("argumentList", &names.map(argument).concat());
+        nested("scpd actionList action", &(nested("name", "AddPortMapping") + &arguments))
+    } else if let Some(protocol) = field("NewProtocol") {
+        assert_eq!(field("NewInternalClient"), Some("192.168.1.2"));
+        let port = |name| field(name).unwrap().parse().unwrap();
+        router.forward(&protocol.to_lowercase(), port("NewExternalPort"), port("NewInternalPort"));
+        nested("Envelope Body AddPortMappingResponse", "")
+    } else {
+        nested(
+            "Envelope Body GetExternalIPAddressResponse NewExternalIPAddress",
+            &OUTSIDE.to_string(),
+        )
+    }
+}
+
+/// `text` within these XML elements, the outermost first.
+fn nested(elements: &str, text: &str) -> String {
+    elements.rsplit(' ').fold(text.to_owned(), |inner, name| format!("<{name}>{inner}</{name}>"))
+}
