@@ -1,6 +1,6 @@
 # A gang that calls on every node gets most of a joiner's dials
 
-Open.
+Open only while every honest bootnode is down, is of the first release, or was started in the last ten minutes. Otherwise [fixed](bootnodes-know-every-subnet.md). The figures here are from before that.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ A list has 1,024 places, and cannot tell a caller of the gang from an honest one
 
 ## Fix
 
-None. Keeping half of each list for the nodes that we have queried [was built, and did not help enough](first-subnets.md#left). A longer list would hold more of the gang, and no more honest nodes than its owner has met.
+None for that case. Keeping half of each list for the nodes that we have queried [was built, and did not help enough](first-subnets.md#left). A longer list would hold more of the gang, and no more honest nodes than its owner has met.
 
 ## Cost
 
@@ -32,5 +32,5 @@ None.
 
 ## Test
 
-In `crates/net/src/discovery/tests.rs`: `known_issue_a_clique_that_calls_on_every_node_gets_about_its_share`, which is expected to fail, and
+In `crates/net/src/discovery/tests.rs`: `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share`, which is expected to fail, and
 `a_clique_that_calls_on_every_node_and_serves_little_or_nothing_does_not_keep_honest_peers_out`.

@@ -14,7 +14,8 @@ One report must be enough behind NAT, or a network could not form from one bootn
 ## Fix
 
 None is possible. A reporter that relays our packets looks exactly like a router, so the two reports are alike in all that we can see. Any rule that always keeps one of them keeps the liar's
-when the two change places, and then for good. `--advertise` avoids it.
+when the two change places, and then for good. `--advertise` avoids it, and so does [`--map-port`](port-mapping.md) if the router answers.
+The test below and `one_liar_cannot_keep_a_new_node_behind_nat_at_a_wrong_address` are mirror images. Only a rule such as "the lower address wins" passes both, and a liar would then name a lower one.
 
 ## Cost
 

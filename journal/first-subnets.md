@@ -1,6 +1,6 @@
 # A node looks for the first subnets in a random order
 
-**Status: stands.**
+**Status: partly replaced.** The order stands. The first subnets now come [from the bootnodes](bootnodes-know-every-subnet.md), and this search is for when they do not know them.
 
 **Problem.** [The bound](../docs/design/bound.md) assumes that a third of the servers that we dial are bad. But bad nodes can list only each other, while honest ones list
 everybody. Each step of a crawl then leaves more of what we know to the gang: a third, then five ninths, then 70%. A small network is found whole, so
