@@ -1,6 +1,7 @@
 //! The engine: it routes each event to the part that owns it, and gathers the parts' actions.
 
 mod chunks;
+mod fellows;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use crate::chain::{
 };
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
+use crate::crowd::Hints;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Verdict, Verified};
 use crate::peers::{Connection, Peers};
@@ -44,6 +46,7 @@ pub struct Engine {
     announcer: Announcer,
     chunks: ChunkFetcher,
     peers: Peers,
+    hints: Hints,
     pardons: Pardons,
     requests: Scheduler,
     /// Present while the store is open.
@@ -76,6 +79,7 @@ impl Engine {
             announcer: Announcer::new(&config),
             chunks: ChunkFetcher::new(&config),
             peers: Peers::new(config.request_limit_bytes()),
+            hints: Hints::default(),
             pardons: Pardons::default(),
             requests: Scheduler::new(&config, chain.reader().clone()),
             chain,
@@ -118,6 +122,7 @@ impl Engine {
         self.chain.restore_own_headers();
         self.chain.restore_saved_blocks();
         self.chain.review_early_blocks();
+        self.review_fellows();
         self.advance_store();
         self.finish_submissions();
         self.review_readiness();
@@ -175,7 +180,10 @@ impl Engine {
                 self.openings += 1;
                 self.chain.on_opened(&resume);
                 let carried = std::mem::take(&mut self.carried);
-                self.syncer = Some(Syncer::new(resume, carried, &self.config, &self.chain));
+                let nodes = self.requests.nodes().clone();
+                self.syncer = Some(Syncer::new(resume, carried, &self.config, &self.chain, nodes));
+                self.hints = Hints::default();
+                self.greet(Vec::from_iter(self.peers.iter().map(|(id, _)| id)));
             }
             (Event::Closed, _) => self.on_closed(),
             (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
@@ -237,6 +245,7 @@ impl Engine {
             for proof in self.chain.proofs() {
                 self.actions.push(Action::Send(peer, proof_message(proof)));
             }
+            self.greet([peer]);
         }
         self.on_offers_changed();
     }
@@ -271,7 +280,8 @@ impl Engine {
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
                 Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),
-                Ok(Gossip::Status { .. } | Gossip::Have(_)) => {}
+                Ok(Gossip::Have(have)) => self.on_have(from, have),
+                Ok(Gossip::Status { .. }) => {}
                 Err(_) => self.on_lie(from, &"malformed gossip"),
             },
             (Ok(_), _) => {}
@@ -503,7 +513,11 @@ impl Engine {
         self.peers.review_allowances(now);
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
-        syncer.advance(Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() });
+        let context = Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() };
+        syncer.advance(context);
+        if let Some(pivot) = syncer.take_pivot_to_share(context) {
+            self.actions.push(Action::Share { pivot, nodes: self.requests.nodes().clone() });
+        }
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         let sketches = sketches.map(|job| job.for_opening(self.openings));
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
@@ -595,6 +609,7 @@ impl Engine {
         for (id, peer) in self.peers.iter_mut() {
             let holdings = peer.holdings();
             let has_something = is_recent(holdings.newest_root())
+                || peer.is_trading(now)
                 || (complete && is_recent(holdings.newest_block()));
             if let Some(reputation) = peer.review(has_something || !needs_peers, patience, now) {
                 self.actions.push(Action::ReportPeer(id, reputation));

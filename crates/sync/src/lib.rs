@@ -16,6 +16,7 @@
 //! |---|---|
 //! | `chain` | the validators, the recent headers and blocks, and what peers have been told of them |
 //! | `peers` | what each peer holds, how fast it is, and how it has behaved |
+//! | `crowd` | what fellow joiners say that they have, and what they are told |
 //! | `requests` | the requests in flight, and the rules for who is asked and for how long |
 //! | `snap` | the ranges, code and trie nodes that the store still lacks |
 //! | `phase` | the choice between syncing and following, the pivot, and readiness |
@@ -28,6 +29,7 @@
 mod chain;
 mod clock;
 mod config;
+mod crowd;
 mod engine;
 mod event;
 mod ewma;

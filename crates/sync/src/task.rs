@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
-use larkspur_trie::{Diff, Malformed, NodeRef, Path, Span, Target, Tree};
-use larkspur_wire::{Encoding, PeerId, Request};
+use larkspur_trie::{
+    Anchor, Diff, Malformed, NodeName, NodeRef, Path, Span, Target, Tree, VerifiedNodes,
+};
+use larkspur_wire::{Cells, Encoding, PeerId, Request};
 
+use crate::crowd::{Crowd, Item, Piece, Source, Stock};
 use crate::peers::EarlierRoots;
 
 /// A request's budget is at most this many times its expected size, plus `SMALL_REPLY_BYTES`.
@@ -104,8 +107,15 @@ pub(crate) enum Task {
     Handovers(u64),
 }
 
+impl Task {
+    /// Whether it is part of the download's bytes, and not something that other work waits for.
+    pub(crate) fn is_bulk(&self) -> bool {
+        matches!(self, Self::AccountRange(_) | Self::StorageRanges { .. } | Self::ByteCodes(_))
+    }
+}
+
 /// What one peer can take on now.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
     /// The numbers of the roots that it serves.
     pub roots: Option<RangeInclusive<u64>>,
@@ -129,6 +139,13 @@ pub(crate) struct Capacity {
     pub sends_diffs: bool,
     /// Whether it is among those to whom guesses are entrusted.
     pub takes_guesses: bool,
+    /// What it has said that it can pass on.
+    pub stock: Option<Arc<Stock>>,
+    pub source: Source,
+    /// What all our fellows have, if there are any.
+    pub crowd: Option<Arc<Crowd>>,
+    /// In that case, whether it may be given ranges and code.
+    pub takes_bulk: bool,
 }
 
 impl Capacity {
@@ -147,14 +164,32 @@ impl Capacity {
             || self.earlier_roots.contains(pivot.number)
     }
 
-    /// Whether it says that it has what `task` needs, if that is asked for at `pivot`.
-    pub(crate) fn can_serve(&self, task: &Task, pivot: Option<Pivot>) -> bool {
-        match task {
+    /// The cells of `item` that it says that it has, at `pivot`.
+    pub(crate) fn offered(&self, item: Item, pivot: Pivot) -> Cells {
+        if self.holds(pivot) {
+            return Cells::ALL;
+        }
+        self.stock.as_ref().map_or(Cells::NONE, |stock| stock.offered(item))
+    }
+
+    /// Whether it says that it has what `assignment` needs, if a server is asked for that at `pivot`.
+    pub(crate) fn can_serve(&self, assignment: &Assignment, pivot: Option<Pivot>) -> bool {
+        let has_some = |piece: &Piece| {
+            let cells = self.offered(piece.item, assignment.pivot) & piece.cells;
+            // A range is answered from its start.
+            let has_start = cells.numbers().next() == piece.cells.numbers().next();
+            !cells.is_empty() && (has_start || !assignment.task.is_bulk())
+        };
+        match &assignment.task {
             Task::Blocks(numbers) => {
                 self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
             }
             Task::Handovers(first) => self.handovers_from >= Some(*first),
-            _ => pivot.is_some_and(|pivot| self.holds(pivot)),
+            task if task.is_bulk() && self.crowd.is_some() && !self.takes_bulk => false,
+            _ => {
+                pivot.is_some_and(|pivot| self.holds(pivot))
+                    || assignment.pieces.first().is_some_and(has_some)
+            }
         }
     }
 }
@@ -179,6 +214,20 @@ pub(crate) trait TaskSource {
 
     /// Whether round trips count for more than bytes, because heals have not been ending in time.
     fn is_hurried(&self) -> bool;
+
+    /// Whether it trades with fellow joiners.
+    fn is_sharing(&self) -> bool;
+}
+
+/// How a request named what it wants, which decides how its reply is verified.
+#[derive(Clone, Debug)]
+pub(crate) enum Asked {
+    /// As any peer is asked. These are the nodes that it said we have, which a proof may therefore lack.
+    Plainly(Vec<(B256, Bytes)>),
+    /// As a range under this node.
+    Under(Box<Anchor>),
+    /// As trees or nodes with these hashes, of which a joiner may have only some.
+    ByHashes,
 }
 
 /// A task, as given to one peer.
@@ -190,6 +239,9 @@ pub(crate) struct Assignment {
     pub pivot: Pivot,
     /// If the task is for a root source's blocks, their headers. Their access lists are asked for by hash.
     pub lists: Vec<TrustedHeader>,
+    /// What the task is for in the terms of fellows' hints, if it was chosen among those. It is then asked
+    /// for by hash, where the peer allows that.
+    pub pieces: Vec<Piece>,
     /// About how large the whole answer is.
     pub expected_bytes: usize,
     /// Where the peer is told to stop.
@@ -210,10 +262,46 @@ impl Assignment {
             task,
             pivot,
             lists: Vec::new(),
+            pieces: Vec::new(),
             expected_bytes: expected_bytes.min(budget_bytes),
             budget_bytes,
             patience: Duration::ZERO,
             max_wait: Duration::MAX,
+        }
+    }
+
+    pub(crate) fn for_pieces(self, pieces: Vec<Piece>) -> Self {
+        Self { pieces, ..self }
+    }
+
+    /// How it is asked for by hash, if it can be.
+    pub(crate) fn by_hash(&self, nodes: &VerifiedNodes) -> Option<(Request, Asked)> {
+        let bytes = self.budget_bytes as u64;
+        let piece = |anchor: Anchor, span| {
+            (Request::GetPiece { node: anchor.name(), span, bytes }, Asked::Under(Box::new(anchor)))
+        };
+        match &self.task {
+            _ if self.pieces.is_empty() => None,
+            Task::AccountRange(span) => {
+                let anchor = nodes.anchor(Tree::Accounts, self.pivot.root, *span);
+                (anchor.name().path != Path::ROOT).then(|| piece(anchor, *span))
+            }
+            Task::StorageRanges { trees, span } => Some(match trees[..] {
+                [(account, root)] => {
+                    piece(nodes.anchor(Tree::Storage(account), root, *span), *span)
+                }
+                _ => (Request::GetTrees { trees: trees.clone(), bytes }, Asked::ByHashes),
+            }),
+            Task::Heal { nodes, .. } if nodes[0].dispute.is_none() => {
+                let name = |HealNode { target, .. }: &HealNode| NodeName {
+                    tree: target.tree,
+                    path: target.path,
+                    hash: target.node.hash(),
+                };
+                let nodes = nodes.iter().map(name).collect();
+                Some((Request::GetNodes { nodes, keys: Vec::new(), bytes }, Asked::ByHashes))
+            }
+            _ => None,
         }
     }
 
@@ -245,7 +333,9 @@ impl Assignment {
             }
             Task::ByteCodes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
             Task::Heal { salt, nodes, .. }
-                if encoding == Encoding::Packed && nodes[0].dispute.is_none() =>
+                if encoding == Encoding::Packed
+                    && nodes[0].dispute.is_none()
+                    && self.pieces.is_empty() =>
             {
                 let salt = *salt;
                 let sketch = |HealNode { target, .. }: &HealNode| {

@@ -155,6 +155,7 @@ impl Fetcher {
             task: Task::Handovers(first),
             pivot: Pivot::default(),
             lists: Vec::new(),
+            pieces: Vec::new(),
             expected_bytes: HEADER_BYTES,
             // The bisection in `claims.rs` needs only one handover at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },

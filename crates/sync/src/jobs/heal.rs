@@ -12,7 +12,7 @@ use crate::task::{HealNode, Place};
 const MAX_DISPUTED_BYTES: usize = 2048;
 
 /// No trie node is longer than a branch with sixteen hashes.
-const MAX_NODE_BYTES: usize = 532;
+pub(super) const MAX_NODE_BYTES: usize = 532;
 
 /// The nodes that answer `asked` guesses, each with its hash.
 pub(super) fn hash_guesses(asked: usize, items: &[Bytes]) -> Result<Vec<(B256, Bytes)>, Forgery> {

@@ -9,14 +9,17 @@ use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::{Forgery, Proven, keccak_all, verify_accounts, verify_storage};
+use larkspur_trie::{
+    Forgery, Proven, VerifiedNodes, keccak_all, verify_accounts, verify_piece, verify_storage,
+    verify_storage_piece, verify_trees,
+};
 use larkspur_wire::{Inline, Raw, Response};
 
 use super::headers::{verify_access_lists, verify_blocks, verify_handovers};
-use super::heal::{HealReply, hash_guesses};
+use super::heal::{HealReply, MAX_NODE_BYTES, hash_guesses};
 use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
-use crate::task::{Assignment, Task, storage_span};
+use crate::task::{Asked, Assignment, Task, storage_span};
 
 /// See [`Verify::is_quick`].
 const QUICK_BYTES: usize = 256 << 10;
@@ -26,8 +29,9 @@ const QUICK_BYTES: usize = 256 << 10;
 pub struct Verify {
     id: u64,
     assignment: Arc<Assignment>,
-    /// The nodes that the request said we have, and that the reply's proof may therefore lack.
-    known: Vec<(B256, Bytes)>,
+    asked: Asked,
+    /// Where the nodes that prove a piece are kept.
+    nodes: VerifiedNodes,
     reply: Raw,
     chain: ChainReader,
 }
@@ -64,11 +68,12 @@ impl Verify {
     pub(crate) fn new(
         id: u64,
         assignment: Arc<Assignment>,
-        known: Vec<(B256, Bytes)>,
+        asked: Asked,
+        nodes: VerifiedNodes,
         reply: Raw,
         chain: ChainReader,
     ) -> Self {
-        Self { id, assignment, known, reply, chain }
+        Self { id, assignment, asked, nodes, reply, chain }
     }
 
     /// Whether it is of one ordinary block. That is hashed in under a millisecond, which is less than it
@@ -88,16 +93,43 @@ impl Verify {
         let verified = || {
             let mut reply = Response::decode(&self.reply)?;
             let proof = self.complete_proof(&mut reply);
-            Ok((self.verify(reply)?, proof))
+            let nodes = self.nodes_to_keep(&reply);
+            let verdict = self.verify(reply)?;
+            if verdict.bytes() > 0 || matches!(verdict, Verdict::Proven(_)) {
+                self.nodes.insert(nodes);
+            }
+            Ok((verdict, proof))
         };
         let (verdict, proof) = verified().unwrap_or_else(|why| (self.judge(why), Vec::new()));
         Verified { id: self.id, verdict, proof }
     }
 
+    /// The nodes that the request said we have.
+    fn known(&self) -> &[(B256, Bytes)] {
+        match &self.asked {
+            Asked::Plainly(known) => known,
+            Asked::Under(_) | Asked::ByHashes => &[],
+        }
+    }
+
+    /// The trie nodes of `reply` that are needed to pass it on to fellows.
+    fn nodes_to_keep(&self, reply: &Response) -> Vec<Bytes> {
+        match reply {
+            _ if self.assignment.pieces.is_empty() => Vec::new(),
+            Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. } => {
+                proof.clone()
+            }
+            Response::TrieNodes(nodes) => {
+                nodes.iter().filter(|node| node.len() <= MAX_NODE_BYTES).cloned().collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Whose fault it is that the reply does not verify.
     fn judge(&self, why: Forgery) -> Verdict {
         let is_damaged = |(hash, node): &(B256, Bytes)| keccak256(node) != *hash;
-        if why == Forgery::NearMiss || self.known.iter().any(is_damaged) {
+        if why == Forgery::NearMiss || self.known().iter().any(is_damaged) {
             Verdict::OwnFault
         } else {
             Verdict::Lie(why)
@@ -107,11 +139,14 @@ impl Verify {
     /// Puts back the nodes that a range's proof has left out, and returns all of its nodes with their
     /// hashes. No proof at all means a refusal or a whole tree, and stays so.
     fn complete_proof(&self, reply: &mut Response) -> Vec<(B256, Bytes)> {
+        if !matches!(self.asked, Asked::Plainly(_)) {
+            return Vec::new();
+        }
         let (Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. }) = reply
         else {
             return Vec::new();
         };
-        for (_, node) in &self.known {
+        for (_, node) in self.known() {
             if !proof.is_empty() && !proof.contains(node) {
                 proof.push(node.clone());
             }
@@ -130,6 +165,10 @@ impl Verify {
             ) => {
                 let inline: Vec<_> =
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
+                if let Asked::Under(anchor) = &self.asked {
+                    return verify_piece(anchor, *span, &accounts, &inline, slots, &proof)
+                        .map(Verdict::Proven);
+                }
                 let root = self.assignment.pivot.root;
                 let proven = verify_accounts(root, *span, &accounts, &inline, slots, &proof)?;
                 refuse_surplus(&proven, *span, &proof)?;
@@ -138,12 +177,18 @@ impl Verify {
             (
                 Task::StorageRanges { trees, span },
                 Response::StorageRanges { slots, counts, proof },
-            ) => {
-                let span = storage_span(*span);
-                let proven = verify_storage(trees, span, slots, &counts, &proof)?;
-                refuse_surplus(&proven, span, &proof)?;
-                Ok(Verdict::Proven(proven))
-            }
+            ) => Ok(Verdict::Proven(match &self.asked {
+                Asked::Under(anchor) => {
+                    verify_storage_piece(anchor, *span, slots, &counts, &proof)?
+                }
+                Asked::ByHashes => verify_trees(trees, slots, &counts, &proof)?,
+                Asked::Plainly(_) => {
+                    let span = storage_span(*span);
+                    let proven = verify_storage(trees, span, slots, &counts, &proof)?;
+                    refuse_surplus(&proven, span, &proof)?;
+                    proven
+                }
+            })),
             (Task::ByteCodes(asked), Response::ByteCodes(codes)) => verify_codes(asked, codes),
             (Task::Heal { nodes, .. }, Response::TrieDiffs(diffs)) => {
                 HealReply::of_diffs(nodes, &diffs).map(Verdict::Healed)

@@ -52,6 +52,13 @@ const QUEUEING_FACTOR: f64 = 1.5;
 /// the same size then has over half of that, and is no failure. Each whole answer adds as much again.
 const HEAL_GROWTH: f64 = 1.25;
 
+/// A fellow's next turn comes this many times its usual reply's time after its last. So each is asked in
+/// inverse proportion to how long it takes, and one that was slow once is not left out for good.
+const TURN_FACTOR: f64 = 4.0;
+
+/// A busy server may have this many requests open, if the last are for trie nodes.
+const MAX_REQUESTS_WITH_NODES: usize = 4;
+
 /// One peer's measured speed, and the requests that it is working on.
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
@@ -163,6 +170,29 @@ impl Pace {
         self.requests < MAX_REQUESTS
             && self.busy_until < now + ahead
             && (self.expected_bytes as f64) < max_bytes
+    }
+
+    /// A fellow's place in the queue for work: the earliest goes first.
+    pub(crate) fn next_turn(&self) -> Duration {
+        let seconds = self.reply_seconds.get().unwrap_or(0.0) * (1 + self.requests) as f64;
+        self.last_reply_at + Duration::from_secs_f64(seconds * TURN_FACTOR)
+    }
+
+    /// How long its recent replies have taken.
+    pub(super) fn reply_time(&self) -> Option<Duration> {
+        self.reply_seconds.get().map(Duration::from_secs_f64)
+    }
+
+    pub(super) fn last_reply_at(&self) -> Duration {
+        self.last_reply_at
+    }
+
+    pub(super) fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub(super) fn has_room_for_nodes(&self) -> bool {
+        self.requests < MAX_REQUESTS_WITH_NODES
     }
 
     pub(super) fn has_room_in_a_hurry(&self) -> bool {

@@ -1,13 +1,17 @@
 //! One connected peer.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_wire::{Allowance, Floor, Reputation, Subnet};
 
+mod fellow;
+
 use super::conduct::{Conduct, PATIENCE};
 use super::holdings::Holdings;
 use super::pace::Pace;
+use crate::crowd::Stock;
 use crate::task::Capacity;
 
 /// A snap/1 peer is not useless for refusing fresh roots up to this many after the last that it served.
@@ -35,6 +39,10 @@ pub(crate) struct Peer {
     connection: Connection,
     connected_at: Duration,
     holdings: Holdings,
+    /// Present once it has sent a `Have`.
+    stock: Option<Arc<Stock>>,
+    /// Until when it is taken to have no piece that we lack.
+    searched_until: Duration,
     /// Whether it can be asked for access lists.
     serves_lists: bool,
     pace: Pace,
@@ -73,6 +81,8 @@ impl Peer {
             connection,
             connected_at: now,
             holdings: Holdings::default(),
+            stock: None,
+            searched_until: Duration::ZERO,
             serves_lists: false,
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
@@ -336,6 +346,10 @@ impl Peer {
             spare_bytes: self.spare_bytes(now),
             sends_diffs: false,
             takes_guesses: false,
+            stock: self.stock.clone().filter(|_| !self.is_suspended),
+            source: self.source(),
+            crowd: None,
+            takes_bulk: false,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod blackouts;
 mod follower;
+mod grid;
 mod patience;
 mod pivot;
 mod readiness;

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use larkspur_chain::{Network, TrustedHeader};
 
+use super::grid::{Download, Grid, Votes};
 use super::waits::Waits;
 use crate::chain::{Freshness, Headers};
 use crate::peers::{Peer, Peers};
@@ -68,6 +69,7 @@ pub(super) struct PivotSelector {
     /// The last [`PivotInputs::rolled_to`], and since when that has been known, in Unix time.
     rolled_to: Option<(u64, u64)>,
     waits: Waits,
+    grid: Grid,
 }
 
 /// All that a choice of the pivot depends on.
@@ -86,6 +88,8 @@ pub(super) struct PivotInputs<'a> {
     pub may_advance: bool,
     /// About how long the download has to go.
     pub seconds_left: f64,
+    /// Present if the download is shared with fellow joiners.
+    pub shared: Option<Download>,
     pub headers: &'a Headers,
     pub peers: &'a Peers,
     pub now: Duration,
@@ -101,7 +105,7 @@ struct Candidate {
 }
 
 impl PivotSelector {
-    pub(super) fn new(network: &Network, freshness: Freshness) -> Self {
+    pub(super) fn new(network: &Network, freshness: Freshness, seed: u64) -> Self {
         let max_young_age = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
         let stride = STRIDE_ROOTS.min(network.retained_roots.div_ceil(YOUNG_PARTS)).into();
         let max_lag = MAX_LAG_ROOTS.min(network.retained_roots.div_ceil(2)).into();
@@ -118,6 +122,7 @@ impl PivotSelector {
             provisional: false,
             rolled_to: None,
             waits: Waits::default(),
+            grid: Grid::new(network, seed),
         }
     }
 
@@ -171,7 +176,12 @@ impl PivotSelector {
         }
         let floor = self.floor(inputs);
         // Peers that are not credible get a vote only if no credible peer offers anything.
-        let mut candidates = self.count_votes(inputs, floor, |peer| peer.is_credible(inputs.now));
+        // Nor do fellows that have just finished, which lack the roots of the grid.
+        let is_voter = |peer: &Peer| {
+            peer.is_credible(inputs.now) && !(inputs.shared.is_some() && peer.is_fellow())
+        };
+        let mut candidates = self.count_votes(inputs, floor, is_voter);
+        let are_young = candidates.iter().any(|candidate| candidate.is_young);
         if candidates.is_empty() {
             candidates = self.count_votes(inputs, floor, |_| true);
         }
@@ -182,15 +192,27 @@ impl PivotSelector {
             return inputs.pivot;
         }
         if inputs.may_advance
+            && inputs.shared.is_none()
             && let Some(current) = inputs.pivot
             && let Some(newer) = self.advance(current, stride, &candidates)
         {
             return Some(newer);
         }
+        self.provisional &= inputs.shared.is_none();
         let half_fresh = Freshness(self.freshness.0 / 2);
         let is_behind = inputs.healed_from.is_some_and(|it| !half_fresh.admits(it, inputs.unix_ms));
         let chosen = self.choose(inputs.pivot, inputs.passes_lost, is_behind, &candidates);
-        chosen.filter(|pivot| pivot.number >= floor)
+        let choice = chosen.filter(|pivot| pivot.number >= floor);
+        let Some(download) = inputs.shared else { return choice };
+        let needed = QUORUM_TO_MOVE * most_votes(candidates.iter());
+        let holds = |pivot| {
+            are_young.then(|| candidates.iter().any(|it| it.pivot == pivot && it.votes >= needed))
+        };
+        self.grid.select(
+            inputs,
+            download,
+            &Votes { choice, holds: &holds, floor: floor.max(inputs.lowest) },
+        )
     }
 
     /// The least number for a pivot, so that no block that has been applied is fetched again.
@@ -340,7 +362,7 @@ mod tests {
 
     fn selector() -> PivotSelector {
         let network = Network::parse("id = 1\nroot_interval = '1s'\nretained_roots = 16");
-        PivotSelector::new(&network.unwrap(), FRESHNESS)
+        PivotSelector::new(&network.unwrap(), FRESHNESS, 0)
     }
 
     #[test]
@@ -360,7 +382,7 @@ mod tests {
         let candidate = |number, votes| Candidate { pivot: pivot(number), is_young: true, votes };
         let advance = |newest| {
             let candidates = [candidate(100, 51.0), candidate(newest, 34.0)];
-            PivotSelector::new(&network, FRESHNESS).advance(pivot(100), 4, &candidates)
+            PivotSelector::new(&network, FRESHNESS, 0).advance(pivot(100), 4, &candidates)
         };
         assert_eq!([115, 116].map(advance), [None, Some(pivot(116))]);
     }

@@ -1,6 +1,8 @@
 //! Taking an open store to the next root: by blocks if it is complete and they can be had, and
 //! otherwise by ranges and healing toward a pivot.
 
+mod fellows;
+
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -8,7 +10,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Applied, NextBlock};
-use larkspur_trie::Proven;
+use larkspur_trie::{Proven, VerifiedNodes};
 use larkspur_wire::{PeerId, Reputation};
 
 use super::follower::Follower;
@@ -97,20 +99,29 @@ pub(crate) struct Syncer {
     /// When ranges and healing last made the store complete.
     declared_at: Option<Duration>,
     outbox: Outbox,
+    /// The last pivot at which pieces have been opened to fellows.
+    shared_pivot: Option<Pivot>,
 }
 
 impl Syncer {
-    pub(crate) fn new(resume: Resume, carried: Carried, config: &Config, chain: &Chain) -> Self {
+    pub(crate) fn new(
+        resume: Resume,
+        carried: Carried,
+        config: &Config,
+        chain: &Chain,
+        nodes: VerifiedNodes,
+    ) -> Self {
         let Resume { root, held, gaps, debts, stored_bytes, saved_blocks, .. } = resume;
         let tip = held.tip.clone().filter(|tip| chain.accepts_tip(tip));
         let rolls = config.roll_forward == RollForward::Always;
-        let mut pivot = PivotSelector::new(&config.network, Freshness(config.max_age()));
+        let mut pivot =
+            PivotSelector::new(&config.network, Freshness(config.max_age()), config.seed);
         if held.position.base().is_none() && stored_bytes > 0 {
             pivot.wait_for_a_recent_head();
         }
         Self {
             mode: held.position.head().cloned().map_or(Mode::Partial, Mode::Complete),
-            snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config.max_debts),
+            snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config, nodes),
             pivot,
             roller: Roller::resume(
                 &config.network,
@@ -133,6 +144,7 @@ impl Syncer {
             freshness: Freshness(config.max_age()),
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
+            shared_pivot: None,
         }
     }
 
@@ -652,6 +664,7 @@ impl Syncer {
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
+            shared: self.shared_download(),
             headers: chain.headers(),
             peers,
             now,
@@ -662,6 +675,9 @@ impl Syncer {
             self.write(write, now);
         }
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
+        if rolling.is_none() {
+            self.roll_late_ranges(context);
+        }
         let heal_lead = rolling.is_none().then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write, now);
@@ -682,8 +698,10 @@ impl Syncer {
     /// The number of the pivot, if a store that rolls forward has only healing left. The blocks after it
     /// are needed next, and a heal seldom fills the link.
     fn healing_pivot(&self) -> Option<u64> {
-        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_on())?;
-        Some(pivot.number)
+        // A fellow that has no server gets its blocks from us.
+        let pivot =
+            self.snap.heal().pivot().or(self.snap.pivot().filter(|_| self.snap.is_sharing()));
+        Some(pivot.filter(|_| self.roller.is_on())?.number)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
@@ -696,7 +714,8 @@ impl Syncer {
         self.roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
             && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
-            && first_block_offered(next, context) == Some(next)
+            && (first_block_offered(next, context) == Some(next)
+                || (self.snap.is_sharing() && context.chain.blocks().contains(next)))
     }
 
     /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.
@@ -718,9 +737,10 @@ impl Syncer {
             is_old: &|number| chain.headers().is_old(number),
             first_offered: &|number| first_block_offered(number, context),
             old_ranges_are_coming: &|| {
-                requests.expects(&is_old_range)
-                    || self.backlog.is_writing_from_before(pivot)
-                    || self.snap.debts().has_requests_before(pivot)
+                !self.snap.is_sharing()
+                    && (requests.expects(&is_old_range)
+                        || self.backlog.is_writing_from_before(pivot)
+                        || self.snap.debts().has_requests_before(pivot))
             },
             blocks_are_coming: &|| {
                 self.fetcher.chunks_are_coming(now)
@@ -802,6 +822,10 @@ impl TaskSource for Syncer {
 
     fn free_bytes(&self) -> Option<f64> {
         self.snap.known_free_bytes()
+    }
+
+    fn is_sharing(&self) -> bool {
+        self.snap.is_sharing()
     }
 
     fn is_hurried(&self) -> bool {

@@ -108,6 +108,13 @@ impl Attempt {
         }
     }
 
+    /// Whether a reply is still to come, and is not late.
+    pub(super) fn is_awaited(&self, now: Duration) -> bool {
+        now <= self.deadline
+            && !self.has_reply()
+            && self.holders.values().any(|it| *it == Holder::Asked)
+    }
+
     /// Whether a reply is being verified.
     pub(super) fn has_reply(&self) -> bool {
         self.holders.values().any(|holder| *holder == Holder::Replied)

@@ -21,7 +21,16 @@ const ROUND_SECONDS: f64 = 0.5;
 
 /// A peer's place in the queue for new work: the least goes first. It is when the peer would deliver an
 /// urgent request, so that both its round trip and its rate count. Only verified replies improve it.
-pub(super) fn rank(peer: &Peer, is_hurried: bool, now: Duration) -> (bool, Duration) {
+pub(super) fn rank(
+    peer: &Peer,
+    is_hurried: bool,
+    is_sharing: bool,
+    now: Duration,
+) -> (bool, Duration) {
+    // With fellow joiners not all peers are kept busy, so each must get its turn, also one that has never had any.
+    if is_sharing {
+        return (false, peer.pace().next_turn());
+    }
     let proven = peer.has_delivered() && peer.conduct().is_good();
     let bytes = if is_hurried { MIN_HURRIED_BYTES } else { peer.pace().urgent_bytes() };
     (!proven, peer.pace().due(bytes, now))

@@ -39,6 +39,11 @@ impl Downlink {
         self.fade(self.recent, RECENT, now).min(coming) > self.best * FULL_SHARE
     }
 
+    /// The bytes a second that have lately arrived.
+    pub(super) fn rate(&self, now: Duration) -> f64 {
+        self.fade(self.sustained, SUSTAINED, now)
+    }
+
     fn fade(&self, rate: f64, period: Duration, now: Duration) -> f64 {
         rate * libm::exp(-(now - self.updated_at).div_duration_f64(period))
     }

@@ -12,6 +12,7 @@ mod scheduler;
 mod table;
 #[cfg(test)]
 mod tests;
+mod window;
 
 pub use self::scheduler::REPLY_TIMEOUT;
 pub(crate) use self::scheduler::Scheduler;

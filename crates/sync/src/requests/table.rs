@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, Bytes};
 use larkspur_wire::{PeerId, Raw};
 
 use super::attempts::AttemptId;
 use crate::peers::Timing;
-use crate::task::Assignment;
+use crate::task::{Asked, Assignment};
 
 /// The number that a request and its reply carry on the wire. None is used twice.
 pub(super) type RequestId = u64;
@@ -21,8 +20,7 @@ pub(super) struct Request {
     pub peer: PeerId,
     pub attempt: AttemptId,
     pub assignment: Arc<Assignment>,
-    /// The nodes that the peer may leave out of its proof.
-    pub known: Vec<(B256, Bytes)>,
+    pub asked: Asked,
     /// A larger reply is a lie.
     pub max_reply_bytes: usize,
     /// Whether it may be answered `Busy`.

@@ -29,6 +29,10 @@ impl TaskSource for OneTask {
         matches!((self.task)(), Task::Guesses { .. })
     }
 
+    fn is_sharing(&self) -> bool {
+        false
+    }
+
     fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         if self.is_hurried() && !peer.takes_guesses {
             return None;

@@ -14,8 +14,11 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_wire::LARGE_ITEM_BYTES;
+use larkspur_trie::Span;
+use larkspur_wire::{Cells, LARGE_ITEM_BYTES};
 
+use super::picker::Picker;
+use crate::crowd::Item;
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
@@ -51,6 +54,8 @@ struct Code {
     accounts: usize,
     /// The pivot at which one of them was last confirmed.
     confirmed: Option<Pivot>,
+    /// The cell of that account.
+    owner: u16,
     refusals: usize,
     is_large: bool,
     is_accepted: bool,
@@ -85,8 +90,8 @@ impl ByteCodes {
         }
     }
 
-    /// Notes that an account names the code `hash` at `pivot`.
-    pub(super) fn confirm(&mut self, hash: B256, pivot: Pivot) {
+    /// Notes that `account` names the code `hash` at `pivot`.
+    pub(super) fn confirm(&mut self, account: &B256, hash: B256, pivot: Pivot) {
         if let Some(code) = self.missing.get_mut(&hash)
             && code.confirmed != Some(pivot)
         {
@@ -94,25 +99,50 @@ impl ByteCodes {
                 self.free.insert((Some(pivot), hash));
             }
             code.confirmed = Some(pivot);
+            code.owner = Cells::number(account);
         }
+    }
+
+    /// Whether the code `hash` has come, and only one account still owes it.
+    pub(super) fn is_last_to_owe(&self, hash: &B256) -> bool {
+        self.missing.get(hash).is_some_and(|code| code.is_accepted && code.accounts == 1)
     }
 
     /// Code for `peer` to send.
     pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let (pivot, hashes) = super::first_held(&self.free, peer)?;
-        let (count, each) = self.code_bytes.fit(peer.bytes, CODE_BYTES, MAX_CODES);
-        let hashes: Vec<_> = hashes.take(count).collect();
+        let hashes = hashes.take(self.fit(peer).0).collect();
+        Some(self.assign(hashes, pivot, peer))
+    }
+
+    /// The same for code that is confirmed at `pivot`, as `picker` chooses.
+    pub(super) fn pick(&mut self, picker: &mut Picker<'_>, pivot: Pivot) -> Option<Assignment> {
+        let item = |hash: &B256| Item::code(hash, self.missing[hash].owner);
+        let (count, _) = self.fit(picker.peer);
+        let sample = picker.sample(&self.free, pivot, count);
+        let offered = sample.filter(|hash| picker.cells(item(hash), pivot) == Cells::ALL);
+        let hashes = Vec::from_iter(offered.take(count));
+        let pieces = Vec::from_iter(hashes.iter().map(|hash| item(hash).piece(Span::ALL)));
+        (!hashes.is_empty()).then(|| self.assign(hashes, pivot, picker.peer).for_pieces(pieces))
+    }
+
+    /// How many codes `peer` is asked for at once, and the size of each.
+    fn fit(&self, peer: &Capacity) -> (usize, usize) {
+        self.code_bytes.fit(peer.bytes, CODE_BYTES, MAX_CODES)
+    }
+
+    fn assign(&mut self, hashes: Vec<B256>, pivot: Pivot, peer: &Capacity) -> Assignment {
         let large = hashes.iter().find(|hash| self.missing[*hash].is_large);
         if let Some(&hash) = large {
             self.free.remove(&(Some(pivot), hash));
             let task = Task::ByteCodes(vec![hash]);
-            return Some(Assignment::new(task, pivot, MAX_BLOCK_BYTES, MAX_BLOCK_BYTES));
+            return Assignment::new(task, pivot, MAX_BLOCK_BYTES, MAX_BLOCK_BYTES);
         }
         for hash in &hashes {
             self.free.remove(&(Some(pivot), *hash));
         }
-        let expected = hashes.len() * each;
-        Some(Assignment::new(Task::ByteCodes(hashes), pivot, expected, peer.bytes))
+        let expected = hashes.len() * self.fit(peer).1;
+        Assignment::new(Task::ByteCodes(hashes), pivot, expected, peer.bytes)
     }
 
     /// Frees those of `hashes` that are still open.

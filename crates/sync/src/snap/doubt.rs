@@ -61,10 +61,12 @@ mod tests {
     use std::time::Duration;
 
     use alloy_primitives::B256;
+    use larkspur_chain::Network;
     use larkspur_store::{Debt, DebtChange, Gaps, Written};
     use larkspur_trie::{EMPTY_ROOT, Span};
 
     use super::*;
+    use crate::Config;
     use crate::jobs::{Backlog, Change};
     use crate::snap::SnapSync;
     use crate::task::{Capacity, Pivot};
@@ -99,8 +101,10 @@ mod tests {
             gaps: Gaps::all(),
             code: None,
         };
+        let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 16").unwrap();
+        let (config, debts) = (Config::new(network), vec![(account, debt(flipped))]);
         let mut snap =
-            SnapSync::resume(root, 1, &Gaps::default(), vec![(account, debt(flipped))], 100);
+            SnapSync::resume(root, 1, &Gaps::default(), debts, &config, Default::default());
         let backlog = Backlog::new(1 << 20, Duration::from_secs(1));
         let peer = Capacity {
             roots: Some(1..=1),
@@ -113,7 +117,7 @@ mod tests {
             spare_bytes: 0,
             sends_chunks: false,
             sends_diffs: false,
-            takes_guesses: false,
+            ..Capacity::default()
         };
         snap.set_pivot(Some(Pivot { number: 1, root }), &backlog);
         for expected in [flipped, right] {

@@ -57,6 +57,10 @@ impl Frontier {
         self.open.len()
     }
 
+    pub(super) fn has_free(&self) -> bool {
+        !self.free.is_empty() || !self.disputed.is_empty()
+    }
+
     pub(super) fn closed(&self) -> u64 {
         self.closed
     }
@@ -69,6 +73,12 @@ impl Frontier {
     /// The paths of the open nodes of the account tree, in order.
     pub(super) fn account_paths(&self) -> impl Iterator<Item = &Path> {
         self.open.keys().take_while(|(tree, _)| *tree == Tree::Accounts).map(|(_, path)| path)
+    }
+
+    /// The keys under the open nodes of `tree`.
+    pub(super) fn spans(&self, tree: Tree) -> impl Iterator<Item = Span> {
+        let from_root = self.open.range((tree, Path::ROOT)..).map(|(place, _)| place);
+        from_root.take_while(move |place| place.0 == tree).map(|(_, path)| path.span())
     }
 
     /// The account keys that come before every open node.
@@ -111,10 +121,7 @@ impl Frontier {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        pop_first(&mut self.unread, NODES_PER_JOB, &BTreeSet::new())
-            .into_iter()
-            .map(missing)
-            .collect()
+        pop_first(&mut self.unread, NODES_PER_JOB, |_| true).into_iter().map(missing).collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -138,15 +145,19 @@ impl Frontier {
         }
     }
 
-    /// Takes up to `most` nodes for one request, but none that is `awaited` already. Disputed ones are
+    /// Takes up to `most` nodes for one request, of those that are `suitable`. Disputed ones are
     /// a round trip late, and go first.
-    pub(super) fn take(&mut self, most: usize, awaited: &BTreeSet<Place>) -> Vec<HealNode> {
+    pub(super) fn take(
+        &mut self,
+        most: usize,
+        suitable: impl FnMut(&Place) -> bool,
+    ) -> Vec<HealNode> {
         let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
         let sketched = |place| match &self.open[&place] {
             Open::Sketched(node) => node.clone(),
             Open::Unsketched(_) => unreachable!("a free node has a sketch"),
         };
-        pop_first(set, most, awaited).into_iter().map(sketched).collect()
+        pop_first(set, most, suitable).into_iter().map(sketched).collect()
     }
 
     /// Closes the free roots of the storage trees of which we have only a few leaves, and returns their accounts.
@@ -187,10 +198,13 @@ impl Frontier {
     }
 }
 
-/// Removes the first `most` places that are not to be `kept`, counting storage before accounts.
-fn pop_first(places: &mut BTreeSet<Place>, most: usize, kept: &BTreeSet<Place>) -> Vec<Place> {
-    let is_taken = |place: &Place| !kept.contains(place);
-    let mut first: Vec<_> = places.extract_if(FIRST_STORAGE.., is_taken).take(most).collect();
+/// Removes the first `most` places for which `is_taken` holds, counting storage before accounts.
+fn pop_first(
+    places: &mut BTreeSet<Place>,
+    most: usize,
+    mut is_taken: impl FnMut(&Place) -> bool,
+) -> Vec<Place> {
+    let mut first: Vec<_> = places.extract_if(FIRST_STORAGE.., &mut is_taken).take(most).collect();
     first.extend(places.extract_if(..FIRST_STORAGE, is_taken).take(most - first.len()));
     first
 }

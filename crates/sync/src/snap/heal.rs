@@ -13,13 +13,16 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::Gaps;
-use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
+use larkspur_trie::{HealedSpan, NodeSet, Path, ProvenDiff, Span, Target, Tree, VerifiedNodes};
 use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
 use super::frontier::{Frontier, ROOT};
 use super::guesses::{GuessResults, Guesses};
 use super::known::KnownNodes;
+use super::picker::{Picker, without};
+use super::ranges::Ranges;
+use crate::crowd::{Item, Piece};
 use crate::ewma::Ewma;
 use crate::jobs::{Backlog, ReadSketches};
 use crate::task::{Assignment, Capacity, Dispute, HealNode, Pivot, Place, Task};
@@ -46,6 +49,9 @@ const RANGE_CHILDREN: usize = 14;
 pub(super) enum Scope {
     /// Those of the account tree that lead to an account which is being confirmed.
     Debts,
+    /// Those that lead to any leaf which came from an earlier pivot, also in trees that are partly downloaded.
+    /// Fellow joiners can then be offered those leaves.
+    Held,
     /// Those of every tree that has been downloaded, while the download is still going on.
     Downloaded,
     /// The same, once the download is done. Only now does the join wait for the pass.
@@ -62,6 +68,8 @@ pub(crate) struct Heal {
     known: KnownNodes,
     guesses: Guesses,
     node_bytes: Ewma,
+    /// The last pivot at which a pass over what is held has finished.
+    compared: Option<Pivot>,
 }
 
 #[derive(Debug)]
@@ -75,18 +83,20 @@ struct Pass {
     /// Healed leaves that gather while the last ones are being written, and their size.
     unwritten: Vec<HealedSpan>,
     unwritten_bytes: usize,
+    /// A write that must be done before the store is read.
+    awaited_write: Option<u64>,
     /// What the store will have once a write is done.
     progress: Option<PassProgress>,
 }
 
 /// Where a pass had got to when it last handed out its healed leaves.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct PassProgress {
     /// The last write that had been handed out. Every write that a sketch may have seen is at most
     /// this one, so by the time that it is reported the debts are up to date with those sketches.
     write: u64,
     /// The account keys in which the pass had nothing left to change.
-    passed: Option<Span>,
+    passed: Gaps,
     is_finished: bool,
 }
 
@@ -115,6 +125,11 @@ impl Heal {
         self.pass.as_ref().map_or(0, |pass| pass.frontier.len())
     }
 
+    /// Whether any node is ready to be asked for.
+    pub(super) fn has_free(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.frontier.has_free())
+    }
+
     /// Whether so few are that round trips count for more than bytes.
     pub(super) fn is_narrow(&self) -> bool {
         self.pending() <= MAX_HURRIED_NODES
@@ -135,7 +150,7 @@ impl Heal {
     pub(super) fn start(&mut self, pivot: Pivot, scope: Scope, is_equal: bool) {
         assert!(self.pass.is_none(), "one pass at a time");
         self.last_id += 1;
-        self.wide_passes += u64::from(scope > Scope::Debts);
+        self.wide_passes += u64::from(scope > Scope::Held);
         let salt = pivot.root[0].wrapping_add(self.last_id as u8);
 
         let pass = self.pass.insert(Pass {
@@ -145,6 +160,7 @@ impl Heal {
             frontier: Frontier::default(),
             unwritten: Vec::new(),
             unwritten_bytes: 0,
+            awaited_write: None,
             progress: None,
         });
         match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
@@ -157,6 +173,25 @@ impl Heal {
         }
     }
 
+    /// Has the pass read nothing until write number `write` is done.
+    pub(super) fn await_write(&mut self, write: u64) {
+        if let Some(pass) = &mut self.pass {
+            pass.awaited_write = Some(write);
+        }
+    }
+
+    /// Whether all that was held when the pivot moved to `pivot` has been compared with it.
+    pub(super) fn has_compared(&self, pivot: Pivot) -> bool {
+        self.compared == Some(pivot)
+    }
+
+    /// The keys of `tree` that the pass is not through with.
+    pub(super) fn open_spans(&self, tree: Tree, debts: &DebtQueue) -> Vec<Span> {
+        let is_in_pass = tree.account().is_none_or(|account| debts.healing(&account).is_some());
+        let Some(pass) = self.pass.as_ref().filter(|_| is_in_pass) else { return vec![Span::ALL] };
+        pass.frontier.spans(tree).collect()
+    }
+
     /// Makes the pass over what has been downloaded the pass over everything.
     pub(super) fn widen(&mut self) {
         let pass = self.pass.as_mut().filter(|pass| pass.scope == Scope::Downloaded);
@@ -166,42 +201,56 @@ impl Heal {
     /// Ends the pass, and returns the healed leaves that have yet to be written.
     pub(super) fn stop(&mut self, debts: &mut DebtQueue) -> Option<Healed> {
         let mut pass = self.pass.take()?;
-        debts.stop_healing();
+        debts.stop_healing(false);
         self.guesses.end_pass(pass.scope == Scope::Everything && pass.frontier.len() == 0);
         pass.take_healed()
     }
 
     /// Takes the pass as far as it can go without a reply, and ends it if it is done. Returns the
     /// healed leaves that have to be the next write.
-    pub(super) fn advance(&mut self, debts: &mut DebtQueue, backlog: &Backlog) -> Option<Healed> {
-        self.catch_up(debts, backlog);
+    pub(super) fn advance(
+        &mut self,
+        accounts: &mut Ranges,
+        debts: &mut DebtQueue,
+        backlog: &Backlog,
+    ) -> Option<Healed> {
+        self.catch_up(accounts, debts, backlog);
         let pass = self.pass.as_mut().filter(|pass| pass.progress.is_none())?;
         let healed = pass.take_healed();
         pass.progress = Some(PassProgress {
             write: backlog.next_write() - u64::from(healed.is_none()),
-            passed: pass.frontier.accounts_passed(),
+            passed: pass.accounts_passed(),
             is_finished: pass.frontier.len() == 0,
         });
-        self.catch_up(debts, backlog);
+        self.catch_up(accounts, debts, backlog);
         healed
     }
 
     /// Acts on what the store has reported: confirms the accounts that the pass is through with,
     /// and opens the storage that can then be healed.
-    fn catch_up(&mut self, debts: &mut DebtQueue, backlog: &Backlog) {
+    fn catch_up(&mut self, accounts: &mut Ranges, debts: &mut DebtQueue, backlog: &Backlog) {
         let Some(pass) = &mut self.pass else { return };
         let written = pass.progress.take_if(|progress| backlog.is_written(progress.write));
-        if let Some(passed) = written.and_then(|written| written.passed) {
-            debts.confirm(passed, pass.pivot);
+        pass.awaited_write.take_if(|write| backlog.is_written(*write));
+        if let Some(written) = &written {
+            written.passed.spans().iter().for_each(|passed| debts.confirm(*passed, pass.pivot));
         }
-        if pass.scope > Scope::Debts {
-            for (account, root) in debts.start_healing(pass.pivot) {
-                pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
-                self.guesses.on_opened((Tree::Storage(account), Path::ROOT));
-            }
+        let trees = match pass.scope {
+            Scope::Debts => Vec::new(),
+            Scope::Held => debts.start_comparing(pass.pivot),
+            Scope::Downloaded | Scope::Everything => debts.start_healing(pass.pivot),
+        };
+        for (account, root) in trees {
+            pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
+            self.guesses.on_opened((Tree::Storage(account), Path::ROOT));
         }
         let is_idle = pass.frontier.len() == 0 && pass.unwritten.is_empty();
         if is_idle && written.is_some_and(|written| written.is_finished) {
+            if pass.scope == Scope::Held {
+                self.compared = Some(pass.pivot);
+                accounts.end_comparing(true);
+                debts.stop_healing(true);
+            }
             self.stop(debts);
         }
     }
@@ -213,7 +262,8 @@ impl Heal {
 
     /// The next job that reads the store for open nodes, if there is room for one.
     pub(super) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
-        let nodes = self.pass.as_mut()?.frontier.next_to_sketch();
+        let pass = self.pass.as_mut().filter(|pass| pass.awaited_write.is_none())?;
+        let nodes = pass.frontier.next_to_sketch();
         (!nodes.is_empty()).then(|| ReadSketches::new(self.last_id, nodes))
     }
 
@@ -222,6 +272,7 @@ impl Heal {
         &mut self,
         pass: u64,
         targets: Vec<Target>,
+        verified: &VerifiedNodes,
     ) -> Vec<(Place, ProvenDiff)> {
         let Some(pass) = self.pass.as_mut().filter(|_| pass == self.last_id) else {
             return Vec::new();
@@ -229,8 +280,12 @@ impl Heal {
         let mut answers = Vec::new();
         for target in targets {
             let place = (target.tree, target.path);
-            if let Some(diff) = self.known.recall(&target).or_else(|| self.guesses.answer(&target))
-            {
+            // What is known from a diff would leave us without the node, which fellows need in proofs.
+            let known = match pass.scope {
+                Scope::Held => answer_from(verified, &target),
+                _ => self.known.recall(&target),
+            };
+            if let Some(diff) = known.or_else(|| self.guesses.answer(&target)) {
                 answers.push((place, diff));
             }
             pass.frontier.on_sketched(target);
@@ -280,7 +335,7 @@ impl Heal {
         let piece = if is_hurried { peer.hurried_bytes } else { size };
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let (count, each) = self.node_bytes.fit(piece, NODE_BYTES, MAX_NODES);
-        let mut nodes = pass.frontier.take(count, self.guesses.asked());
+        let mut nodes = pass.frontier.take(count, |place| !self.guesses.asked().contains(place));
         if nodes.is_empty() {
             return if may_waste && peer.takes_guesses { self.take_guesses(peer) } else { None };
         }
@@ -290,6 +345,28 @@ impl Heal {
         let expected = nodes.len() * each;
         let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
         Some(Assignment::new(task, pass.pivot, expected, size))
+    }
+
+    /// Nodes that `picker` allows. A fellow has every node above the leaves that it offers.
+    pub(super) fn pick(&mut self, picker: &Picker<'_>, debts: &DebtQueue) -> Option<Assignment> {
+        let (pass, size) = (self.pass.as_mut()?, picker.peer.urgent_bytes);
+        let pivot = pass.pivot;
+        let piece = |(tree, path): Place| -> Piece {
+            let tree = tree.account().map(|account| debts.item(&account, pivot));
+            tree.unwrap_or(Item::accounts(pivot.number)).piece(path.span())
+        };
+        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
+        let mut looks = 0..MAX_NODES;
+        let nodes = pass.frontier.take(count, |place| {
+            looks.next().is_some() && picker.allows_node(piece(*place), pivot)
+        });
+        if nodes.is_empty() {
+            return None;
+        }
+        let pieces = nodes.iter().map(|node| piece(node.place())).collect();
+        let expected = nodes.len() * each;
+        let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
+        Some(Assignment::new(task, pivot, expected, size).for_pieces(pieces))
     }
 
     fn take_guesses(&mut self, peer: &Capacity) -> Option<Assignment> {
@@ -331,7 +408,7 @@ impl Heal {
         &mut self,
         pass: u64,
         (place @ (tree, path), diff): (Place, ProvenDiff),
-        (debts, account_gaps): (&DebtQueue, &Gaps),
+        (debts, accounts): (&DebtQueue, &Ranges),
         findings: &mut Findings,
     ) {
         let current = self.pass.as_mut().filter(|_| pass == self.last_id);
@@ -352,12 +429,24 @@ impl Heal {
         }
         // A storage range from key zero is asked for without its end, and would bring slots that we have.
         let overshoots = tree != Tree::Accounts && path != Path::ROOT && path.first_key().is_zero();
-        if node.target.local.is_empty() && diff.missing.len() >= RANGE_CHILDREN && !overshoots {
+        let ranges = tree.account().map_or(Some(accounts), |account| debts.healing(&account));
+        let compared = ranges.map_or(&[][..], |ranges| ranges.comparing().spans());
+        let is_wanted =
+            pass.scope != Scope::Held || compared.iter().any(|it| it.encloses(&path.span()));
+        if node.target.local.is_empty()
+            && diff.missing.len() >= RANGE_CHILDREN
+            && !overshoots
+            && is_wanted
+        {
             return findings.ranges.push((tree, path.span()));
         }
         let scope = pass.scope;
         let in_scope = |span: Span| {
-            let is_gap = || account_gaps.spans().iter().any(|gap| gap.encloses(&span));
+            if scope == Scope::Held {
+                return compared.iter().any(|it| it.overlaps(&span))
+                    || (tree == Tree::Accounts && debts.is_confirming(span));
+            }
+            let is_gap = || accounts.open().spans().iter().any(|gap| gap.encloses(&span));
             tree != Tree::Accounts
                 || debts.is_confirming(span)
                 || (scope > Scope::Debts && !is_gap())
@@ -379,6 +468,12 @@ impl Heal {
     fn current(&mut self, id: u64) -> Option<&mut Pass> {
         self.pass.as_mut().filter(|_| id == self.last_id)
     }
+}
+
+/// The answer for `target`, if its node is among the `verified` ones.
+fn answer_from(verified: &VerifiedNodes, target: &Target) -> Option<ProvenDiff> {
+    let node = [verified.get(&target.node.hash())?];
+    target.verify_nodes(vec![target.path], &mut NodeSet::new(&node, 1).ok()?).ok()?
 }
 
 /// Hurries as many of the `nodes` as one request has room for.
@@ -408,6 +503,19 @@ pub(super) struct Healed {
 }
 
 impl Pass {
+    /// The account keys in which it has nothing left to change. Fellows answer in no order, and one node that
+    /// none of them has yet must not hold up all accounts after it.
+    fn accounts_passed(&self) -> Gaps {
+        if self.scope == Scope::Held && self.frontier.len() <= MAX_HURRIED_NODES {
+            return without(Gaps::all(), self.frontier.spans(Tree::Accounts));
+        }
+        let mut passed = Gaps::default();
+        if let Some(span) = self.frontier.accounts_passed() {
+            passed.insert(span);
+        }
+        passed
+    }
+
     fn add_healed(&mut self, spans: impl IntoIterator<Item = HealedSpan>) {
         for span in spans {
             // A span without leaves is counted as one key, since it takes memory too.

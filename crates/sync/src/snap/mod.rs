@@ -14,15 +14,17 @@ mod guesses;
 mod heal;
 mod known;
 mod pardons;
+mod picker;
 mod ranges;
 mod roll_forward;
+mod sharing;
 
 use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
-use larkspur_trie::{EMPTY_ROOT, Proven, ProvenDiff, Tree};
+use larkspur_trie::{EMPTY_ROOT, Proven, ProvenDiff, Tree, VerifiedNodes};
 use larkspur_wire::PeerId;
 
 use self::debt_limit::DebtLimit;
@@ -33,7 +35,9 @@ use self::heal::{Findings, Heal, Healed, Scope};
 pub(crate) use self::pardons::Pardons;
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, RollInputs, Roller};
+use self::sharing::Sharing;
 use crate::Subnet;
+use crate::config::Config;
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
 use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 
@@ -74,6 +78,7 @@ pub(crate) struct SnapSync {
     debt_limit: DebtLimit,
     heal: Heal,
     doubt: Doubt,
+    sharing: Sharing,
     /// The heal passes that moves of the pivot have cut short, or that ended late, since the store was last
     /// complete in good time.
     passes_lost: u32,
@@ -98,7 +103,8 @@ impl SnapSync {
         stored_bytes: u64,
         gaps: &Gaps,
         open: Vec<(B256, Debt)>,
-        max_debts: usize,
+        config: &Config,
+        nodes: VerifiedNodes,
     ) -> Self {
         let (mut accounts, mut debts) = (Ranges::default(), DebtQueue::default());
         gaps.spans().iter().for_each(|gap| accounts.add(*gap));
@@ -111,9 +117,10 @@ impl SnapSync {
             pivot: None,
             accounts,
             debts,
-            debt_limit: DebtLimit::new(max_debts),
+            debt_limit: DebtLimit::new(config.max_debts),
             heal: Heal::default(),
             doubt: Doubt::default(),
+            sharing: Sharing::new(nodes, config.seed),
             passes_lost: 0,
             has_unconfirmed: false,
             doubts_debts: false,
@@ -136,7 +143,7 @@ impl SnapSync {
     }
 
     /// Whether heals have not been ending in time.
-    fn are_heals_late(&self) -> bool {
+    pub(crate) fn are_heals_late(&self) -> bool {
         self.passes_lost >= HURRIED_AFTER_PASSES
     }
 
@@ -208,7 +215,13 @@ impl SnapSync {
     /// pivot do not expire. Once any pass has been cut short, the later ones get all the time they need.
     pub(crate) fn can_change_pivot(&self, lead_bytes: f64, is_old: bool) -> bool {
         let gives_way = |scope| scope == Scope::Debts && is_old && self.passes_lost == 0;
-        self.heal.scope().is_none_or(gives_way) && self.free_bytes() > lead_bytes
+        self.unfinished_scope().is_none_or(gives_way) && self.free_bytes() > lead_bytes
+    }
+
+    /// The scope of the pass, unless it only compares ranges that came after an earlier one at this pivot.
+    fn unfinished_scope(&self) -> Option<Scope> {
+        let has_compared = self.pivot.is_some_and(|pivot| self.heal.has_compared(pivot));
+        self.heal.scope().filter(|scope| *scope != Scope::Held || !has_compared)
     }
 
     /// The store's root, if nothing is owed under it and nothing is waiting to be written.
@@ -252,7 +265,26 @@ impl SnapSync {
                 false
             }
         };
+        if wanted {
+            self.note_origin(&proven, assignment, write);
+        }
         wanted.then_some(proven)
+    }
+
+    /// Notes that the ranges of `proven`, which go into write number `write`, answer `assignment`.
+    fn note_origin(&mut self, proven: &Proven, assignment: &Assignment, write: u64) {
+        let pivot = assignment.pivot;
+        // Only a piece has its proof kept, without which it could not be passed on.
+        let is_of_pivot = self.pivot == Some(pivot) && !assignment.pieces.is_empty();
+        for range in proven.ranges() {
+            self.has_unconfirmed |= self.sharing.is_on && !is_of_pivot;
+            self.sharing.on_accepted(range.tree, range.span, pivot, write);
+            match range.tree {
+                // The rest are the small trees of those accounts.
+                Tree::Accounts => return self.accounts.note_origin(range.span, is_of_pivot),
+                Tree::Storage(account) => self.debts.note_origin(&account, range.span, is_of_pivot),
+            }
+        }
     }
 
     /// Takes in what `from` has answered for nodes of heal pass `pass`. Returns the peers whose
@@ -285,7 +317,7 @@ impl SnapSync {
     fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) -> BTreeSet<PeerId> {
         let mut findings = Findings::default();
         for diff in diffs {
-            self.heal.accept(pass, diff, (&self.debts, self.accounts.open()), &mut findings);
+            self.heal.accept(pass, diff, (&self.debts, &self.accounts), &mut findings);
         }
         for (tree, span) in findings.ranges {
             match tree {
@@ -307,7 +339,7 @@ impl SnapSync {
     }
 
     pub(crate) fn on_sketched(&mut self, Sketches { pass, targets, .. }: Sketches) {
-        let known = self.heal.on_sketched(pass, targets);
+        let known = self.heal.on_sketched(pass, targets, &self.sharing.nodes);
         self.accept_diffs(pass, known);
     }
 
@@ -319,6 +351,9 @@ impl SnapSync {
         backlog: &Backlog,
     ) -> NewWrite {
         self.last_accounts_write = backlog.next_write();
+        if let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) {
+            self.sharing.on_rolled(first.number, last.number.saturating_add(1));
+        }
         let bytes = blocks.iter().map(|(_, block)| block.len()).sum();
         NewWrite { change: Change::RollForward(blocks, next_block), bytes, pivot: None }
     }
@@ -328,6 +363,7 @@ impl SnapSync {
         self.root = written.root;
         self.stored_bytes = written.stored_bytes;
         self.debt_limit.on_written(write);
+        self.sharing.on_written(write);
         for change in written.debts {
             let account = change.account;
             self.debts.update(change, pivot, write);
@@ -361,12 +397,16 @@ impl SnapSync {
         if self.pivot == pivot {
             return None;
         }
+        if self.unfinished_scope().is_some() {
+            self.passes_lost = self.passes_lost.saturating_add(1);
+        }
+        self.sharing.on_moved(self.pivot, pivot);
+        self.accounts.on_pivot_moved();
+        self.accounts.end_comparing(false);
+        self.debts.on_pivot_moved();
         self.pivot = pivot;
         self.has_unconfirmed = true;
         self.has_stale = self.stored_bytes > 0;
-        if self.heal.scope().is_some() {
-            self.passes_lost = self.passes_lost.saturating_add(1);
-        }
         self.heal.stop(&mut self.debts).map(|healed| self.write_healed(healed, backlog))
     }
 
@@ -409,7 +449,7 @@ impl SnapSync {
         if std::mem::take(&mut self.doubts_debts) && self.debts.len() > 0 {
             return Some(NewWrite { change: Change::ReadDebts, bytes: 0, pivot: None });
         }
-        if let Some(healed) = self.heal.advance(&mut self.debts, backlog) {
+        if let Some(healed) = self.heal.advance(&mut self.accounts, &mut self.debts, backlog) {
             return Some(self.write_healed(healed, backlog));
         }
         let scope = self
@@ -427,9 +467,20 @@ impl SnapSync {
         self.has_unconfirmed = false;
         self.has_stale &= !is_wide;
         if self.debts.begin_confirming(pivot, is_wide) || is_wide {
-            self.heal.start(pivot, scope, self.root == pivot.root);
+            // A pass over what is held must see the writes that are under way.
+            let may_change = scope == Scope::Held && backlog.is_writing();
+            self.heal.start(pivot, scope, self.root == pivot.root && !may_change);
         }
-        self.heal.advance(&mut self.debts, backlog).map(|healed| self.write_healed(healed, backlog))
+        if scope == Scope::Held {
+            self.accounts.begin_comparing();
+            self.debts.begin_comparing();
+            self.heal.await_write(backlog.next_write() - 1);
+        } else {
+            self.accounts.end_comparing(false);
+        }
+        self.heal
+            .advance(&mut self.accounts, &mut self.debts, backlog)
+            .map(|healed| self.write_healed(healed, backlog))
     }
 
     /// The widest pass that there is reason for now.
@@ -445,6 +496,11 @@ impl SnapSync {
         match lead_bytes.filter(|_| self.root != pivot.root || self.debts.needs_healing()) {
             // No range can prove that a tree is empty, and its root does.
             Some(_) if pivot.root == EMPTY_ROOT => Some(Scope::Everything),
+            _ if self.sharing.is_on
+                && (self.has_unconfirmed || self.heal.scope() == Some(Scope::Held)) =>
+            {
+                lead_bytes.map(|_| Scope::Held)
+            }
             Some(lead) if accounts_in && trees <= lead => Some(Scope::Everything),
             Some(lead)
                 if self.has_stale
@@ -465,6 +521,13 @@ impl SnapSync {
 
     /// Work for `peer`. Accounts come last, so that debts stay few.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        if let Some(crowd) = peer.crowd.as_deref() {
+            // Nobody is offered anything after the last pass, so that can go by diffs.
+            let is_server = self.heal.pivot().is_some_and(|pivot| peer.holds(pivot));
+            let is_hurried = self.is_hurried();
+            let diffs = is_server.then(|| self.heal.take(peer, is_hurried)).flatten();
+            return diffs.or_else(|| self.take_piece(peer, crowd));
+        }
         let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
         // A heal opens debts faster than its turns let them be paid. At the limit it gets only the peers
         // that can pay none. It cannot be stopped, since it is what confirms debts at a new pivot.

@@ -6,7 +6,10 @@
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
 
+use super::picker::{Picker, complement, without};
+use crate::crowd::Item;
 use crate::ewma::Ewma;
+use crate::task::Pivot;
 
 /// The share of the keys that a request covers while nothing is known of their density: enough
 /// first requests for a full set of peers.
@@ -19,6 +22,9 @@ pub(crate) struct Ranges {
     open: Gaps,
     /// The part of that which nobody is counted on to send.
     free: Gaps,
+    /// The stored keys that are known to be as at the pivot, and those that a pass is comparing with it.
+    current: Gaps,
+    comparing: Gaps,
     /// Bytes to share of the keys.
     density: Ewma,
 }
@@ -50,10 +56,31 @@ impl Ranges {
     /// Takes a span of about `size` bytes, and says what is expected of it.
     pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
         let gap = *self.free.spans().first()?;
-        let share = self.total_bytes().map_or(FIRST_CUT, |total| size as f64 / total.max(1.0));
+        let share = self.share_for(size);
         let span = if gap.share() < share { gap } else { gap.cut(share) };
+        Some(self.take_span(span, size))
+    }
+
+    /// The same for a span that `picker` chooses, with at most `max_share` of the keys.
+    pub(super) fn pick(
+        &mut self,
+        picker: &mut Picker<'_>,
+        item: Item,
+        pivot: Pivot,
+        max_share: f64,
+    ) -> Option<(Span, usize)> {
+        let size = picker.peer.bytes;
+        let span = picker.span(item, pivot, &self.free, self.share_for(size).min(max_share))?;
+        Some(self.take_span(span, size))
+    }
+
+    fn share_for(&self, size: usize) -> f64 {
+        self.total_bytes().map_or(FIRST_CUT, |total| size as f64 / total.max(1.0))
+    }
+
+    fn take_span(&mut self, span: Span, size: usize) -> (Span, usize) {
         self.free.remove(span);
-        Some((span, self.total_bytes().map_or(size, |total| (total * span.share()) as usize)))
+        (span, self.total_bytes().map_or(size, |total| (total * span.share()) as usize))
     }
 
     pub(crate) fn take_all(&mut self) {
@@ -78,5 +105,46 @@ impl Ranges {
             self.density.add(bytes as f64, span.share());
         }
         wanted
+    }
+
+    /// Notes that `span` has been accepted, and whether it `is_of_pivot`.
+    pub(super) fn note_origin(&mut self, span: Span, is_of_pivot: bool) {
+        if is_of_pivot {
+            self.current.insert(span);
+        } else {
+            self.current.remove(span);
+            self.comparing.remove(span);
+        }
+    }
+
+    pub(super) fn on_pivot_moved(&mut self) {
+        self.current = Gaps::default();
+    }
+
+    /// The stored keys that are not known to be as at the pivot.
+    pub(super) fn uncompared(&self) -> Gaps {
+        without(complement(&self.open), self.current.spans().iter().copied())
+    }
+
+    /// Those that are, if the pass has yet to visit the `open` spans.
+    pub(super) fn at_pivot(&self, open: Vec<Span>) -> Gaps {
+        let mut keys = without(self.comparing.clone(), open);
+        self.current.spans().iter().for_each(|span| keys.insert(*span));
+        without(keys, self.open.spans().iter().copied())
+    }
+
+    pub(super) fn comparing(&self) -> &Gaps {
+        &self.comparing
+    }
+
+    pub(super) fn begin_comparing(&mut self) {
+        self.comparing = self.uncompared();
+    }
+
+    pub(super) fn end_comparing(&mut self, is_finished: bool) {
+        if is_finished {
+            self.current = self.at_pivot(Vec::new());
+        }
+        self.comparing = Gaps::default();
     }
 }

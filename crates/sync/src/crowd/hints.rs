@@ -1,0 +1,118 @@
+//! Telling fellow joiners what we can pass on.
+//!
+//! All of them hear the same changes, a few times a second, and a new one first hears their sum. The
+//! traffic to each has a fixed bound, whatever the size of the state and the speed of the download.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_wire::{Allowance, Cells, Floor, Gossip, Have, MAX_PARTS, Part, PeerId, Raw};
+
+use super::parts::Parts;
+
+/// A piece takes about twice this long to fetch, so hints add a quarter to the time of each hop.
+const INTERVAL: Duration = Duration::from_millis(250);
+
+/// What one fellow is sent at most: half of what it lets us send unasked.
+const BUDGET: Floor = Floor { burst_bytes: 32 << 10, bytes_per_second: 2 << 10 };
+
+/// What a message takes on a connection besides its payload.
+const FRAME_BYTES: usize = 64;
+
+/// The most finished trees and codes that one message names. The rest show once their cells are paid.
+const MAX_FINISHED: usize = 256;
+
+/// What the download can pass on.
+#[derive(Debug, Default)]
+pub(crate) struct Offer {
+    pub pivot: u64,
+    /// All that it has cells of.
+    pub cells: Vec<(Part, Cells)>,
+    /// What it has finished, and what it has begun to fetch, since the last offer.
+    pub finished: Vec<Part>,
+    pub fetching: Vec<(Part, Cells)>,
+}
+
+/// What our fellows have been told.
+#[derive(Debug, Default)]
+pub(crate) struct Hints {
+    pivot: Option<u64>,
+    told: Parts,
+    listeners: BTreeSet<PeerId>,
+    next_at: Duration,
+    sent: Allowance,
+}
+
+impl Hints {
+    pub(crate) fn are_due(&self, now: Duration) -> bool {
+        now >= self.next_at && !self.sent.is_overdrawn(BUDGET, now)
+    }
+
+    /// The messages that bring `fellows` up to date with `offer`.
+    pub(crate) fn tell(
+        &mut self,
+        fellows: BTreeSet<PeerId>,
+        offer: Option<Offer>,
+        now: Duration,
+    ) -> Vec<(PeerId, Raw)> {
+        self.next_at = now + INTERVAL;
+        let Some(offer) = offer else { return Vec::new() };
+        let mut messages = Vec::new();
+        let changes = self.changes(offer);
+        if changes != Self::greeting() {
+            let raw = Gossip::Have(changes).encode();
+            self.sent.spend(raw.payload.len() + FRAME_BYTES, BUDGET, now);
+            messages.extend(fellows.intersection(&self.listeners).map(|it| (*it, raw.clone())));
+        }
+        if !fellows.is_subset(&self.listeners) {
+            let raw = Gossip::Have(self.sum()).encode();
+            messages.extend(fellows.difference(&self.listeners).map(|it| (*it, raw.clone())));
+        }
+        self.listeners = fellows;
+        messages
+    }
+
+    /// The last message to each listener: the store is complete at root `number`.
+    pub(crate) fn finish(&mut self, number: u64) -> Vec<(PeerId, Raw)> {
+        if self.listeners.is_empty() {
+            return Vec::new();
+        }
+        let cells = vec![(Part::ACCOUNTS, Cells::ALL), (Part::PAID, Cells::ALL)];
+        let raw = Gossip::Have(Have { pivot: Some(number), cells, ..Have::default() }).encode();
+        std::mem::take(self).listeners.into_iter().map(|peer| (peer, raw.clone())).collect()
+    }
+
+    /// What a joiner says to each new peer, so that other joiners know it for one.
+    pub(crate) fn greeting() -> Have {
+        Have { is_joining: true, ..Have::default() }
+    }
+
+    fn changes(&mut self, Offer { pivot, cells, finished, fetching }: Offer) -> Have {
+        let mut have = Have { whole: finished, fetching, ..Self::greeting() };
+        have.whole.truncate(MAX_FINISHED);
+        have.fetching.truncate(MAX_PARTS);
+        if self.pivot.replace(pivot) != Some(pivot) {
+            have.pivot = Some(pivot);
+            self.told.clear_cells();
+        }
+        have.whole.iter().for_each(|part| self.told.add_whole(*part));
+        for (part, cells) in cells.into_iter().take(MAX_PARTS) {
+            let told = self.told.get(part..=part);
+            let new = cells & !told.unwrap_or_default();
+            if told.is_none() || !new.is_empty() {
+                self.told.add(part, new);
+                have.cells.push((part, new));
+            }
+        }
+        have
+    }
+
+    fn sum(&self) -> Have {
+        Have {
+            pivot: self.pivot,
+            cells: self.told.partial().take(MAX_PARTS).collect(),
+            whole: self.told.whole().collect(),
+            ..Self::greeting()
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! What one peer's `Have` messages add up to.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_trie::Span;
+use larkspur_wire::{Cells, Have, Part};
+
+use super::parts::Parts;
+
+/// A fellow's word that it is fetching something counts for once to twice this long, and so does its
+/// refusal of something that it had offered. The time that a server takes to reply is added.
+const GENERATION: Duration = Duration::from_millis(1500);
+
+/// Something that is downloaded: the accounts, one storage tree or one code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Item {
+    pub part: Part,
+    /// The cell of an account that names it.
+    owner: Option<u16>,
+    /// The number of the pivot that it is wanted at. Code is the same at all.
+    pivot: Option<u64>,
+}
+
+/// The cells of an item that a request is for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Piece {
+    pub item: Item,
+    pub cells: Cells,
+}
+
+impl Item {
+    pub(crate) fn accounts(pivot: u64) -> Self {
+        Self { part: Part::ACCOUNTS, owner: None, pivot: Some(pivot) }
+    }
+
+    pub(crate) fn tree(account: &B256, root: &B256, pivot: u64) -> Self {
+        let owner = Some(Cells::number(account));
+        Self { part: Part::tree(account, root), owner, pivot: Some(pivot) }
+    }
+
+    pub(crate) fn code(hash: &B256, owner: u16) -> Self {
+        Self { part: Part::code(hash), owner: Some(owner), pivot: None }
+    }
+
+    pub(crate) fn piece(self, span: Span) -> Piece {
+        Piece { item: self, cells: Cells::touching(&[span]) }
+    }
+}
+
+/// One peer's hints.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Stock {
+    is_joining: bool,
+    pivot: Option<u64>,
+    has: Parts,
+    /// These two have a newer generation and an older one.
+    fetching: [Parts; 2],
+    refused: [Parts; 2],
+    generation_began: Duration,
+    /// When it last named anything that it has.
+    grown_at: Duration,
+}
+
+impl Stock {
+    pub(crate) fn is_joining(&self) -> bool {
+        self.is_joining
+    }
+
+    pub(crate) fn pivot(&self) -> Option<u64> {
+        self.pivot
+    }
+
+    pub(crate) fn grown_at(&self) -> Duration {
+        self.grown_at
+    }
+
+    /// How many cells of accounts it offers.
+    pub(crate) fn account_cells(&self) -> usize {
+        self.has.get(Part::ACCOUNTS.versions()).map_or(0, |cells| cells.len())
+    }
+
+    pub(crate) fn on_have(&mut self, have: Have, now: Duration) {
+        self.is_joining = have.is_joining;
+        if have.pivot.is_some() {
+            self.pivot = have.pivot;
+            self.has.clear_cells();
+        }
+        if !have.whole.is_empty() || have.cells.iter().any(|(_, cells)| !cells.is_empty()) {
+            self.grown_at = now;
+        }
+        have.whole.into_iter().for_each(|part| self.has.add_whole(part));
+        have.cells.into_iter().for_each(|(part, cells)| self.has.add(part, cells));
+        have.fetching.into_iter().for_each(|(part, cells)| self.fetching[0].add(part, cells));
+    }
+
+    pub(crate) fn on_refused(&mut self, pieces: &[Piece]) {
+        for piece in pieces {
+            match piece.cells {
+                Cells::ALL => self.refused[0].add_whole(piece.item.part),
+                cells => self.refused[0].add(piece.item.part, cells),
+            }
+        }
+    }
+
+    pub(crate) fn needs_ageing(&self, server_time: Duration, now: Duration) -> bool {
+        now >= self.generation_began + GENERATION + server_time
+    }
+
+    /// Forgets what it was fetching, and what it refused, a while ago.
+    pub(crate) fn age(&mut self, now: Duration) {
+        self.generation_began = now;
+        self.fetching[1] = std::mem::take(&mut self.fetching[0]);
+        self.refused[1] = std::mem::take(&mut self.refused[0]);
+    }
+
+    /// The cells of `item` that it may be asked for.
+    pub(crate) fn offered(&self, item: Item) -> Cells {
+        let is_at_pivot = item.pivot.is_none() || item.pivot == self.pivot;
+        let cells = match self.has.get(item.part..=item.part) {
+            // A tree's name has its root in it, and so holds at any pivot.
+            Some(cells) if is_at_pivot || item.owner.is_some() => cells,
+            None if is_at_pivot && self.has.get(item.part.versions()).is_none() => self.paid(item),
+            _ => return Cells::NONE,
+        };
+        cells & !recent(&self.refused, item)
+    }
+
+    /// The cells of `item` that it has at any pivot, or is fetching.
+    pub(super) fn covered(&self, item: Item) -> Cells {
+        let has = self.has.get(item.part.versions()).unwrap_or_else(|| self.paid(item));
+        has | recent(&self.fetching, item)
+    }
+
+    fn paid(&self, item: Item) -> Cells {
+        let paid = item.owner.zip(self.has.get(Part::PAID.versions()));
+        if paid.is_some_and(|(owner, paid)| paid.contains(owner)) {
+            Cells::ALL
+        } else {
+            Cells::NONE
+        }
+    }
+}
+
+fn recent(generations: &[Parts; 2], item: Item) -> Cells {
+    let cells = generations.iter().filter_map(|parts| parts.get(item.part.versions()));
+    cells.fold(Cells::NONE, |all, cells| all | cells)
+}

@@ -1,0 +1,99 @@
+//! A peer as a source of pieces.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_wire::Have;
+
+use super::Peer;
+use crate::crowd::{Piece, Source, Stock};
+
+/// A fellow that has had nothing new and has sent nothing for this long may as well be replaced.
+const IDLE_TIME: Duration = Duration::from_secs(5);
+
+/// A stock that had nothing for us is searched again after this long, or when it grows. Our debts change too.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A fellow is near if its replies take less than this. Over a link that is full they take several times as long,
+/// so one that cannot keep up with being preferred soon stops being so.
+const NEAR_TIME: Duration = Duration::from_millis(100);
+
+/// No piece is smaller, unless the window or the settings call for that. Its proof is then under a twentieth.
+const MIN_PIECE_BYTES: usize = 96 << 10;
+
+impl Peer {
+    pub(crate) fn stock(&self) -> Option<&Arc<Stock>> {
+        self.stock.as_ref()
+    }
+
+    /// Whether it says that it is a joiner, and holds no root yet.
+    pub(crate) fn is_joining(&self) -> bool {
+        self.stock.as_ref().is_some_and(|stock| stock.is_joining())
+            && self.holdings.roots().is_none()
+    }
+
+    /// Whether it is joining, or has finished while we were connected. It then has the state at the crowd's
+    /// pivot, though it may announce only later roots.
+    pub(crate) fn is_fellow(&self) -> bool {
+        self.stock.as_ref().is_some_and(|stock| stock.pivot().is_some()) || self.is_joining()
+    }
+
+    pub(crate) fn source(&self) -> Source {
+        if !self.is_fellow() {
+            Source::Server
+        } else if self.has_delivered() && self.pace.reply_time() < Some(NEAR_TIME) {
+            Source::Near
+        } else {
+            Source::Far
+        }
+    }
+
+    /// Whether it is a fellow that is worth its place.
+    pub(crate) fn is_trading(&self, now: Duration) -> bool {
+        let grown_at = self.stock.as_ref().map_or(Duration::ZERO, |stock| stock.grown_at());
+        self.is_fellow()
+            && now < grown_at.max(self.pace.last_reply_at()).max(self.connected_at) + IDLE_TIME
+    }
+
+    pub(crate) fn on_have(&mut self, have: Have, now: Duration) {
+        self.searched_until = Duration::ZERO;
+        Arc::make_mut(self.stock.get_or_insert_default()).on_have(have, now);
+    }
+
+    pub(crate) fn on_pieces_refused(&mut self, pieces: &[Piece]) {
+        if let Some(stock) = &mut self.stock {
+            Arc::make_mut(stock).on_refused(pieces);
+        }
+    }
+
+    pub(crate) fn age_stock(&mut self, server_time: Duration, now: Duration) {
+        if let Some(stock) =
+            self.stock.as_mut().filter(|stock| stock.needs_ageing(server_time, now))
+        {
+            Arc::make_mut(stock).age(now);
+        }
+    }
+
+    pub(crate) fn on_searched_in_vain(&mut self, now: Duration) {
+        if self.is_fellow() {
+            self.searched_until = now + SEARCH_INTERVAL;
+        }
+    }
+
+    pub(crate) fn was_just_searched(&self, now: Duration) -> bool {
+        now < self.searched_until
+    }
+
+    /// The size of its next piece, if its pace calls for `paced_bytes` and the window allows `most_bytes`.
+    pub(crate) fn piece_bytes(&self, paced_bytes: usize, most_bytes: usize) -> usize {
+        paced_bytes.max(MIN_PIECE_BYTES).min(most_bytes).min(self.pace.limit_bytes())
+    }
+
+    /// Whether it is a server that may be asked for trie nodes although it is busy. It answers those first.
+    pub(crate) fn has_room_for_nodes(&self) -> bool {
+        self.stock.is_some()
+            && !self.is_fellow()
+            && self.conduct.is_good()
+            && self.pace.has_room_for_nodes()
+    }
+}

@@ -1,0 +1,65 @@
+//! What the syncer does only while its download is shared with fellow joiners.
+
+use larkspur_store::NextBlock;
+use larkspur_wire::CELLS;
+
+use super::{Context, Syncer};
+use crate::chain::MERGED_BYTES;
+use crate::crowd::Offer;
+use crate::phase::grid::Download;
+
+impl Syncer {
+    pub(crate) fn set_sharing(&mut self, is_on: bool) {
+        if self.snap.is_sharing() != is_on {
+            self.snap.set_sharing(is_on);
+            self.reconsider_pivot();
+        }
+    }
+
+    /// The number of the pivot, if pieces are from now on to be served at it. None are until a pivot has been
+    /// fresh, so a node with an old disk, or one that hears only an old chain, offers nothing.
+    pub(crate) fn take_pivot_to_share(&mut self, context: Context<'_>) -> Option<u64> {
+        let is_new = |pivot: &_| self.snap.is_sharing() && self.shared_pivot != Some(*pivot);
+        let pivot = self.snap.pivot().filter(is_new)?;
+        let header = context.chain.headers().get(pivot.number)?;
+        if self.shared_pivot.is_none() && !self.freshness.admits(header, context.unix_ms) {
+            return None;
+        }
+        self.shared_pivot = Some(pivot);
+        Some(pivot.number)
+    }
+
+    /// What fellows may be told that we have.
+    pub(crate) fn offer(&mut self) -> Option<Offer> {
+        self.shared_pivot?;
+        self.snap.offer()
+    }
+
+    pub(super) fn shared_download(&self) -> Option<Download> {
+        let share = 1.0 - self.snap.accounts().open().share();
+        self.snap.is_sharing().then(|| Download {
+            account_cells: (share * f64::from(CELLS)) as usize,
+            rolls_forward: self.roller.is_on(),
+            are_heals_late: self.snap.are_heals_late(),
+        })
+    }
+
+    /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That
+    /// changes no leaf which has had them already. A pass finds what any block that is gone would have changed.
+    pub(super) fn roll_late_ranges(&mut self, Context { chain, now, .. }: Context<'_>) {
+        let Some((mut first, pivot)) = self.snap.take_lacked_block().zip(self.snap.pivot()) else {
+            return;
+        };
+        let end = pivot.number.saturating_add(1);
+        if !self.roller.is_on() || !(first..end).all(|number| chain.blocks().contains(number)) {
+            return;
+        }
+        while first < end {
+            let blocks = chain.blocks().run(first, (end - first) as usize, MERGED_BYTES);
+            first += blocks.len() as u64;
+            let next = NextBlock { number: end, epoch: chain.least_epoch(end) };
+            let write = self.snap.roll_forward(blocks, next, &self.backlog);
+            self.write(write, now);
+        }
+    }
+}

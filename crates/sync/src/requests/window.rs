@@ -1,0 +1,73 @@
+//! How much is asked for at once, while there are fellow joiners.
+//!
+//! Every peer then has dozens of other askers. If each asker kept all its peers busy, as a lone joiner does, every
+//! request would wait for seconds. New pieces would spread slowly, and be fetched from the servers many times.
+
+use std::time::Duration;
+
+use super::downlink::Downlink;
+use crate::crowd::Source;
+
+/// A window has what its peers send in this long and so many round trips. Requests come to each peer at
+/// random, so its uplink is busy only if some are always waiting.
+pub(super) const QUEUE_TIME: Duration = Duration::from_millis(500);
+const ROUND_TRIPS: u32 = 2;
+
+/// A longer round trip is time in a queue, which a larger window would only add to.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// A window is shared out in this many requests, of at least this size.
+const REQUESTS: usize = 12;
+const MIN_REQUEST_BYTES: usize = 24 << 10;
+
+/// The window for the nearest fellows is never smaller, so that a join need not wait for it to grow.
+const WIDE_BYTES: usize = 512 << 10;
+
+/// The rates at which each kind of peer has been delivering.
+#[derive(Debug, Default)]
+pub(super) struct Rates([Downlink; Source::ALL.len()]);
+
+impl Rates {
+    pub(super) fn on_reply(&mut self, source: Source, bytes: usize, now: Duration) {
+        self.0[source as usize].on_reply(bytes, now);
+    }
+
+    /// Empty windows, for peers with these round trips.
+    pub(super) fn windows(
+        &self,
+        round_trip: impl Fn(Source) -> Duration,
+        now: Duration,
+    ) -> Windows {
+        let limit_bytes = Source::ALL.map(|source| {
+            let time = QUEUE_TIME + round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
+            (self.0[source as usize].rate(now) * time.as_secs_f64()) as usize
+        });
+        Windows { limit_bytes, asked_bytes: Default::default() }
+    }
+}
+
+/// The room for requests to each kind of peer, in one dispatch. There is always room for one.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Windows {
+    limit_bytes: [usize; Source::ALL.len()],
+    asked_bytes: [usize; Source::ALL.len()],
+}
+
+impl Windows {
+    pub(super) fn has_room(&self, source: Source) -> bool {
+        self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
+    }
+
+    pub(super) fn request_bytes(&self, source: Source) -> usize {
+        MIN_REQUEST_BYTES.max(self.limit_bytes[source as usize] / REQUESTS)
+    }
+
+    /// Gives `source` room for a full number of requests, whatever its rate.
+    pub(super) fn open_wide(&mut self, source: Source) {
+        self.limit_bytes[source as usize] = WIDE_BYTES.max(self.limit_bytes[source as usize]);
+    }
+
+    pub(super) fn on_request(&mut self, source: Source, bytes: usize) {
+        self.asked_bytes[source as usize] += bytes;
+    }
+}

@@ -1,0 +1,119 @@
+//! Choosing what one peer is asked for, when there are fellow joiners to trade with.
+//!
+//! If all took the lowest keys first, none would have anything that another lacks. So the choice is random,
+//! among the cells that the fewest fellows have.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::B256;
+use larkspur_store::Gaps;
+use larkspur_trie::Span;
+use larkspur_wire::{CELLS, Cells};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::crowd::{Crowd, Item, Piece, Source};
+use crate::task::{Capacity, Pivot};
+
+/// A choice looks at this many more debts than it could take. There may be a hundred thousand.
+const SAMPLE: usize = 96;
+
+/// What a choice is among.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    /// What no fellow has or is fetching.
+    NewToCrowd,
+    /// What no near fellow has or is fetching.
+    NewToSite,
+    /// All that a nearer peer could not send now. So a claim to be fetching something only puts that last.
+    Any,
+}
+
+/// One choice for one peer.
+pub(super) struct Picker<'a> {
+    pub peer: &'a Capacity,
+    pub crowd: &'a Crowd,
+    pub need: Need,
+    pub rng: &'a mut ChaCha8Rng,
+}
+
+impl Picker<'_> {
+    /// The cells of `item` that may be chosen, at `pivot`.
+    pub(super) fn cells(&self, item: Item, pivot: Pivot) -> Cells {
+        let offered = self.peer.offered(item, pivot);
+        match self.need {
+            _ if offered.is_empty() => offered,
+            Need::NewToCrowd => offered & !self.crowd.covered(item),
+            Need::NewToSite => offered & !self.crowd.covered_near(item),
+            Need::Any if self.peer.source == Source::Near => offered,
+            Need::Any => offered & !self.crowd.offered_near(item),
+        }
+    }
+
+    /// Whether the trie node above `piece` may be chosen. Only a fellow that is at `pivot` has it.
+    pub(super) fn allows_node(&self, piece: Piece, pivot: Pivot) -> bool {
+        let is_in = |cells: Cells| !(cells & piece.cells).is_empty();
+        let is_new = || !self.crowd.stocks.iter().any(|stock| is_in(stock.offered(piece.item)));
+        is_in(self.peer.offered(piece.item, pivot)) && (self.need != Need::NewToCrowd || is_new())
+    }
+
+    /// Some of the `work` that is confirmed at `pivot`, from a random key on, of which to take `count`.
+    pub(super) fn sample<'a>(
+        &mut self,
+        work: &'a BTreeSet<(Option<Pivot>, B256)>,
+        pivot: Pivot,
+        count: usize,
+    ) -> impl Iterator<Item = B256> + Clone + use<'a> {
+        let (pivot, start) = (Some(pivot), B256::from(self.rng.random::<[u8; 32]>()));
+        let after = work.range((pivot, start)..=(pivot, Span::ALL.last));
+        let before = work.range((pivot, B256::ZERO)..(pivot, start));
+        after.chain(before).map(|key| key.1).take(count + SAMPLE)
+    }
+
+    /// A span of the `free` keys of `item`, with at most `share` of all keys. It is aligned where it can
+    /// be, so that it needs little proof and leaves few gaps.
+    pub(super) fn span(
+        &mut self,
+        item: Item,
+        pivot: Pivot,
+        free: &Gaps,
+        share: f64,
+    ) -> Option<Span> {
+        let offered = Some(self.cells(item, pivot)).filter(|cells| !cells.is_empty())?;
+        let cells = offered & Cells::touching(free.spans());
+        let count = (share.min(1.0) * f64::from(CELLS)) as u16;
+        if count == 0 {
+            // Only a whole cell can be offered to others, so one that is begun is finished first.
+            let begun = cells & Cells::touching(complement(free).spans());
+            let cell = self.draw(item, if begun.is_empty() { cells } else { begun })?;
+            return Some(first_within(free, Cells::span(cell..cell + 1))?.cut(share));
+        }
+        let (cell, width) = (self.draw(item, cells)?, 1 << count.ilog2());
+        let block = cell - cell % width;
+        let first = (block..=cell).rev().take_while(|at| cells.contains(*at)).last()?;
+        let last = (cell..block + width).take_while(|at| cells.contains(*at)).last()?;
+        first_within(free, Cells::span(first..last + 1))
+    }
+
+    fn draw(&mut self, item: Item, cells: Cells) -> Option<u16> {
+        if cells.is_empty() {
+            return None;
+        }
+        let rarest = self.crowd.rarest(item, cells);
+        rarest.numbers().nth(self.rng.random_range(0..rarest.len()))
+    }
+}
+
+fn first_within(keys: &Gaps, span: Span) -> Option<Span> {
+    keys.spans().iter().find_map(|it| it.intersection(&span))
+}
+
+/// All other keys.
+pub(super) fn complement(keys: &Gaps) -> Gaps {
+    without(Gaps::all(), keys.spans().iter().copied())
+}
+
+pub(super) fn without(mut keys: Gaps, spans: impl IntoIterator<Item = Span>) -> Gaps {
+    spans.into_iter().for_each(|span| keys.remove(span));
+    keys
+}

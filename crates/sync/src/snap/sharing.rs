@@ -1,0 +1,217 @@
+//! The download's dealings with fellow joiners: what is asked of whom, and what may be offered.
+//!
+//! Joiners do not move their pivots at the same instant, and none can serve a new pivot at once. So trade
+//! goes on at the *earlier* pivot, while each of them
+//!
+//! 1. applies the blocks up to the new one,
+//! 2. compares what it holds with the new root, in a heal pass which also brings the nodes that its proofs need,
+//! 3. offers that at the new pivot.
+//!
+//! Ranges of the earlier pivot that came after step 1 go through the same steps again.
+
+use std::cmp::Reverse;
+
+use larkspur_store::Gaps;
+use larkspur_trie::{Span, Tree, VerifiedNodes};
+use larkspur_wire::{Cells, MAX_PARTS, Part};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::SnapSync;
+use super::heal::Scope;
+use super::picker::{Need, Picker, complement, without};
+use super::ranges::Ranges;
+use crate::crowd::{Crowd, Item, Offer, Source};
+use crate::task::{Assignment, Capacity, Pivot, Task};
+
+/// A joiner answers no request that names a state's root, so a span of accounts lies under one of its children.
+const MAX_ACCOUNTS_SHARE: f64 = 1.0 / 16.0;
+
+/// All joiners learn of a debt at about the same time. If debts went first, all would ask the servers for the
+/// same few. So they do only once there are this many bytes of them to choose from.
+const AMPLE_DEBT_BYTES: f64 = 32e6;
+
+/// They go first in this share of the choices all the same, since any of them may turn out to be a giant.
+const LEAST_DEBTS_SHARE: f64 = 0.4;
+
+/// A pass may need nodes from a fellow whose own pass needs ours. So after this many offers, about two seconds,
+/// what has been compared is offered without waiting for the rest.
+const MAX_OFFERS_BEHIND: u32 = 8;
+
+/// What a download keeps for its fellows' sake.
+#[derive(Debug)]
+pub(super) struct Sharing {
+    /// Whether there are any.
+    pub is_on: bool,
+    pub nodes: VerifiedNodes,
+    rng: ChaCha8Rng,
+    earlier: Option<Pivot>,
+    /// The first block that some stored ranges of an earlier pivot lack.
+    lacked_block: Option<u64>,
+    /// The pivot of the last offer, and how many offers have been made at it since it was left.
+    offered: Option<Pivot>,
+    offers_behind: u32,
+    /// The ranges that are being written, each with the number of its write.
+    unwritten: Vec<(u64, Tree, Span)>,
+    /// What has been asked for since the last offer, because no fellow had it.
+    fetching: Vec<(Part, Cells)>,
+}
+
+impl Sharing {
+    pub(super) fn new(nodes: VerifiedNodes, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // Peers see these choices, and must learn nothing of the scheduler's from them.
+        rng.set_stream(1);
+        Self {
+            is_on: false,
+            nodes,
+            rng,
+            earlier: None,
+            lacked_block: None,
+            offered: None,
+            offers_behind: 0,
+            unwritten: Vec::new(),
+            fetching: Vec::new(),
+        }
+    }
+
+    pub(super) fn on_moved(&mut self, from: Option<Pivot>, to: Option<Pivot>) {
+        self.earlier = from.filter(|_| from < to);
+    }
+
+    /// Notes that a range of `pivot` goes into write number `write`.
+    pub(super) fn on_accepted(&mut self, tree: Tree, span: Span, pivot: Pivot, write: u64) {
+        if self.is_on {
+            self.unwritten.push((write, tree, span));
+            let next = pivot.number.saturating_add(1);
+            self.lacked_block = Some(self.lacked_block.map_or(next, |first| first.min(next)));
+        }
+    }
+
+    pub(super) fn on_written(&mut self, write: u64) {
+        self.unwritten.retain(|(number, ..)| *number > write);
+    }
+
+    /// Notes that the blocks from `first` and before `end` go into the next write.
+    pub(super) fn on_rolled(&mut self, first: u64, end: u64) {
+        if self.lacked_block.is_some_and(|lacked| (first..end).contains(&lacked)) {
+            self.lacked_block = Some(end);
+        }
+    }
+}
+
+impl SnapSync {
+    pub(crate) fn is_sharing(&self) -> bool {
+        self.sharing.is_on
+    }
+
+    /// Notes whether there are fellows to trade with.
+    pub(crate) fn set_sharing(&mut self, is_on: bool) {
+        self.has_unconfirmed |= is_on && !self.sharing.is_on;
+        self.sharing.is_on = is_on;
+    }
+
+    /// The first of the blocks that are to be applied again before the next pass, if that can begin now.
+    pub(crate) fn take_lacked_block(&mut self) -> Option<u64> {
+        let pivot = self.pivot.filter(|_| self.heal.scope().is_none())?;
+        self.sharing.lacked_block.take().filter(|first| *first <= pivot.number)
+    }
+
+    /// Work for `peer`. A server's uplink goes first to what would be new to the `crowd`, and the link to
+    /// afar to what would be new to our site.
+    pub(super) fn take_piece(&mut self, peer: &Capacity, crowd: &Crowd) -> Option<Assignment> {
+        let pivot = self.pivot?;
+        if !peer.takes_bulk && !self.heal.has_free() {
+            return None;
+        }
+        let is_afar = peer.source != Source::Near && !crowd.near.is_empty();
+        for (need, applies) in [(Need::NewToCrowd, peer.holds(pivot)), (Need::NewToSite, is_afar)] {
+            if applies && let Some(assignment) = self.pick(pivot, peer, crowd, need) {
+                if assignment.task.is_bulk() && self.sharing.fetching.len() < MAX_PARTS {
+                    let pieces =
+                        assignment.pieces.iter().map(|piece| (piece.item.part, piece.cells));
+                    self.sharing.fetching.extend(pieces);
+                }
+                return Some(assignment);
+            }
+        }
+        self.pick(pivot, peer, crowd, Need::Any)
+    }
+
+    fn pick(
+        &mut self,
+        pivot: Pivot,
+        peer: &Capacity,
+        crowd: &Crowd,
+        need: Need,
+    ) -> Option<Assignment> {
+        let Sharing { rng, nodes, earlier, .. } = &mut self.sharing;
+        let picker = &mut Picker { peer, crowd, need, rng };
+        let nodes_first = self.heal.pick(picker, &self.debts);
+        if nodes_first.is_some() || !peer.takes_bulk {
+            return nodes_first;
+        }
+        let earlier = earlier.filter(|_| crowd.pivot < Some(pivot.number) && !peer.holds(pivot));
+        let pivots = [Some(pivot), earlier].into_iter().flatten();
+        let ample_bytes = self.accounts.free_bytes().clamp(1.0, AMPLE_DEBT_BYTES);
+        let are_debts_first = need == Need::Any
+            || picker.rng.random_bool(LEAST_DEBTS_SHARE)
+            || picker.rng.random::<f64>() * ample_bytes < self.debts.free_bytes();
+        let may_request = self.debt_limit.may_request(self.debts.payable(), &self.accounts);
+        let mut debts =
+            |picker: &mut Picker| pivots.clone().find_map(|at| self.debts.pick(picker, at));
+        let mut accounts = |picker: &mut Picker| {
+            let can_name = |at: &Pivot| peer.holds(*at) || nodes.get(&at.root).is_some();
+            pivots.clone().filter(|at| may_request && can_name(at)).find_map(|at| {
+                let item = Item::accounts(at.number);
+                let (span, expected) = self.accounts.pick(picker, item, at, MAX_ACCOUNTS_SHARE)?;
+                let assignment =
+                    Assignment::new(Task::AccountRange(span), at, expected, peer.bytes);
+                Some(assignment.for_pieces(vec![item.piece(span)]))
+            })
+        };
+        match are_debts_first {
+            true => debts(picker).or_else(|| accounts(picker)),
+            false => accounts(picker).or_else(|| debts(picker)),
+        }
+    }
+
+    /// What can be passed on now.
+    pub(crate) fn offer(&mut self) -> Option<Offer> {
+        let (pivot, sharing) = (self.pivot?, &mut self.sharing);
+        let has_waited =
+            sharing.offers_behind >= MAX_OFFERS_BEHIND && self.heal.scope() == Some(Scope::Held);
+        sharing.offers_behind += 1;
+        if sharing.offered.is_none_or(|offered| offered >= pivot)
+            || self.heal.has_compared(pivot)
+            || (has_waited && self.heal.share_done() > 0.0)
+        {
+            sharing.offered = Some(pivot);
+            sharing.offers_behind = 0;
+        }
+        let offered = sharing.offered?;
+        let accounts = self.cells(Tree::Accounts, &self.accounts, offered == pivot);
+        let mut trees = Vec::from_iter(self.debts.large_trees());
+        trees.sort_by_key(|tree| Reverse(tree.ranges.total_bytes().unwrap_or(0.0) as u64));
+        trees.truncate(MAX_PARTS - 2);
+        let owing = self.debts.owing_cells(&trees.iter().map(|tree| tree.account).collect());
+        let mut cells = vec![(Part::ACCOUNTS, accounts), (Part::PAID, accounts & !owing)];
+        for tree in trees {
+            let is_at_pivot = tree.confirmed == Some(pivot);
+            let its = self.cells(Tree::Storage(tree.account), tree.ranges, is_at_pivot);
+            cells.push((Part::tree(&tree.account, &tree.root), its));
+        }
+        let fetching = std::mem::take(&mut self.sharing.fetching);
+        Some(Offer { pivot: offered.number, cells, finished: self.debts.take_finished(), fetching })
+    }
+
+    /// The cells of `tree` that are stored whole, as they are at the pivot or else as they were before it.
+    fn cells(&self, tree: Tree, ranges: &Ranges, is_at_pivot: bool) -> Cells {
+        let keys: Gaps = match is_at_pivot {
+            true => ranges.at_pivot(self.heal.open_spans(tree, &self.debts)),
+            false => ranges.uncompared(),
+        };
+        let unwritten = self.sharing.unwritten.iter().filter(|(_, its, _)| *its == tree);
+        !Cells::touching(complement(&without(keys, unwritten.map(|(.., span)| *span))).spans())
+    }
+}
