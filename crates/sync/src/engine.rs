@@ -376,7 +376,7 @@ impl Engine {
 
     /// Notes what a reply shows of the roots that its peer holds. Code is asked for without a root.
     fn learn_holdings(&mut self, reply: &Reply, verdict: &Verdict) {
-        let Assignment { task, pivot, lists, .. } = reply.assignment();
+        let Assignment { task, pivot, lists, pieces, .. } = reply.assignment();
         let Some(peer) = self.peers.get_mut(reply.peer()) else { return };
         match (verdict, task) {
             // It need not have the lists of an abandoned branch.
@@ -391,6 +391,8 @@ impl Engine {
                 }
             }
             (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
+            // A fellow's answer is about pieces, and not about a root.
+            _ if !pieces.is_empty() && !peer.holdings().has_root(pivot.number) => {}
             // An answer is empty also if the first guess was of an account that has gone.
             (_, Task::Guesses { .. }) => {}
             (Verdict::Refusal, _) => {
@@ -438,6 +440,9 @@ impl Engine {
                 syncer.accept_guessed(*pass, places, Vec::new(), reply.peer(), self.clock.now());
                 syncer.reconsider_pivot();
             }
+            // That a fellow lacks a code does not show the code to be large.
+            (Verdict::Refusal, _)
+                if self.peers.get(reply.peer()).is_some_and(|it| it.is_joining()) => {}
             (Verdict::Refusal, task) => syncer.on_refused(task, self.peers.all().count()),
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);

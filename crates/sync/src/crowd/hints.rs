@@ -93,7 +93,7 @@ impl Hints {
         have.fetching.truncate(MAX_PARTS);
         if self.pivot.replace(pivot) != Some(pivot) {
             have.pivot = Some(pivot);
-            self.told.clear_cells();
+            self.told.take_cells();
         }
         have.whole.iter().for_each(|part| self.told.add_whole(*part));
         for (part, cells) in cells.into_iter().take(MAX_PARTS) {

@@ -39,8 +39,6 @@ pub(crate) struct Crowd {
     pub stocks: Vec<Arc<Stock>>,
     /// The stocks of those among them that are near, and in good standing.
     pub near: Vec<Arc<Stock>>,
-    /// The number of the pivot that half of them have reached.
-    pub pivot: Option<u64>,
 }
 
 impl Crowd {

@@ -15,18 +15,17 @@ pub(super) struct Parts {
 }
 
 impl Parts {
-    /// Adds `cells` of `part`, in place of any other version of it.
+    /// Adds `cells` of `part`.
     pub(super) fn add(&mut self, part: Part, cells: Cells) {
         let had = self.partial.get(&part).copied().unwrap_or_default();
-        self.remove_cells(part);
         // A sender names other trees as it goes on, and does not take the earlier ones back.
-        if self.partial.len() < 2 * MAX_PARTS {
+        if self.partial.len() < 2 * MAX_PARTS || self.partial.contains_key(&part) {
             self.partial.insert(part, had | cells);
         }
     }
 
     pub(super) fn add_whole(&mut self, part: Part) {
-        self.remove_cells(part);
+        self.partial.remove(&part);
         if self.whole.insert(part) {
             self.order.push_back(part);
         }
@@ -35,21 +34,28 @@ impl Parts {
         }
     }
 
-    fn remove_cells(&mut self, part: Part) {
-        self.partial.extract_if(part.versions(), |_, _| true).for_each(drop);
+    pub(super) fn remove_if_all(&mut self, part: Part) {
+        if self.partial.get(&part) == Some(&Cells::ALL) {
+            self.partial.remove(&part);
+        }
     }
 
-    /// Forgets all but the whole parts.
-    pub(super) fn clear_cells(&mut self) {
-        self.partial.clear();
+    /// Takes out all but the whole parts.
+    pub(super) fn take_cells(&mut self) -> Self {
+        Self { partial: std::mem::take(&mut self.partial), ..Self::default() }
     }
 
-    /// The cells of one of `parts`, if any has been named.
+    /// The cells of these `parts`, if any has been named.
     pub(super) fn get(&self, parts: RangeInclusive<Part>) -> Option<Cells> {
         if self.whole.range(parts.clone()).next().is_some() {
             return Some(Cells::ALL);
         }
-        self.partial.range(parts).next().map(|(_, cells)| *cells)
+        self.partial.range(parts).map(|(_, cells)| *cells).reduce(|all, cells| all | cells)
+    }
+
+    /// Whether only some cells of a version of `part` have been named.
+    pub(super) fn has_cells_of(&self, part: Part) -> bool {
+        self.partial.range(part.versions()).next().is_some()
     }
 
     pub(super) fn partial(&self) -> impl Iterator<Item = (Part, Cells)> {

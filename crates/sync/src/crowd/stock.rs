@@ -1,5 +1,6 @@
 //! What one peer's `Have` messages add up to.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -54,6 +55,9 @@ pub(crate) struct Stock {
     is_joining: bool,
     pivot: Option<u64>,
     has: Parts,
+    /// It still serves what it had when it left its last pivot.
+    earlier_pivot: Option<u64>,
+    had: Parts,
     /// These two have a newer generation and an older one.
     fetching: [Parts; 2],
     refused: [Parts; 2],
@@ -83,15 +87,19 @@ impl Stock {
     pub(crate) fn on_have(&mut self, have: Have, now: Duration) {
         self.is_joining = have.is_joining;
         if have.pivot.is_some() {
-            self.pivot = have.pivot;
-            self.has.clear_cells();
+            self.earlier_pivot = std::mem::replace(&mut self.pivot, have.pivot);
+            self.had = self.has.take_cells();
         }
         if !have.whole.is_empty() || have.cells.iter().any(|(_, cells)| !cells.is_empty()) {
             self.grown_at = now;
         }
-        have.whole.into_iter().for_each(|part| self.has.add_whole(part));
-        have.cells.into_iter().for_each(|(part, cells)| self.has.add(part, cells));
         have.fetching.into_iter().for_each(|(part, cells)| self.fetching[0].add(part, cells));
+        have.whole.into_iter().for_each(|part| self.has.add_whole(part));
+        for (part, cells) in have.cells {
+            // It asked for all of a tree, and that has proved too large for one reply.
+            self.fetching.iter_mut().for_each(|parts| parts.remove_if_all(part));
+            self.has.add(part, cells);
+        }
     }
 
     pub(crate) fn on_refused(&mut self, pieces: &[Piece]) {
@@ -116,33 +124,33 @@ impl Stock {
 
     /// The cells of `item` that it may be asked for.
     pub(crate) fn offered(&self, item: Item) -> Cells {
-        let is_at_pivot = item.pivot.is_none() || item.pivot == self.pivot;
-        let cells = match self.has.get(item.part..=item.part) {
-            // A tree's name has its root in it, and so holds at any pivot.
-            Some(cells) if is_at_pivot || item.owner.is_some() => cells,
-            None if is_at_pivot && self.has.get(item.part.versions()).is_none() => self.paid(item),
-            _ => return Cells::NONE,
+        let at = |pivot: Option<u64>, parts: &Parts| {
+            let is_at_pivot = item.pivot.is_none() || item.pivot == pivot;
+            match parts.get(item.part..=item.part) {
+                // A tree's name has its root in it, and so holds at any pivot.
+                Some(cells) if is_at_pivot || item.owner.is_some() => cells,
+                None if is_at_pivot && !parts.has_cells_of(item.part) => paid(parts, item),
+                _ => Cells::NONE,
+            }
         };
-        cells & !recent(&self.refused, item)
+        let cells = at(self.pivot, &self.has) | at(self.earlier_pivot, &self.had);
+        if cells.is_empty() { cells } else { cells & !recent(&self.refused, item.part..=item.part) }
     }
 
     /// The cells of `item` that it has at any pivot, or is fetching.
     pub(super) fn covered(&self, item: Item) -> Cells {
-        let has = self.has.get(item.part.versions()).unwrap_or_else(|| self.paid(item));
-        has | recent(&self.fetching, item)
-    }
-
-    fn paid(&self, item: Item) -> Cells {
-        let paid = item.owner.zip(self.has.get(Part::PAID.versions()));
-        if paid.is_some_and(|(owner, paid)| paid.contains(owner)) {
-            Cells::ALL
-        } else {
-            Cells::NONE
-        }
+        let has = self.has.get(item.part.versions()).unwrap_or_else(|| paid(&self.has, item));
+        has | recent(&self.fetching, item.part.versions())
     }
 }
 
-fn recent(generations: &[Parts; 2], item: Item) -> Cells {
-    let cells = generations.iter().filter_map(|parts| parts.get(item.part.versions()));
+/// All cells if `parts` say that the owner of `item` owes nothing, and otherwise none.
+fn paid(parts: &Parts, item: Item) -> Cells {
+    let paid = item.owner.zip(parts.get(Part::PAID..=Part::PAID));
+    if paid.is_some_and(|(owner, paid)| paid.contains(owner)) { Cells::ALL } else { Cells::NONE }
+}
+
+fn recent(generations: &[Parts; 2], names: RangeInclusive<Part>) -> Cells {
+    let cells = generations.iter().filter_map(|parts| parts.get(names.clone()));
     cells.fold(Cells::NONE, |all, cells| all | cells)
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use larkspur_chain::Network;
 
 use super::pivot::PivotInputs;
-use crate::peers::Peer;
+use crate::peers::{Peer, Peers};
 use crate::task::Pivot;
 
 /// The grid's roots are about this far apart, or half a window if that is less. A move takes a crowd a few seconds.
@@ -114,10 +114,8 @@ impl Grid {
             return start;
         }
         let newer = newest.filter(|newest| newest.number > current.number);
-        // Joiners that have just finished hold only the newest roots, and soon outnumber the first servers.
-        let has_server =
-            peers.all().any(|it| it.has_delivered() && it.holdings().has_root(current.number));
-        let is_traded = has_server && is_offered(current) && !download.are_heals_late;
+        let is_traded =
+            is_offered(current) && !download.are_heals_late && is_alive(current, peers, now);
         let is_dropped = votes.choice != Some(current) && !is_traded;
         let is_replaced = headers.get(current.number).is_some_and(|it| Pivot::of(it) != current);
         if is_dropped && ((votes.holds)(current).is_some() || is_replaced) {
@@ -147,4 +145,14 @@ impl Grid {
         let count = fellows as u64 + 1;
         self.longest_wait * (lot % count + 1).ilog2() / count.ilog2().max(1)
     }
+}
+
+/// Whether a `pivot` that fellows offer is worth keeping against the votes. Joiners that have just finished hold only
+/// the newest roots, and soon outnumber the first servers. And once those have gone, any stranger is a majority.
+fn is_alive(pivot: Pivot, peers: &Peers, now: Duration) -> bool {
+    let mut proven = peers.all().filter(|peer| peer.has_delivered());
+    if proven.clone().all(Peer::is_fellow) {
+        return proven.any(|peer| peer.is_trading(now));
+    }
+    proven.any(|peer| peer.holdings().has_root(pivot.number))
 }

@@ -99,8 +99,8 @@ pub(crate) struct Syncer {
     /// When ranges and healing last made the store complete.
     declared_at: Option<Duration>,
     outbox: Outbox,
-    /// The last pivot at which pieces have been opened to fellows.
-    shared_pivot: Option<Pivot>,
+    /// The last pivot at which pieces have been opened to fellows. They may finish it after it has left the window.
+    shared_pivot: Option<TrustedHeader>,
 }
 
 impl Syncer {
@@ -602,7 +602,7 @@ impl Syncer {
         let known = chain.headers().with_root(root);
         let known = known
             .map(|it| base.filter(|base| chain.headers().is_mere_twin(it, base)).unwrap_or(it));
-        let mut headers = known.into_iter().chain(tip);
+        let mut headers = known.into_iter().chain(tip).chain(self.expired_pivot(chain));
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)
         })?;

@@ -61,6 +61,10 @@ impl Frontier {
         !self.free.is_empty() || !self.disputed.is_empty()
     }
 
+    pub(super) fn are_all_free(&self) -> bool {
+        self.has_free() && self.free.len() == self.open.len()
+    }
+
     pub(super) fn closed(&self) -> u64 {
         self.closed
     }

@@ -185,6 +185,21 @@ impl Heal {
         self.compared == Some(pivot)
     }
 
+    /// Whether a pass over what is held has nodes open, and waits for no reply, job or write.
+    pub(super) fn is_stuck(&self) -> bool {
+        let pass = self.pass.as_ref().filter(|pass| pass.scope == Scope::Held);
+        pass.is_some_and(|pass| pass.frontier.are_all_free() && pass.unwritten.is_empty())
+    }
+
+    /// Ends such a pass. It counts as having compared what is held if it got past the root.
+    pub(super) fn settle(&mut self, accounts: &mut Ranges, debts: &mut DebtQueue) {
+        if let Some(pass) = self.pass.as_ref().filter(|pass| pass.frontier.closed() > 0) {
+            self.compared = Some(pass.pivot);
+        }
+        accounts.end_comparing(false);
+        assert!(self.stop(debts).is_none(), "a stuck pass has nothing to write");
+    }
+
     /// The keys of `tree` that the pass is not through with.
     pub(super) fn open_spans(&self, tree: Tree, debts: &DebtQueue) -> Vec<Span> {
         let is_in_pass = tree.account().is_none_or(|account| debts.healing(&account).is_some());

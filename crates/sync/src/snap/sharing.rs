@@ -34,9 +34,9 @@ const AMPLE_DEBT_BYTES: f64 = 32e6;
 /// They go first in this share of the choices all the same, since any of them may turn out to be a giant.
 const LEAST_DEBTS_SHARE: f64 = 0.4;
 
-/// A pass may need nodes from a fellow whose own pass needs ours. So after this many offers, about two seconds,
+/// A pass may need nodes from a fellow whose own pass needs ours. So after this many offers, about a second,
 /// what has been compared is offered without waiting for the rest.
-const MAX_OFFERS_BEHIND: u32 = 8;
+const PATIENT_OFFERS: u32 = 4;
 
 /// What a download keeps for its fellows' sake.
 #[derive(Debug)]
@@ -51,6 +51,8 @@ pub(super) struct Sharing {
     /// The pivot of the last offer, and how many offers have been made at it since it was left.
     offered: Option<Pivot>,
     offers_behind: u32,
+    /// For how many offers the pass has had nobody to ask.
+    offers_stuck: u32,
     /// The ranges that are being written, each with the number of its write.
     unwritten: Vec<(u64, Tree, Span)>,
     /// What has been asked for since the last offer, because no fellow had it.
@@ -70,6 +72,7 @@ impl Sharing {
             lacked_block: None,
             offered: None,
             offers_behind: 0,
+            offers_stuck: 0,
             unwritten: Vec::new(),
             fetching: Vec::new(),
         }
@@ -151,28 +154,44 @@ impl SnapSync {
         if nodes_first.is_some() || !peer.takes_bulk {
             return nodes_first;
         }
-        let earlier = earlier.filter(|_| crowd.pivot < Some(pivot.number) && !peer.holds(pivot));
-        let pivots = [Some(pivot), earlier].into_iter().flatten();
-        let ample_bytes = self.accounts.free_bytes().clamp(1.0, AMPLE_DEBT_BYTES);
+        let ample_bytes = || self.accounts.free_bytes().clamp(1.0, AMPLE_DEBT_BYTES);
         let are_debts_first = need == Need::Any
             || picker.rng.random_bool(LEAST_DEBTS_SHARE)
-            || picker.rng.random::<f64>() * ample_bytes < self.debts.free_bytes();
-        let may_request = self.debt_limit.may_request(self.debts.payable(), &self.accounts);
-        let mut debts =
-            |picker: &mut Picker| pivots.clone().find_map(|at| self.debts.pick(picker, at));
-        let mut accounts = |picker: &mut Picker| {
-            let can_name = |at: &Pivot| peer.holds(*at) || nodes.get(&at.root).is_some();
-            pivots.clone().filter(|at| may_request && can_name(at)).find_map(|at| {
-                let item = Item::accounts(at.number);
-                let (span, expected) = self.accounts.pick(picker, item, at, MAX_ACCOUNTS_SHARE)?;
-                let assignment =
-                    Assignment::new(Task::AccountRange(span), at, expected, peer.bytes);
-                Some(assignment.for_pieces(vec![item.piece(span)]))
-            })
+            || picker.rng.random::<f64>() * ample_bytes() < self.debts.free_bytes();
+        let payable = self.debts.payable();
+        let mut accounts = |picker: &mut Picker, at: Pivot| {
+            let can_name = peer.holds(at) || nodes.get(&at.root).is_some();
+            if !can_name || !self.debt_limit.may_request(payable, &self.accounts) {
+                return None;
+            }
+            let item = Item::accounts(at.number);
+            let (span, expected) = self.accounts.pick(picker, item, at, MAX_ACCOUNTS_SHARE)?;
+            let assignment = Assignment::new(Task::AccountRange(span), at, expected, peer.bytes);
+            Some(assignment.for_pieces(vec![item.piece(span)]))
         };
-        match are_debts_first {
-            true => debts(picker).or_else(|| accounts(picker)),
-            false => accounts(picker).or_else(|| debts(picker)),
+        let debts = &mut self.debts;
+        let assignment = match are_debts_first {
+            true => debts.pick(picker, pivot).or_else(|| accounts(picker, pivot)),
+            false => accounts(picker, pivot).or_else(|| debts.pick(picker, pivot)),
+        };
+        assignment.or_else(|| {
+            let earlier = earlier.filter(|_| !peer.holds(pivot))?;
+            debts
+                .pick(picker, earlier)
+                .or_else(|| debts.pick_storage(picker, pivot, earlier))
+                .or_else(|| accounts(picker, earlier))
+        })
+    }
+
+    /// Ends a pass whose open nodes nobody offers. If the servers have gone, nobody may have them: each joiner has
+    /// only a part of what is under such a node. The rest then comes at the earlier pivot, and the next pass finds
+    /// the node in the store.
+    fn review_pass(&mut self) {
+        let is_stuck = self.heal.is_stuck();
+        self.sharing.offers_stuck = if is_stuck { self.sharing.offers_stuck + 1 } else { 0 };
+        if self.sharing.offers_stuck >= PATIENT_OFFERS {
+            self.heal.settle(&mut self.accounts, &mut self.debts);
+            self.has_unconfirmed = true;
         }
     }
 
@@ -180,7 +199,7 @@ impl SnapSync {
     pub(crate) fn offer(&mut self) -> Option<Offer> {
         let (pivot, sharing) = (self.pivot?, &mut self.sharing);
         let has_waited =
-            sharing.offers_behind >= MAX_OFFERS_BEHIND && self.heal.scope() == Some(Scope::Held);
+            sharing.offers_behind >= PATIENT_OFFERS && self.heal.scope() == Some(Scope::Held);
         sharing.offers_behind += 1;
         if sharing.offered.is_none_or(|offered| offered >= pivot)
             || self.heal.has_compared(pivot)
@@ -201,6 +220,7 @@ impl SnapSync {
             let its = self.cells(Tree::Storage(tree.account), tree.ranges, is_at_pivot);
             cells.push((Part::tree(&tree.account, &tree.root), its));
         }
+        self.review_pass();
         let fetching = std::mem::take(&mut self.sharing.fetching);
         Some(Offer { pivot: offered.number, cells, finished: self.debts.take_finished(), fetching })
     }

@@ -1,12 +1,14 @@
 //! What the syncer does only while its download is shared with fellow joiners.
 
+use larkspur_chain::TrustedHeader;
 use larkspur_store::NextBlock;
 use larkspur_wire::CELLS;
 
 use super::{Context, Syncer};
-use crate::chain::MERGED_BYTES;
+use crate::chain::{Chain, MERGED_BYTES};
 use crate::crowd::Offer;
 use crate::phase::grid::Download;
+use crate::task::Pivot;
 
 impl Syncer {
     pub(crate) fn set_sharing(&mut self, is_on: bool) {
@@ -19,19 +21,30 @@ impl Syncer {
     /// The number of the pivot, if pieces are from now on to be served at it. None are until a pivot has been
     /// fresh, so a node with an old disk, or one that hears only an old chain, offers nothing.
     pub(crate) fn take_pivot_to_share(&mut self, context: Context<'_>) -> Option<u64> {
-        let is_new = |pivot: &_| self.snap.is_sharing() && self.shared_pivot != Some(*pivot);
+        let is_new = |pivot: &_| {
+            self.snap.is_sharing() && self.shared_pivot.as_ref().map(Pivot::of) != Some(*pivot)
+        };
         let pivot = self.snap.pivot().filter(is_new)?;
         let header = context.chain.headers().get(pivot.number)?;
         if self.shared_pivot.is_none() && !self.freshness.admits(header, context.unix_ms) {
             return None;
         }
-        self.shared_pivot = Some(pivot);
+        self.shared_pivot = Some(header.clone());
         Some(pivot.number)
+    }
+
+    /// The header of the pivot, if that is shared with fellows and older than the window.
+    pub(super) fn expired_pivot(&self, chain: &Chain) -> Option<&TrustedHeader> {
+        self.shared_pivot.as_ref().filter(|header| {
+            header.is_final()
+                && header.number < chain.headers().oldest_number()
+                && self.snap.pivot() == Some(Pivot::of(header))
+        })
     }
 
     /// What fellows may be told that we have.
     pub(crate) fn offer(&mut self) -> Option<Offer> {
-        self.shared_pivot?;
+        self.shared_pivot.as_ref()?;
         self.snap.offer()
     }
 
