@@ -33,8 +33,8 @@ pub struct Status {
     pub oldest: Option<u64>,
     /// It holds every root from this number on. Before that, a heal may have skipped some.
     pub unbroken_from: Option<u64>,
-    /// How many more roots it would hold with more `--memory`, or if the store were not near its
-    /// size limit.
+    /// How many more roots it would hold with more `--memory`, if the store were not near its
+    /// size limit, or if it had not applied blocks together to catch up.
     pub roots_given_up: u64,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,

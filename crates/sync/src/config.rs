@@ -15,6 +15,10 @@ const REQUESTS_IN_LIMIT: usize = 24;
 /// Blocks that wait for an earlier one take at most one part in this many of the checkpoint limit.
 const WAITING_BLOCKS_IN_LIMIT: usize = 3;
 
+/// A write has as much memory as the recent blocks, and takes nearly this many times the size of its own. A larger
+/// one would be made in pieces, which is slower and can cost the held roots.
+const MERGED_DIVISOR: usize = 20;
+
 /// How an engine behaves.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -74,6 +78,11 @@ impl Config {
         (self.checkpoint_bytes / WAITING_BLOCKS_IN_LIMIT)
             .min(MERGED_BYTES)
             .min(self.saved_blocks_bytes)
+    }
+
+    /// How many bytes of blocks a follower applies together. Meanwhile as many more can be fetched.
+    pub(crate) fn merged_bytes(&self) -> usize {
+        (self.block_cache_bytes / MERGED_DIVISOR).min(MERGED_BYTES / 2)
     }
 
     /// The cap that these settings put on every request.

@@ -173,8 +173,9 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     if status.roots_given_up > 0 {
         warnings.push(
             "Recent blocks are so large that this node holds fewer roots than --retained-roots, and \
-             refuses reads and requests at the oldest ones. Raise --memory. That will not help if \
-             the store is near its size limit (store_limit_bytes in /status)."
+             refuses reads and requests at the others. Raise --memory. That will not help if the \
+             store is near its size limit (store_limit_bytes in /status), or if the node has \
+             applied blocks together to catch up."
                 .to_owned(),
         );
     }

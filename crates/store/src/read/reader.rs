@@ -1,7 +1,7 @@
 //! What every thread but the writer sees of the store.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ pub struct Reader {
 struct Published {
     /// Roots that are complete and durable, oldest first.
     held: VecDeque<(TrustedHeader, View)>,
-    /// The numbers of the roots that were given up for memory, and would otherwise still be held.
+    /// The numbers of the roots that were given up for memory or time, and would otherwise still be held.
     given_up: VecDeque<u64>,
     /// The local tree as it is, complete or not.
     working: View,
@@ -107,7 +107,14 @@ impl Reader {
         }
     }
 
-    /// How many more roots it would hold if it had the memory, and the room under its bound.
+    /// Counts the roots with these `numbers` as given up, since their blocks are applied together to save time.
+    pub fn give_up_roots(&self, numbers: Range<u64>) {
+        let given_up = &mut self.published.write().given_up;
+        given_up.retain(|number| !numbers.contains(number));
+        given_up.extend(numbers);
+    }
+
+    /// How many more roots it would hold if it had the time, the memory, and the room under its bound.
     pub fn roots_given_up(&self) -> usize {
         self.published.read().given_up.len()
     }

@@ -30,7 +30,11 @@ pub(crate) enum Change {
     /// The store is complete at this header's root, which is to be made durable and held.
     Declare(TrustedHeader),
     /// Peers' blocks after the tip, to be applied as one.
-    Blocks(Vec<(TrustedHeader, Bytes)>),
+    Blocks {
+        blocks: Vec<(TrustedHeader, Bytes)>,
+        /// Whether readers expect the roots that this skips, and so are told.
+        gives_up_roots: bool,
+    },
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<(TrustedHeader, Bytes)>, NextBlock),
     /// A validator's block. It is all or nothing.
@@ -112,7 +116,7 @@ impl Write {
     /// The size of the blocks that it applies.
     pub fn block_bytes(&self) -> usize {
         match &self.0 {
-            Change::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
+            Change::Blocks { blocks, .. } => blocks.iter().map(|(_, block)| block.len()).sum(),
             Change::RollForward(blocks, _) => blocks.iter().map(|(_, block)| block.len()).sum(),
             Change::Submitted { block, .. } => block.len(),
             Change::Proven(..)
@@ -150,7 +154,12 @@ impl Write {
                     blocks.iter().filter_map(|(header, it)| decode_block(header.signed(), it));
                 Outcome::Stored(store.roll_forward(&Vec::from_iter(bodies), next_block)?)
             }
-            Change::Blocks(blocks) => Outcome::Applied(follow(&blocks, store)?),
+            Change::Blocks { blocks, gives_up_roots } => {
+                if gives_up_roots && let [(first, _), .., (last, _)] = &blocks[..] {
+                    store.reader().give_up_roots(first.number..last.number);
+                }
+                Outcome::Applied(follow(&blocks, store)?)
+            }
             Change::Submitted { block, header, is_newest } => {
                 Outcome::Applied(submit(block, header, is_newest, store)?)
             }

@@ -12,17 +12,16 @@ use larkspur_chain::TrustedHeader;
 use super::Context;
 use super::blackouts::Blackouts;
 use super::patience::{Lag, Patience, SHORT_PATIENCE};
-use crate::chain::{Blocks, MERGED_BYTES};
+use crate::chain::Blocks;
+use crate::config::Config;
 use crate::peers::Peer;
-
-/// Blocks whose roots nobody needs are applied together up to this size, which is five usual blocks. That saves
-/// most of the work for small ones, and the write is no larger than a follower must expect.
-const SKIPPED_BYTES: usize = 1 << 20;
 
 /// The state of following.
 #[derive(Debug)]
 pub(super) struct Follower {
     root_interval: Duration,
+    /// See [`Config::merged_bytes`].
+    merged_bytes: usize,
     tip: Option<TrustedHeader>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
@@ -30,7 +29,7 @@ pub(super) struct Follower {
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
-    /// applied by itself, so that every root is held.
+    /// applied by itself, so that every root is held, unless the store falls far behind.
     caught_up: bool,
     /// When a peer last sent state that verified.
     served_at: Option<Duration>,
@@ -40,9 +39,11 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(root_interval: Duration, tip: Option<TrustedHeader>) -> Self {
+    pub(super) fn new(config: &Config, tip: Option<TrustedHeader>) -> Self {
+        let root_interval = config.network.root_interval;
         Self {
             root_interval,
+            merged_bytes: config.merged_bytes(),
             tip,
             behind_since: None,
             patience: Patience::new(root_interval),
@@ -129,12 +130,15 @@ impl Follower {
         if self.bad_block_after == Some(head.number) {
             return None;
         }
-        let bytes = if self.caught_up { SKIPPED_BYTES } else { MERGED_BYTES };
-        let mut run = blocks.run(head.number.checked_add(1)?, usize::MAX, bytes);
+        let mut run = blocks.run(head.number.checked_add(1)?, usize::MAX, self.merged_bytes);
         if self.caught_up {
             run.truncate(run.iter().take_while(|(header, _)| may_skip(header)).count() + 1);
         }
         Some(run).filter(|run| !run.is_empty())
+    }
+
+    pub(super) fn has_caught_up(&self) -> bool {
+        self.caught_up
     }
 
     /// Notes that a peer has sent state that verified. Blocks do not bring back what damage has cost, so

@@ -1,6 +1,7 @@
 //! How an open store gets to the next root, and when the node may answer from it.
 
 mod blackouts;
+mod block_pace;
 mod follower;
 mod grid;
 mod patience;

@@ -13,6 +13,7 @@ use larkspur_store::{Applied, NextBlock};
 use larkspur_trie::{Proven, VerifiedNodes};
 use larkspur_wire::{PeerId, Reputation};
 
+use super::block_pace::BlockPace;
 use super::follower::Follower;
 use super::patience::SHORT_PATIENCE;
 use super::pivot::{PivotInputs, PivotSelector};
@@ -36,6 +37,10 @@ const LEAD_SECONDS: f64 = 1.0;
 
 /// A heal that has stalled is undone when one part in this many of the held root's freshness is left.
 const UNDO_DIVISOR: u32 = 8;
+
+/// A write of blocks beside a download takes about one part in this many of the checkpoint interval. After twice
+/// that, no more replies are verified.
+const ROLL_TIME_DIVISOR: u32 = 8;
 
 /// What the store is, given the writes that have been handed out.
 ///
@@ -89,6 +94,10 @@ pub(crate) struct Syncer {
     fetcher: Fetcher,
     submissions: Submissions,
     follower: Follower,
+    pace: BlockPace,
+    root_interval: Duration,
+    /// How long a download can wait for a write of blocks.
+    roll_time: Duration,
     backlog: Backlog,
     waiting_blocks: WaitingBlocks,
     /// When the oldest of the healed leaves that wait for their write was verified.
@@ -131,7 +140,10 @@ impl Syncer {
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions: carried.submissions,
-            follower: Follower::new(config.network.root_interval, tip),
+            follower: Follower::new(config, tip),
+            pace: BlockPace::default(),
+            root_interval: config.network.root_interval,
+            roll_time: config.checkpoint_interval / ROLL_TIME_DIVISOR,
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             waiting_blocks: WaitingBlocks::new(
                 chain.blocks().clone(),
@@ -438,6 +450,7 @@ impl Syncer {
             }
             Outcome::Applied(applied) => self.on_applied(applied, now),
         }
+        self.pace.on_written(|write| self.backlog.is_written(write), now);
     }
 
     fn on_applied(&mut self, applied: Applied, now: Duration) {
@@ -512,6 +525,10 @@ impl Syncer {
     pub(crate) fn advance(&mut self, context: Context<'_>) {
         let Context { chain, now, .. } = context;
         let head = match &self.mode {
+            // New blocks are fetched and passed on while the writer is busy.
+            Mode::Committing { was_complete: true } => {
+                return self.fetcher.want_after(self.follower.tip().map(|tip| tip.number), chain);
+            }
             Mode::Committing { .. } | Mode::TakingBack => return,
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
@@ -616,9 +633,13 @@ impl Syncer {
     fn next_blocks(&mut self, context: Context<'_>) -> Option<(Change, TrustedHeader)> {
         let Context { chain, peers, now, .. } = context;
         // A restarted node has no unbroken window to keep up, and nobody has been offered its roots.
-        let may_skip = |header: &TrustedHeader| {
+        let is_unwanted = |header: &TrustedHeader| {
             !self.readiness.is_ready() && !self.freshness.admits(header, context.unix_ms)
         };
+        let newest = chain.headers().newest().map_or(0, |newest| newest.number);
+        let first_held = newest.saturating_sub(self.pace.single_blocks(self.root_interval));
+        let first_held = first_held.max(chain.headers().oldest_number());
+        let may_skip = |header: &TrustedHeader| header.number < first_held || is_unwanted(header);
         let (tip, fetched) =
             (self.follower.tip(), self.follower.next_blocks(chain.blocks(), may_skip));
         let is_coming = || {
@@ -633,7 +654,8 @@ impl Syncer {
         let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
         let blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
         let (last, _) = blocks.last()?.clone();
-        Some((Change::Blocks(blocks), last))
+        let gives_up_roots = self.readiness.is_ready() && self.follower.has_caught_up();
+        Some((Change::Blocks { blocks, gives_up_roots }, last))
     }
 
     /// Ends the heal pass, and applies blocks over what it has written, or undoes that.
@@ -730,7 +752,11 @@ impl Syncer {
             matches!(assignment.task, Task::AccountRange(_) | Task::StorageRanges { .. })
                 && assignment.pivot.number < pivot
         };
+        let newest = chain.headers().newest().map_or(pivot, |newest| newest.number);
         let roll = self.roller.advance(RollInputs {
+            together: &|next| {
+                self.pace.rolled_together(newest.saturating_sub(next), self.roll_time)
+            },
             pivot,
             blocks: chain.blocks(),
             oldest_block: chain.headers().oldest_number(),
@@ -785,6 +811,9 @@ impl Syncer {
             Change::Healed(..) => self.healed_since.take().unwrap_or(now),
             _ => now,
         };
+        if let Change::Blocks { blocks, .. } | Change::RollForward(blocks, _) = &change {
+            self.pace.on_write(self.backlog.next_write(), blocks.len(), now);
+        }
         self.backlog.begin_write(bytes, pivot, since);
         self.outbox.push(change);
     }

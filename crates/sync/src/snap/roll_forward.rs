@@ -46,6 +46,8 @@ pub(crate) struct RollInputs<'a> {
     /// The number of the pivot.
     pub pivot: u64,
     pub blocks: &'a Blocks,
+    /// How many blocks from a given number on one write may have, while ranges wait for it.
+    pub together: &'a dyn Fn(u64) -> u64,
     /// The oldest block that peers still keep.
     pub oldest_block: u64,
     /// Whether a root has had half of its time in the window. Waiting any longer after the last root
@@ -168,7 +170,8 @@ impl Roller {
             let may_wait = !inputs.heal_waits && !is_expiring && now < progress_at + STALL;
             return if may_wait { Roll::Fetch(next..next) } else { self.finish(end, inputs) };
         };
-        let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
+        let most = if inputs.heal_waits { u64::MAX } else { (inputs.together)(first) };
+        let run = blocks.run(first, most.min(end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
         self.next_block = Some(next_block);
         self.applied_to = next_block - 1;
@@ -237,6 +240,7 @@ mod tests {
             self.roller.advance(RollInputs {
                 pivot: 115,
                 blocks: &self.blocks,
+                together: &|_| 2,
                 oldest_block: self.oldest_block,
                 is_old: &|_| self.is_old,
                 first_offered: &|from| self.offered.clone().find(|number| *number >= from),
@@ -281,6 +285,15 @@ mod tests {
         download.at(0);
         download.offered = 0..200;
         assert_eq!(download.at(1), Roll::Fetch(111..116));
+    }
+
+    #[test]
+    fn a_download_that_runs_is_rolled_forward_in_short_writes() {
+        let mut download = Download { heal_waits: false, ..Download::new() };
+        download.receive(&[111, 112, 113, 114, 115]);
+        assert_eq!(download.at(0), apply(111..113));
+        download.heal_waits = true;
+        assert_eq!(download.at(0), apply(113..116));
     }
 
     #[test]

@@ -279,6 +279,11 @@ impl Joiner {
         }
     }
 
+    /// Lets it do all that it has now.
+    pub(crate) fn do_disk_jobs(&mut self, chain: &Chain) {
+        (0..self.for_disk.len()).for_each(|_| self.do_one_disk_job(chain));
+    }
+
     pub(crate) fn deliver(&mut self, exchange: Exchange) {
         let Exchange { peer, id, encoding, response, .. } = &exchange;
         self.handle(Event::Message(*peer, response.encode(*id, *encoding)));
