@@ -1,6 +1,6 @@
 # A damaged node far ahead of its peers waits for them, and they for it
 
-Open beyond the last `retained_roots` blocks, 128 by default. Fixed within them.
+Fixed. What is called open below was closed by [serving blocks from before the window](old-blocks.md), and that test has lost its prefix.
 
 ## How it showed
 

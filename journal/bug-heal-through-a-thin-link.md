@@ -1,6 +1,6 @@
 # A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh
 
-Open.
+Open for the first cause. A node with the second now [pauses between heals](one-rule-for-healing.md), and answers for part of the time. That test has lost its prefix.
 
 ## How it showed
 

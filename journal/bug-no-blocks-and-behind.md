@@ -1,6 +1,6 @@
 # Some nodes whose honest peers have no blocks do not settle near the head
 
-Open.
+Open for seed 110129542, whose node has three slots among 21 peers of which 20 are bad. In its trace all three go to a gang that is six roots late. The other two pass since there is [one rule for healing](one-rule-for-healing.md).
 
 ## How it showed
 

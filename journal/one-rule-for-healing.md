@@ -36,7 +36,8 @@ A heal that has written keeps blocks out until they reach its pivot. That double
 
 - *A fixed time after which an offered block counts as withheld.* Under turns, a block could take longer than that in an honest jam. The nodes then healed from each other, and were 12 roots behind where 3 are allowed.
   The time now grows with the waits that have been seen.
-- *Counting any credible peer with old blocks.* The gang `block-trickle` then held a restarted node for 35.2 s, where 29.9 are allowed. Old blocks get the long patience only if most peers have them. With a third, as before, it was still 35.2 s: that gang is a third once it has delivered.
+- *Counting any credible peer with old blocks.* The gang `block-trickle` then held a restarted node for 35.2 s, where 29.9 are allowed. Giving old blocks the long patience only if a third of the peers have them changed nothing.
+  A majority worked until the peer pools came: the node then dropped honest peers as soon as it asked for no more. So peers are not counted at all. Far behind, blocks must simply be quick.
 - *Healing without a pause.* In seed 1000040002322 each heal is too large to keep the last root readable. The node healed 192 times and was never seen synced at three roots in a row. It had passed before, in 221 s, probably thanks to its waits.
   Such a node now pauses for as long as its root is fresh. A pause after three such heals in a row was too rare, since only most of them are. It goes by their share of the time.
 

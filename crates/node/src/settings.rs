@@ -57,6 +57,10 @@ pub struct Settings {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub retained_roots: Option<u32>,
 
+    /// How many recent blocks to serve from the disk, for peers that were away [default: as many as fit]
+    #[arg(long, value_name = "N")]
+    pub retained_blocks: Option<u32>,
+
     /// A root is fresh while it is at most this many root intervals old
     #[arg(long, value_name = "N", default_value = "8")]
     #[arg(value_parser = value_parser!(u32).range(1..))]

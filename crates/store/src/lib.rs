@@ -57,6 +57,6 @@ pub use maintenance::DiskUse;
 pub use options::Options;
 pub use pages::InlineSlots;
 pub use position::{NextBlock, Position, Progress};
-pub use read::{Cursor, Reader, Sizes, Sources, View};
+pub use read::{Cursor, OldBlocks, Reader, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};
 pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};

@@ -11,6 +11,8 @@ pub struct Options {
     pub genesis: B256,
     /// How many recent roots stay readable.
     pub retained_roots: u32,
+    /// How many of the newest blocks are kept for peers, as far as the size limit leaves room.
+    pub retained_blocks: u64,
     /// The memory that it may take to keep them so. Above it the oldest are given up early.
     pub history_bytes: usize,
     /// Opens a store that exists, writes nothing to its folder, and refuses every write. Any number
@@ -41,6 +43,7 @@ impl Default for Options {
             network: 0,
             genesis: B256::ZERO,
             retained_roots: 128,
+            retained_blocks: u64::MAX,
             history_bytes: 512 << 20,
             read_only: false,
             page_bytes: 32 << 10,

@@ -77,6 +77,7 @@ fn store(network: &Network, settings: &Settings) -> Options {
         network: network.id,
         genesis: network.signed_genesis(),
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
+        retained_blocks: settings.retained_blocks.map_or(defaults.retained_blocks, u64::from),
         history_bytes: share(settings, HISTORY_DIVISOR) as usize,
         heal_bytes: defaults.heal_bytes.min(share(settings, BACKLOG_DIVISOR) as usize),
         write_bytes: share(settings, WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,

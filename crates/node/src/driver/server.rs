@@ -104,7 +104,9 @@ impl Server {
     }
 
     pub(super) fn enqueue(&self, peer: PeerId, request: Raw, permit: Permit) {
-        let pending = &self.pending[Service::of(&request) as usize];
+        let is_old = self.shared.chain.asks_for_old_blocks(&request);
+        let service = if is_old { Service::State } else { Service::of(&request) };
+        let pending = &self.pending[service as usize];
         let (bytes, allows_busy) = (request.payload.len(), request.allows_busy());
         pending.queue.lock().push(peer, bytes, allows_busy, (request, permit), self.now());
         pending.wake_by_ref();

@@ -89,9 +89,10 @@ impl Kind {
 
 /// What is kept in memory of a saved block.
 pub(super) struct Entry {
-    hash: B256,
+    pub hash: B256,
+    pub parent: B256,
     /// Whether it is only a header.
-    is_empty: bool,
+    pub is_empty: bool,
     pub is_handover: bool,
     pub place: Place,
 }
@@ -103,6 +104,14 @@ pub(super) enum Place {
 }
 
 impl Entry {
+    /// What it takes in the log's files.
+    pub(super) fn bytes(&self) -> u64 {
+        match self.place {
+            Place::Logged(location) => location.bytes(),
+            Place::Imported(_) => 0,
+        }
+    }
+
     fn file(&self) -> Option<u32> {
         match self.place {
             Place::Logged(location) => Some(location.start.file),
@@ -117,6 +126,8 @@ pub(super) struct Contents {
     pub ending: Ending,
     /// The numbers of the checked blocks that wait to be applied.
     pub waiting: BTreeSet<u64>,
+    /// The least number whose checked block has changed since this was last taken.
+    pub changed_from: Option<u64>,
     checked: BTreeMap<u64, Entry>,
     unchecked: BTreeMap<u64, Entry>,
 }
@@ -148,12 +159,14 @@ impl Contents {
         let header = &saved.signed.header;
         let entry = Entry {
             hash: header.hash(),
+            parent: header.parent,
             is_empty: saved.block.is_empty(),
             is_handover: header.is_handover(),
             place,
         };
         if kind == Kind::Checked {
             self.checked.insert(header.number, entry);
+            self.changed_from = Some(header.number.min(self.changed_from.unwrap_or(u64::MAX)));
         } else {
             // An append that moves several to a new file may be torn after the first.
             if self.unchecked.get(&header.number).is_none_or(|old| old.hash != entry.hash) {
@@ -169,6 +182,7 @@ impl Contents {
             self.ending.floor.declared.as_ref().zip(ending.floor.declared.as_ref())
             && new.number < old.number
         {
+            self.changed_from = Some(0);
             self.checked.retain(|number, _| *number <= new.number || *number > old.number);
         }
         self.ending = ending;
@@ -206,6 +220,7 @@ impl Contents {
     }
 
     pub(super) fn forget_file(&mut self, number: u32) {
+        self.changed_from = Some(0);
         for blocks in [&mut self.checked, &mut self.unchecked] {
             blocks.retain(|_, entry| entry.file() != Some(number));
         }

@@ -156,18 +156,13 @@ impl Files {
         Ok(unless_damaged(read)?.map(|()| end))
     }
 
-    /// The block at `location`, unless that is damaged or its file is gone.
+    /// See [`read_block`].
     pub(super) fn read(&self, location: Location) -> Result<Option<SavedBlock>> {
-        let number = location.start.file;
-        let Some(file) = self.folder.open(Name::BlockLog(number))? else { return Ok(None) };
-        let (_, salt) = self.files[&number];
-        self.folder.read_until_sure(|| {
-            let mut saved = None;
-            read_scattered(&self.folder, &file, salt, &[location], |_, record| {
-                saved = record.and_then(|(_, body)| alloy_rlp::decode_exact(body).ok());
-            })?;
-            Ok(saved)
-        })
+        read_block(&self.folder, location, self.salt(location.start.file))
+    }
+
+    pub(super) fn salt(&self, number: u32) -> u64 {
+        self.files.get(&number).map_or(self.identity.salt, |(_, salt)| *salt)
     }
 
     /// Durably appends the records of `blocks` and one with the body `floor`, and returns where they start.
@@ -267,6 +262,22 @@ impl Files {
         self.files.remove(&number);
         Ok(())
     }
+}
+
+/// The block at `location`, in a file with this `salt`, unless that is damaged or the file is gone.
+pub(super) fn read_block(
+    folder: &Folder,
+    location: Location,
+    salt: u64,
+) -> Result<Option<SavedBlock>> {
+    let Some(file) = folder.open(Name::BlockLog(location.start.file))? else { return Ok(None) };
+    folder.read_until_sure(|| {
+        let mut saved = None;
+        read_scattered(folder, &file, salt, &[location], |_, record| {
+            saved = record.and_then(|(_, body)| alloy_rlp::decode_exact(body).ok());
+        })?;
+        Ok(saved)
+    })
 }
 
 impl Head {

@@ -1,14 +1,15 @@
 //! The block log: recent blocks, and the [`Floor`], in append-only files beside the log of pages.
 //!
 //! It is the second witness of where the store has been. If the end of the other log is lost, this one says
-//! how far the node had got, and has the blocks that lead there. It also has blocks for peers that were behind
-//! when all nodes stopped, and those that wait for an earlier one. Whether a block waits or has been applied
+//! how far the node had got, and has the blocks that lead there. It also has blocks for peers that were
+//! away, and those that wait for an earlier one. Whether a block waits or has been applied
 //! is not recorded: that is where it stands to the base.
 //!
 //! Each append is one write and one sync, and ends with the floor, so the last sound record of that is all
 //! that an opening needs. A block is written once, and goes when its file makes way for a newer one.
 //! Damage costs only the records that it touches, and is no error: the state depends on none of them.
 
+mod ancestors;
 mod contents;
 mod files;
 mod format_10;
@@ -21,10 +22,11 @@ use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
 use parking_lot::Mutex;
 
+use self::ancestors::Ancestors;
 pub(crate) use self::contents::Floor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
-use self::files::Files;
+use self::files::{Files, read_block};
 use crate::files::{Folder, Header, Log, Records, record_bytes};
 use crate::{Error, Options, Result};
 
@@ -34,6 +36,12 @@ pub(crate) struct BlockLog {
     state: Mutex<State>,
     /// The size of its files, which maintenance reads without waiting for a checkpoint.
     bytes: AtomicU64,
+    /// What it may take beyond its part of the slack.
+    extra_bytes: AtomicU64,
+    least_budget_bytes: u64,
+    ancestors: Mutex<Ancestors>,
+    retained_blocks: u64,
+    folder: Folder,
 }
 
 struct State {
@@ -48,7 +56,15 @@ impl BlockLog {
         let budget_bytes = options.block_log_bytes();
         let files = Files::new(folder, identity, budget_bytes);
         let state = State { files, contents: Contents::default(), budget_bytes };
-        Self { state: Mutex::new(state), bytes: AtomicU64::new(0) }
+        Self {
+            state: Mutex::new(state),
+            bytes: AtomicU64::new(0),
+            extra_bytes: AtomicU64::new(0),
+            least_budget_bytes: budget_bytes,
+            ancestors: Mutex::default(),
+            retained_blocks: options.retained_blocks,
+            folder: folder.clone(),
+        }
     }
 
     /// Reads its files, for the store of `log`, which is known to have `declared` this header. Unless the
@@ -56,6 +72,10 @@ impl BlockLog {
     pub(crate) fn load(&self, log: &Log, declared: Option<&TrustedHeader>) -> Result<bool> {
         self.change(|state| {
             state.contents = state.files.load()?;
+            // Old blocks stay until maintenance knows whether there is still room for them.
+            let extra_bytes = state.files.bytes().saturating_sub(self.least_budget_bytes);
+            self.extra_bytes.store(extra_bytes, Ordering::Relaxed);
+            state.budget_bytes += extra_bytes;
             let imported = format_10::read_into(log.folder(), &mut state.contents)?;
             state.contents.wait_after(declared.map(|header| header.number));
             if log.folder().is_read_only() {
@@ -118,23 +138,65 @@ impl BlockLog {
         Ok(unbroken.map(|(saved, _)| saved).collect())
     }
 
-    /// The checked blocks with these `numbers` that can be read, ascending.
+    /// The checked blocks with these `numbers` that can be read, ascending. Of more than should be in memory,
+    /// they are the newest.
     pub(crate) fn blocks(&self, numbers: impl RangeBounds<u64>) -> Result<Vec<SavedBlock>> {
         let state = self.state.lock();
-        state.read(state.contents.of(Kind::Checked).range(numbers).map(|(_, entry)| entry))
+        let entries = state.contents.of(Kind::Checked).range(numbers).map(|(_, entry)| entry);
+        state.read(ends(entries, 0, 2 * self.least_budget_bytes))
     }
 
-    /// The same of those that wait. After an opening, that is all which are past the base.
+    /// The same of those that wait. After an opening, that is all which are past the base. If damage has
+    /// left more than should be in memory, only the first and the last are read.
     pub(crate) fn waiting(&self) -> Result<Vec<SavedBlock>> {
         let state = self.state.lock();
         let blocks = state.contents.of(Kind::Checked);
-        state.read(state.contents.waiting.iter().filter_map(|number| blocks.get(number)))
+        let waiting = state.contents.waiting.iter().filter_map(|number| blocks.get(number));
+        state.read(ends(waiting, self.least_budget_bytes, self.least_budget_bytes))
     }
 
     /// The same of those that hand over to other validators.
     pub(crate) fn handovers(&self) -> Result<Vec<SavedBlock>> {
         let state = self.state.lock();
         state.read(state.contents.of(Kind::Checked).values().filter(|entry| entry.is_handover))
+    }
+
+    /// The number of the oldest retained block that parent hashes lead to from `child`.
+    pub(crate) fn oldest_ancestor(&self, child: &larkspur_chain::Header) -> Option<u64> {
+        self.ancestors.lock().oldest(child, self.retained_blocks)
+    }
+
+    /// Block `number`, if it is such a block and can be read.
+    pub(crate) fn ancestor(
+        &self,
+        number: u64,
+        child: &larkspur_chain::Header,
+    ) -> Option<SavedBlock> {
+        let ancestors = self.ancestors.lock();
+        let numbers = ancestors.oldest(child, self.retained_blocks)?..child.number;
+        let (location, salt) = ancestors.place(number).filter(|_| numbers.contains(&number))?;
+        drop(ancestors);
+        read_block(&self.folder, location, salt).ok()?
+    }
+
+    /// What it takes beyond its part of the slack.
+    pub(crate) fn extra_bytes(&self) -> u64 {
+        self.bytes().saturating_sub(self.least_budget_bytes)
+    }
+
+    /// Lets that be at most `bytes`, and drops the oldest blocks if it is more.
+    pub(crate) fn allow_extra(&self, mut bytes: u64) -> Result<()> {
+        if self.ancestors.lock().count() > self.retained_blocks {
+            bytes = bytes.min(self.extra_bytes());
+        }
+        let has_fallen = bytes < self.extra_bytes.swap(bytes, Ordering::Relaxed);
+        if has_fallen && bytes < self.extra_bytes() {
+            self.change(|state| {
+                let needed = state.contents.needed_files();
+                state.remove(&state.files_to_drop(0) - &needed)
+            })?;
+        }
+        Ok(())
     }
 
     /// Frees the room of the files that have only blocks for peers.
@@ -144,10 +206,30 @@ impl BlockLog {
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         let mut state = self.state.lock();
+        state.budget_bytes = self.least_budget_bytes + self.extra_bytes.load(Ordering::Relaxed);
         let changed = change(&mut state);
+        if let Some(first) = state.contents.changed_from.take() {
+            let salt = |file| state.files.salt(file);
+            self.ancestors.lock().update(first, state.contents.of(Kind::Checked), salt);
+        }
         self.bytes.store(state.files.bytes(), Ordering::Relaxed);
         changed
     }
+}
+
+/// The first `first_bytes` of `entries`, and the last `last_bytes`.
+fn ends<'a>(
+    entries: impl Iterator<Item = &'a Entry> + Clone,
+    first_bytes: u64,
+    last_bytes: u64,
+) -> impl Iterator<Item = &'a Entry> {
+    let (mut before, mut after) = (0, entries.clone().map(Entry::bytes).sum::<u64>());
+    entries.filter(move |entry| {
+        let is_first = before < first_bytes;
+        before += entry.bytes();
+        after -= entry.bytes();
+        is_first || after <= last_bytes
+    })
 }
 
 /// Whether something was `done`, which a full disk may refuse.

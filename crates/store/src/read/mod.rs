@@ -2,6 +2,7 @@
 
 mod cursor;
 mod nodes;
+mod old_blocks;
 mod read_trie;
 mod reader;
 mod sharing;
@@ -9,6 +10,7 @@ mod trail;
 mod view;
 
 pub use self::cursor::Cursor;
+pub use self::old_blocks::OldBlocks;
 pub use self::reader::{Reader, Sizes};
 pub use self::sharing::Sources;
 pub use self::view::View;

@@ -10,6 +10,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_trie::{Tree, VerifiedNodes};
 use parking_lot::RwLock;
 
+use super::OldBlocks;
 use super::sharing::{Sharing, Sources};
 use super::view::View;
 use crate::files::{Name, Position};
@@ -215,6 +216,11 @@ impl Reader {
     /// What [`Self::save_blocks`] was last given, or until then all saved blocks after the base.
     pub fn waiting_blocks(&self) -> Result<Vec<SavedBlock>> {
         self.shared.blocks.waiting()
+    }
+
+    /// The blocks that are kept for peers.
+    pub fn old_blocks(&self) -> OldBlocks {
+        OldBlocks::new(&self.shared)
     }
 
     /// Reads every page and code of every root, so that damage is found before they are needed.

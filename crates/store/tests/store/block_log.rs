@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use alloy_primitives::Bytes;
-use larkspur_chain::{Header, TrustedHeader};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Result, SavedBlock, Store, Submitted};
 use larkspur_trie::EMPTY_ROOT;
@@ -29,12 +29,15 @@ impl Chain {
 
     /// Has other blocks from `first` to `last`, which are dated `timestamp_ms`.
     fn fork(&self, first: u64, last: u64, timestamp_ms: u64) -> Self {
+        self.fork_with_root(first, last, timestamp_ms, EMPTY_ROOT)
+    }
+
+    fn fork_with_root(&self, first: u64, last: u64, timestamp_ms: u64, root: B256) -> Self {
         let mut links = self.0[..first as usize].to_vec();
         for number in first..=last {
             let block = vec![number as u8 + 1; BLOCK_BYTES];
             let parent = links.last().map(|(parent, _)| parent.hash()).unwrap_or_default();
-            let header =
-                Header { number, parent, timestamp_ms, root: EMPTY_ROOT, ..Header::default() };
+            let header = Header { number, parent, timestamp_ms, root, ..Header::default() };
             let header = header.with_block(&block);
             let header = TrustedHeader::vouched(header, header.hash());
             let saved = SavedBlock { signed: header.signed().clone(), block: block.into() };
@@ -296,4 +299,50 @@ fn a_reader_of_a_store_in_use_misses_no_block_and_its_backup_starts_with_its_bas
         }
     }
     assert_eq!(open().lost_base(), Some(chain.header(2)));
+}
+
+#[test]
+fn only_the_retained_ancestors_of_a_header_are_read_for_peers_and_none_once_the_store_is_closed() {
+    let chain = Chain::new(6);
+    let (disk, store) = chain.store_at(5);
+    let (old, child) = (store.reader().old_blocks(), chain.header(6));
+    assert_eq!(old.before(&child), 0..6);
+    assert!(old.read(2, &child) == chain.blocks([2]).pop());
+    let rival = chain.fork(3, 6, 1).header(6);
+    assert!(old.before(&rival).is_empty() && old.read(2, &rival).is_none());
+    drop(store);
+    assert!(old.before(&child).is_empty());
+
+    let store = disk.open_store(Options { retained_blocks: 4, ..options() }).unwrap();
+    let old = store.reader().old_blocks();
+    assert!(old.before(&child) == (3..6) && old.read(2, &child).is_none());
+}
+
+#[test]
+fn a_larger_state_leaves_room_for_more_blocks_which_outlast_a_restart_and_make_way_on_a_full_disk()
+{
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    Chain::new(0).follow(&mut store, 0).unwrap();
+    for byte in 1..=200 {
+        let code = Bytes::from(vec![byte; 40_000]);
+        let state = AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(&code) };
+        let account =
+            AccountChange { key: state.code_hash, state: Some(state), ..Default::default() };
+        let block = Block { accounts: vec![account], codes: vec![code] };
+        store.roll_forward(&[block], Default::default()).unwrap();
+    }
+    let chain = Chain::new(0).fork_with_root(1, 61, 0, store.root());
+    let kept = |store: &Store| store.reader().old_blocks().before(&chain.header(61)).count();
+    (1..60).for_each(|number| chain.follow(&mut store, number).unwrap());
+    drop(store);
+    let mut store = disk.open_store(options()).unwrap();
+    chain.follow(&mut store, 60).unwrap();
+    assert!(kept(&store) >= 25, "{} are kept", kept(&store));
+    assert!(size(&disk) <= options().block_log_bytes() + store.stored_bytes() / 32);
+
+    let used_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
+    disk.set_capacity(Some(used_bytes as u64 + 100_000));
+    store.maintain().unwrap();
+    assert!(size(&disk) <= options().block_log_bytes() && kept(&store) >= 5);
 }

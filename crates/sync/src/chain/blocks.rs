@@ -1,4 +1,5 @@
-//! Recent blocks, in memory: waiting to be applied, and for other nodes to fetch.
+//! Recent blocks, in memory: waiting to be applied, and for other nodes to fetch. Their ancestors are served
+//! from the block log.
 //!
 //! Under a root source they are access lists, and all of the head's branch.
 
@@ -8,7 +9,8 @@ use std::sync::Arc;
 
 use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_store::OldBlocks;
 use larkspur_wire::Response;
 use parking_lot::RwLock;
 
@@ -20,6 +22,7 @@ pub(crate) struct Blocks {
     usable: ByNumber,
     /// Those whose headers will be trusted [only later](super::early). They are neither applied nor served.
     early: ByNumber,
+    old: Arc<RwLock<OldBlocks>>,
 }
 
 type ByNumber = Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>;
@@ -27,14 +30,39 @@ type ByNumber = Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>;
 impl Blocks {
     /// The answer to a request for `count` blocks from `first` on, in about `bytes`.
     pub(super) fn answer(&self, first: u64, count: u32, bytes: u64) -> Response {
+        Response::blocks((first..=u64::MAX).map_while(|number| self.served(number)), count, bytes)
+    }
+
+    /// Block `number` as a peer is sent it. One that is not in memory is read from the disk, under no lock.
+    fn served(&self, number: u64) -> Option<(SignedHeader, Bytes)> {
+        let (header, block) = self.usable.read().range(number..).next()?.1.clone();
+        if header.has_access_list() {
+            return None;
+        }
+        if header.number == number {
+            return Some((header.signed().clone(), block));
+        }
+        let old = self.old.read().clone();
+        old.read(number, &header).map(|saved| (saved.signed, saved.block))
+    }
+
+    /// Whether any of `count` blocks from `first` on is missing in memory, and a later one is not.
+    pub(super) fn reads_disk(&self, first: u64, count: u32) -> bool {
         let blocks = self.usable.read();
-        let run = (first..=u64::MAX).map_while(|number| blocks.get(&number));
-        let run = run.take_while(|(header, _)| !header.has_access_list());
-        Response::blocks(
-            run.map(|(header, block)| (header.signed().clone(), block.clone())),
-            count,
-            bytes,
-        )
+        let mut pairs = blocks.range(first..).zip(first..=u64::MAX).take(count as usize);
+        pairs.any(|((here, _), wanted)| *here != wanted)
+    }
+
+    pub(super) fn set_old(&self, old: OldBlocks) {
+        *self.old.write() = old;
+    }
+
+    /// The `numbers` of blocks that are here, and of their ancestors on the disk.
+    pub(crate) fn with_old(&self, numbers: RangeInclusive<u64>) -> RangeInclusive<u64> {
+        match self.usable.read().get(numbers.start()) {
+            Some((first, _)) => self.old.read().before(first).start..=*numbers.end(),
+            None => numbers,
+        }
     }
 
     /// The answer to a request for the access lists of the blocks with these `hashes`, in about `bytes`.
@@ -155,12 +183,12 @@ impl Blocks {
     }
 
     /// Forgets the oldest blocks, while they are before `oldest` or take more than `max_bytes` in
-    /// all. Blocks from `needed` on are always kept.
+    /// all. Blocks from `needed` on are always kept, and so is the one before, whose ancestors can then be served.
     pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) {
         let mut blocks = self.usable.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
         while let Some(first) = blocks.first_entry()
-            && *first.key() < needed
+            && first.key().saturating_add(1) < needed
             && (*first.key() < oldest || bytes > max_bytes)
         {
             let (_, block) = first.remove();

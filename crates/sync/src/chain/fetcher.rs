@@ -20,7 +20,7 @@ const BLOCK_BYTES: f64 = 200_000.0;
 /// A peer is given as long to send a block as this rate needs, in bytes a second: that of a thin
 /// uplink which many share. All nodes want a block at once, so asking again for one that is late
 /// only makes it later.
-const CROWDED_RATE: f64 = 100_000.0;
+pub(crate) const CROWDED_RATE: f64 = 100_000.0;
 
 /// That time is at most this share of a root interval, since a gang can hold a block up for all of
 /// it.
@@ -99,7 +99,7 @@ impl Fetcher {
         self.lacking.clear();
         let Some(newest) = chain.headers().newest() else { return };
         self.newest = newest.number;
-        if next < oldest || !chain.can_check_block(next) {
+        if !chain.can_check_block(next) {
             return;
         }
         let mut bytes = 0;

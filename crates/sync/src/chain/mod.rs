@@ -30,7 +30,7 @@ use self::chunks::ServedChunks;
 pub(crate) use self::chunks::{ChunkFetcher, Received};
 use self::claims::Claims;
 pub use self::equivocations::Equivocations;
-pub(crate) use self::fetcher::Fetcher;
+pub(crate) use self::fetcher::{CROWDED_RATE, Fetcher};
 pub use self::freshness::Freshness;
 pub(crate) use self::gossip::{Announcer, Offer, proof_message};
 pub(crate) use self::headers::Headers;

@@ -17,6 +17,7 @@ impl Chain {
     pub(crate) fn on_opened(&mut self, resume: &Resume) {
         let (next_blocks, later_blocks) = resume.saved_blocks.split_at(count_next_blocks(resume));
         self.saved_blocks = later_blocks.to_vec();
+        self.blocks.set_old(resume.old_blocks.clone());
         self.resumed_blocks = Vec::from_iter(resume.held.position.progress().next_block);
         if let Some(tip) = resume.held.tip.as_ref().filter(|tip| tip.is_signed()) {
             self.resumed_blocks.push(NextBlock::after(tip));

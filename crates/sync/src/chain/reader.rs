@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Distrust, SignedHeader, TrustedHeader, ValidatorHistory};
-use larkspur_wire::{Request, Response};
+use larkspur_wire::{Raw, Request, Response};
 use parking_lot::RwLock;
 
 use super::blocks::Blocks;
@@ -66,6 +66,13 @@ impl ChainReader {
             }
             _ => None,
         }
+    }
+
+    /// Whether the answer to `request` would have blocks from the disk. It must then hold up no new block.
+    pub fn asks_for_old_blocks(&self, request: &Raw) -> bool {
+        request.asks_for_blocks()
+            && matches!(Request::decode(request), Ok((_, _, Request::GetBlocks { first, count, .. }))
+                if self.blocks.reads_disk(first, count))
     }
 
     /// The number of the newest trusted header, for a node that is `synced` at a header or at none.

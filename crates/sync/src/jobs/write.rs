@@ -49,11 +49,29 @@ pub(crate) enum Change {
 }
 
 impl Change {
+    /// The size of the blocks that it applies.
+    pub(crate) fn block_bytes(&self) -> usize {
+        match self {
+            Self::Blocks { blocks, .. } | Self::RollForward(blocks, _) => {
+                blocks.iter().map(|(_, block)| block.len()).sum()
+            }
+            Self::Submitted { block, .. } => block.len(),
+            Self::Proven(..)
+            | Self::Healed(..)
+            | Self::UndoHeal
+            | Self::ReadDebts
+            | Self::Declare(_)
+            | Self::Confirmed(..) => 0,
+        }
+    }
+
     /// The first root that it changes stored leaves for. A range only adds to them.
     fn leads_to(&self) -> Option<u64> {
         match self {
             Self::Healed(_, pivot) => Some(*pivot),
-            Self::Blocks(blocks) | Self::RollForward(blocks, _) => Some(blocks.first()?.0.number),
+            Self::Blocks { blocks, .. } | Self::RollForward(blocks, _) => {
+                Some(blocks.first()?.0.number)
+            }
             _ => None,
         }
     }
@@ -115,17 +133,7 @@ impl Write {
 
     /// The size of the blocks that it applies.
     pub fn block_bytes(&self) -> usize {
-        match &self.0 {
-            Change::Blocks { blocks, .. } => blocks.iter().map(|(_, block)| block.len()).sum(),
-            Change::RollForward(blocks, _) => blocks.iter().map(|(_, block)| block.len()).sum(),
-            Change::Submitted { block, .. } => block.len(),
-            Change::Proven(..)
-            | Change::Healed(..)
-            | Change::UndoHeal
-            | Change::ReadDebts
-            | Change::Declare(_)
-            | Change::Confirmed(..) => 0,
-        }
+        self.0.block_bytes()
     }
 
     /// Makes the change. After an error the store must be opened again.

@@ -183,10 +183,11 @@ impl Follower {
         self.served_at = None;
     }
 
-    /// Notes that the blocks up to number `last` are being applied to the tip.
-    pub(super) fn on_blocks(&mut self, last: u64) {
+    /// Notes that the blocks up to number `last`, of `bytes` in all, are being applied to the tip.
+    pub(super) fn on_blocks(&mut self, last: u64, bytes: usize, context: Context<'_>) {
         let count = last.saturating_sub(self.tip.as_ref().map_or(last, |tip| tip.number));
-        self.patience.on_blocks(count as u32);
+        let behind = self.lag(context).map_or(0, |lag| lag.newest - lag.tip);
+        self.patience.on_blocks(count as u32, bytes, behind);
         self.blackouts = Blackouts::new(self.root_interval);
     }
 
@@ -227,10 +228,7 @@ impl Follower {
         let is_offered = || peers.all().any(|peer| peer.holdings().will_offer_block(next));
         // Other clients have an access list as soon as they have its root, or never.
         let may_come = headers.newest().is_some_and(TrustedHeader::is_signed) || is_offered();
-        may_come
-            && next >= headers.oldest_number()
-            && chain.can_check_block(next)
-            && self.bad_block_after != Some(tip)
+        may_come && chain.can_check_block(next) && self.bad_block_after != Some(tip)
     }
 
     /// Whether the store has waited for its next block for as long as peers are waited for.

@@ -9,7 +9,8 @@
 use std::time::Duration;
 
 use super::Context;
-use crate::peers::{Peer, Peers};
+use crate::chain::CROWDED_RATE;
+use crate::peers::Peer;
 
 /// Blocks may lose this many root intervals, and [`SHORT_PATIENCE`]. It is half of what stays fresh by default,
 /// which leaves the other half for the heal.
@@ -22,8 +23,12 @@ pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 /// Every node is one root behind while a block spreads. From this many on it is trailing.
 const TRAILING_ROOTS: u64 = 2;
 
-/// Blocks lose no time if they come this many times as fast as the chain makes them.
+/// Blocks lose time unless they come at least this many times as fast as the chain makes them.
 const GAINING_PACE: u32 = 2;
+
+/// Far behind, they must also come at this many bytes a second, which is half of a home's uplink, or else so
+/// fast that they would catch up within [`PATIENCE_ROOTS`]. A gang may have kept old blocks to hand them out slowly.
+const FAIR_RATE: f64 = 1_000_000.0;
 
 /// A heal that has not gained on the chain doubles the time that blocks may lose, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;
@@ -123,10 +128,13 @@ impl Patience {
         }
     }
 
-    /// Notes that so many blocks are being applied.
-    pub(super) fn on_blocks(&mut self, count: u32) {
+    /// Notes that `count` blocks of `bytes` in all are being applied to a store that is so many roots `behind`.
+    pub(super) fn on_blocks(&mut self, count: u32, bytes: usize, behind: u64) {
         self.on_delivery();
-        self.lost = self.lost.saturating_sub(self.root_interval * count / GAINING_PACE);
+        let made_in = self.root_interval * count;
+        let by_pace = made_in.div_f64(1.0 + behind as f64 / f64::from(PATIENCE_ROOTS));
+        let by_size = Duration::from_secs_f64(bytes as f64 / FAIR_RATE);
+        self.lost = self.lost.saturating_sub(by_pace.max(by_size).min(made_in / GAINING_PACE));
         if self.lost.is_zero() {
             self.doublings = 0;
         }
@@ -152,7 +160,7 @@ impl Patience {
 
     /// The rule, for a complete store that lacks its next block.
     pub(super) fn must_heal(&mut self, lag: Lag, context: Context<'_>) -> bool {
-        let Context { peers, now, .. } = context;
+        let Context { chain, peers, now, .. } = context;
         if self.is_withheld() {
             return true;
         }
@@ -164,9 +172,15 @@ impl Patience {
         // Anyone can claim a later root, so its header must be known too.
         let by_healing = newest_without_block(peers.all(), next).min(lag.newest);
         let is_near = |number: u64| number.saturating_add(PATIENCE_ROOTS.into()) >= by_healing;
-        let could_keep_up = by_blocks.is_some_and(is_near)
-            && (is_near(lag.tip) || most_send_block(peers, next, now));
-        let allowed = if could_keep_up { self.longest() } else { SHORT_PATIENCE };
+        let allowed = if !by_blocks.is_some_and(is_near) {
+            SHORT_PATIENCE
+        } else if is_near(lag.tip) {
+            self.longest()
+        } else {
+            let bytes = chain.headers().newest().map_or(0, |newest| newest.block_bytes);
+            let first_block = SHORT_PATIENCE + Duration::from_secs_f64(bytes as f64 / CROWDED_RATE);
+            self.longest().min(first_block * (1 << self.doublings))
+        };
         let has_senders = senders.count() > 0;
         let would_gain =
             if has_senders { self.is_trailing(by_healing, lag) } else { by_healing >= next };
@@ -219,20 +233,6 @@ fn sends_block(peer: &Peer, number: u64) -> bool {
 fn offers_block(peer: &Peer, number: u64) -> bool {
     let holdings = peer.holdings();
     holdings.has_block(number) || (holdings.may_offer_block(number) && holdings.has_root(number))
-}
-
-/// Whether at least as many peers send block `number` as could serve a heal past it. Otherwise they may be a gang
-/// that has kept old blocks, to hand them out slowly.
-fn most_send_block(peers: &Peers, number: u64, now: Duration) -> bool {
-    let mut lead = 0.0;
-    for peer in peers.all().filter(|peer| peer.is_credible(now)) {
-        if sends_block(peer, number) {
-            lead += peers.weight(peer);
-        } else if peer.holdings().newest_root() >= Some(number) {
-            lead -= peers.weight(peer);
-        }
-    }
-    lead >= 0.0
 }
 
 /// The newest root of those `peers` that do not send block `number`, or zero.

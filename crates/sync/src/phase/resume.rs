@@ -2,13 +2,13 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_store::{Debt, Gaps, Result, Store, Submitted};
+use larkspur_store::{Debt, Gaps, OldBlocks, Result, Store, Submitted};
 
 use crate::jobs::{Held, SavedBlock};
 
-/// How many of the blocks that it has applied a restarted node offers. By default a peer that is further
-/// behind is not synced, and it can heal from this node. A node that has no root to heal from offers all.
-const OFFERED_BLOCKS: u64 = 8;
+/// How many of the blocks that it has applied a restarted node checks and has in memory. It serves their
+/// ancestors from the disk.
+const LOADED_BLOCKS: u64 = 8;
 
 /// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
 #[derive(Debug)]
@@ -21,6 +21,7 @@ pub struct Resume {
     /// The saved blocks after the base, and the last few that lead to it. Both ascend.
     pub(crate) saved_blocks: Vec<SavedBlock>,
     pub(crate) applied_blocks: Vec<SavedBlock>,
+    pub(crate) old_blocks: OldBlocks,
     /// The headers of all saved blocks that are handovers.
     pub(crate) handovers: Vec<SignedHeader>,
     /// See [`Store::lost_base`] and [`Store::lost_chains`].
@@ -34,12 +35,11 @@ impl Resume {
         let lost_chains = store.lost_chains();
         let mut applied_blocks = match &store.base() {
             None => Vec::new(),
-            Some(base) if store.has_base() => store.blocks_up_to(base, OFFERED_BLOCKS)?,
-            Some(base) => store.blocks_up_to(base, u64::MAX)?,
+            Some(base) => store.blocks_up_to(base, LOADED_BLOCKS)?,
         };
         // The blocks of a chain are dropped when it is given up.
         if let Some(last) = lost_chains.first().filter(|_| applied_blocks.is_empty()) {
-            applied_blocks = store.blocks_up_to(last, u64::MAX)?;
+            applied_blocks = store.blocks_up_to(last, LOADED_BLOCKS)?;
         }
         Ok(Self {
             root: store.root(),
@@ -49,6 +49,7 @@ impl Resume {
             stored_bytes: store.stored_bytes(),
             saved_blocks: store.reader().waiting_blocks()?,
             applied_blocks,
+            old_blocks: store.reader().old_blocks(),
             handovers: store.saved_handovers()?.into_iter().map(|saved| saved.signed).collect(),
             lost: store.lost_base().into_iter().chain(lost_chains).collect(),
             submitted: store.submitted()?,

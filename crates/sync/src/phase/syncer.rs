@@ -280,7 +280,8 @@ impl Syncer {
         now: Duration,
         replies_wait: bool,
     ) -> Option<Checkpoint> {
-        self.waiting_blocks.review(&self.held, headers.oldest_number(), self.next_to_roll());
+        let oldest = headers.oldest_number().min(self.fetcher.wanted().next().unwrap_or(u64::MAX));
+        self.waiting_blocks.review(&self.held, oldest, self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
         let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
         if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due) {
@@ -539,13 +540,14 @@ impl Syncer {
         let lowest = tip.map_or(0, |tip| tip.saturating_add(complete.into())).max(chain.floor());
         let reached = self.reached(lowest, chain);
         if complete {
-            self.fetcher.want_after(tip, chain);
+            let next = tip.map_or(u64::MAX, |tip| tip.saturating_add(1));
+            self.fetcher.want(next..if may_come(next, context) { u64::MAX } else { next }, chain);
         } else if let Some(header) = reached {
             return self.declare(header, context);
         }
         let blocks = self.next_blocks(context);
-        if let Some((_, last)) = &blocks {
-            self.follower.on_blocks(last.number);
+        if let Some((change, last)) = &blocks {
+            self.follower.on_blocks(last.number, change.block_bytes(), context);
         }
         match blocks {
             Some((change, last)) if complete => {
@@ -707,8 +709,13 @@ impl Syncer {
         if !complete {
             self.follower.on_syncing();
             let tip = self.follower.tip().map(|tip| tip.number);
-            let replayable =
-                tip.filter(|tip| tip.saturating_add(1) >= chain.headers().oldest_number());
+            // Blocks from before the window are too many to overtake a heal that is being served.
+            let is_worth_it =
+                |next| next >= chain.headers().oldest_number() || !self.follower.is_served(now);
+            let replayable = tip.filter(|tip| {
+                let next = tip.saturating_add(1);
+                may_come(next, context) && is_worth_it(next)
+            });
             match (replayable, rolling) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
                 (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
@@ -753,13 +760,14 @@ impl Syncer {
                 && assignment.pivot.number < pivot
         };
         let newest = chain.headers().newest().map_or(pivot, |newest| newest.number);
+        let (oldest, rolled_to) = (chain.headers().oldest_number(), self.roller.applied_to());
         let roll = self.roller.advance(RollInputs {
             together: &|next| {
                 self.pace.rolled_together(newest.saturating_sub(next), self.roll_time)
             },
             pivot,
             blocks: chain.blocks(),
-            oldest_block: chain.headers().oldest_number(),
+            oldest_block: oldest.min(first_block_offered(rolled_to, context).unwrap_or(oldest)),
             is_old: &|number| chain.headers().is_old(number),
             first_offered: &|number| first_block_offered(number, context),
             old_ranges_are_coming: &|| {
@@ -824,6 +832,12 @@ impl Syncer {
             self.mode = Mode::Partial;
         }
     }
+}
+
+/// Whether block `number` is within the window, or some peer has kept it.
+fn may_come(number: u64, Context { chain, peers, .. }: Context<'_>) -> bool {
+    number >= chain.headers().oldest_number()
+        || peers.all().any(|peer| peer.holdings().has_block(number))
 }
 
 /// The oldest block from `number` on that is worth waiting for, if it could be checked.

@@ -189,8 +189,7 @@ fn a_node_that_has_lost_pages_offers_all_its_blocks_so_that_a_peer_can_get_to_it
 }
 
 #[test]
-#[should_panic(expected = "the peer's next block is not offered")]
-fn known_issue_a_node_that_has_lost_pages_offers_blocks_from_before_the_window() {
+fn a_node_that_has_lost_pages_offers_blocks_from_before_the_window() {
     let (joiner, chain) = damaged_far_ahead_of_its_peer(12);
     assert_eq!(joiner.store().saved_blocks(2..).unwrap().len(), 19);
     assert_eq!(blocks_sent(&joiner, 9), chain.blocks[9..]);

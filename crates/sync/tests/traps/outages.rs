@@ -50,9 +50,9 @@ fn assert_keeps(joiner: &mut Joiner, chain: &Chain, numbers: RangeInclusive<u64>
 }
 
 #[test]
-fn after_a_power_cut_a_node_still_has_the_last_eight_blocks_that_it_applied() {
+fn after_a_power_cut_a_node_still_has_the_blocks_that_it_applied() {
     let (chain, mut joiner) = follower(11);
-    assert_keeps(&mut joiner, &chain, 4..=11);
+    assert_keeps(&mut joiner, &chain, 1..=11);
 }
 
 #[test]

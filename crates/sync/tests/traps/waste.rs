@@ -322,15 +322,20 @@ fn peers_that_feed_a_stale_node_one_block_at_a_time_do_not_keep_it_from_looking_
 fn a_node_whose_busy_writer_outlasts_its_peers_asks_for_others_soon_after_its_last_block() {
     let (mut chain, mut joiner) = back_after(20);
     joiner.disk_stalled = true;
-    let apply_slowly = |joiner: &mut Joiner| {
-        joiner.run_for(&chain, Duration::from_secs(2), |_| true);
-        joiner.do_one_disk_job(&chain);
+    let apply_slowly = |joiner: &mut Joiner, chain: &Chain| {
+        joiner.run_for(chain, Duration::from_secs(2), |_| true);
+        joiner.do_one_disk_job(chain);
     };
-    (0..8).for_each(|_| apply_slowly(&mut joiner));
+    // It applies its backlog together, so only new blocks keep the writer busy.
+    for _ in 0..8 {
+        chain.change_every(100);
+        chain.window = 0..=chain.head().number;
+        apply_slowly(&mut joiner, &chain);
+    }
     (0..2).for_each(|peer| joiner.disconnect(peer));
     assert!(!joiner.needs_peers);
-    while joiner.store().head().is_some_and(|head| head.number < 20) {
-        apply_slowly(&mut joiner);
+    while joiner.store().head().is_some_and(|head| head.number < 28) {
+        apply_slowly(&mut joiner, &chain);
     }
     joiner.run_for(&chain, Duration::from_millis(2_100), |_| true);
     assert!(joiner.needs_peers);

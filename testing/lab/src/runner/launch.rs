@@ -191,7 +191,13 @@ impl Launcher {
 
     fn node(&self, member: &Member, checkpoint_bytes: Option<u64>) -> Line {
         let settings = &self.scenario.node;
+        let retained_blocks = match &member.role {
+            Role::Peer(group) => self.scenario.retained_roots(group),
+            _ => u32::MAX,
+        };
+        let retained_blocks = retained_blocks.min(self.scenario.chain.retained_roots);
         Line::new("run")
+            .flag("--retained-blocks", retained_blocks.to_string())
             .flag("--http", self.addresses.http(member.place).to_string())
             .maybe("--checkpoint-bytes", checkpoint_bytes.map(|bytes| format!("{bytes}B")))
             .maybe("--checkpoint-interval", settings.checkpoint_interval.map(time))

@@ -215,6 +215,7 @@ impl Plan {
             block_cache_bytes: shrunk(full.block_cache_bytes),
             store: Options {
                 retained_roots: machine.retained_roots.unwrap_or(self.chain.retained_roots),
+                retained_blocks: self.chain.retained_roots.into(),
                 history_bytes: shrunk(full.store.history_bytes),
                 heal_bytes: shrunk(full.store.heal_bytes),
                 file_bytes: shrunk(full.store.file_bytes as usize) as u64,

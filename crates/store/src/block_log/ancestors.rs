@@ -1,0 +1,63 @@
+//! Which of the saved blocks lead to each other, for peers that were away.
+//!
+//! This has a lock of its own, which is never held across a call to the disk. So neither the engine nor a serving
+//! thread waits for an append, and no append waits for them.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::B256;
+use larkspur_chain::Header;
+
+use super::contents::{Entry, Place};
+use crate::files::Location;
+
+/// The checked blocks that are whole and in the log's files, by number.
+#[derive(Default)]
+pub(super) struct Ancestors(BTreeMap<u64, Link>);
+
+struct Link {
+    hash: B256,
+    /// The number of the oldest that parent hashes lead to from this one.
+    oldest: u64,
+    location: Location,
+    salt: u64,
+}
+
+impl Ancestors {
+    /// Takes in the `entries` from number `first` on, given the `salt` of each file.
+    pub(super) fn update(
+        &mut self,
+        first: u64,
+        entries: &BTreeMap<u64, Entry>,
+        salt: impl Fn(u32) -> u64,
+    ) {
+        self.0.split_off(&first);
+        for (&number, entry) in entries.range(first..).filter(|(_, entry)| !entry.is_empty) {
+            let Place::Logged(location) = entry.place else { continue };
+            let oldest = self.oldest_before(number, entry.parent).unwrap_or(number);
+            let salt = salt(location.start.file);
+            self.0.insert(number, Link { hash: entry.hash, oldest, location, salt });
+        }
+    }
+
+    fn oldest_before(&self, number: u64, parent: B256) -> Option<u64> {
+        self.0.get(&number.checked_sub(1)?).filter(|it| it.hash == parent).map(|it| it.oldest)
+    }
+
+    /// The number of the oldest ancestor of `child`, among the newest `retained` blocks.
+    pub(super) fn oldest(&self, child: &Header, retained: u64) -> Option<u64> {
+        let newest = child.number.max(*self.0.last_key_value()?.0);
+        let oldest = self.oldest_before(child.number, child.parent)?;
+        let oldest = oldest.max(newest.saturating_add(1).saturating_sub(retained));
+        (oldest < child.number).then_some(oldest)
+    }
+
+    /// Where block `number` is, and the salt of that file.
+    pub(super) fn place(&self, number: u64) -> Option<(Location, u64)> {
+        self.0.get(&number).map(|link| (link.location, link.salt))
+    }
+
+    pub(super) fn count(&self) -> u64 {
+        self.0.len() as u64
+    }
+}
