@@ -129,6 +129,12 @@ impl Backend for Node {
         signatures: Vec<Signature>,
     ) -> Result<(), SubmitError> {
         let chain = &self.shared.chain;
+        // The store may have the handover that this header needs.
+        if !self.shared.has_reported_store.load(SeqCst)
+            && header.header.epoch > chain.validators().newest_epoch()
+        {
+            return Err(SubmitError::Refused(Rejection::NoState.to_string()));
+        }
         let submission = self.trust.submission(chain, header, block, signatures, Now::unix_ms());
         let (submission, answer) = submission.map_err(SubmitError::Refused)?;
         // After a crash there may be no peer to fetch a handover from again. The store keeps one only
