@@ -54,8 +54,9 @@ Real processes on two cores, each in its own subnet, with three bootnodes. The f
 
 | nodes | before | now |
 |--:|--:|--:|
-| 121 | 528 to 594 ms | 327 to 350 ms |
-| 241 | | 357 to 442 ms |
+| 121, two runs of each | 511 to 594 ms | 189 to 287 ms |
+| 241, one run | | 272 to 356 ms |
 
-The aim was 200 ms. The top of the profile is now the curve arithmetic of handshakes: one for each of 144 subnets, one for each node in the table when our record changes, and one for each dial.
-An idle node with a root every 2 s still takes 5 to 6 ms a second. That profile is flat, over gossip, queues and wake-ups, with no function of discovery among the first thirty.
+The aim was 200 ms, whatever the size. The queries stop growing at 144 subnets, but no larger network was measured. Under `perf` the figures were about 100 ms more.
+The top of the profile is now the curve arithmetic of handshakes: one for each of 144 subnets, one for each node in the table when our record changes, and one for each dial.
+An idle node with a root every 2 s still takes 3.2 to 4.8 ms a second. That profile is flat, over gossip, queues and wake-ups, with no function of discovery among the first thirty.
