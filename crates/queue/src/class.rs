@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_wire::{ChunkSet, MAX_CHUNKS, Raw, Request};
+use larkspur_wire::{ChunkSet, MAX_CHUNKS, Raw};
 
 /// A block is new while it is one of this many newest. A peer that needs older ones is no longer synced.
 const NEW_BLOCKS: u64 = 8;
@@ -21,11 +21,8 @@ pub enum Class {
 impl Class {
     /// The class of `raw`, unless it has [new blocks](crate::SendQueue::classify_blocks).
     pub fn of(raw: &Raw) -> Self {
-        // A probe must not overtake the block that it follows, whichever class that has.
-        let is_probe = raw.asks_for_blocks()
-            && Request::decode(raw).is_ok_and(|(_, _, request)| request == Request::PROBE);
         let is_answer = matches!(raw.class(), Ok(larkspur_wire::Class::Response { .. }));
-        if (is_answer && !raw.is_busy()) || is_probe { Self::State } else { Self::Control }
+        if is_answer && !raw.is_busy() { Self::State } else { Self::Control }
     }
 }
 

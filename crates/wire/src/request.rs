@@ -151,9 +151,6 @@ pub enum Request {
 }
 
 impl Request {
-    /// A request for nothing. Its answer shows that all that was sent before it has arrived.
-    pub const PROBE: Self = Self::GetBlocks { first: 0, count: 0, bytes: 0 };
-
     /// A request for the access lists of the blocks with these `hashes`.
     pub fn access_lists(hashes: Vec<B256>) -> Self {
         Self::GetAccessLists { hashes, bytes: MAX_SOFT_BYTES }

@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Error, NetworkHandle, random_key};
 use larkspur_wire::{
-    Encoding, Floor, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Request, eth,
+    Encoding, Floor, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Response, eth,
 };
 
 use crate::support::{Client, Node, config, pair, reply, until};
@@ -130,12 +130,13 @@ fn a_pong_overtakes_the_replies_that_are_queued() {
     assert!(node.network.unsent(peer) > 0);
 }
 
+/// A lark/1 node times its blocks by such a refusal.
 #[test]
-fn a_probe_does_not_overtake_the_replies_before_it() {
+fn a_refusal_of_blocks_does_not_overtake_the_replies_before_it() {
     let [(sender, peer), (receiver, _)] =
         pair(Config { upload_rate: Some(1 << 20), ..config() }, config());
     let mut messages = Vec::from_iter((0..4).map(|id| reply(id, 64 << 10)));
-    messages.push(Request::PROBE.encode(9, Encoding::Packed));
+    messages.push(Response::Blocks(Vec::new()).encode(9, Encoding::Packed));
     messages.iter().for_each(|raw| sender.network.send(peer, raw.clone()));
     messages.iter().for_each(|raw| assert!(receiver.message().0 == *raw));
 }

@@ -77,6 +77,8 @@ struct Network {
     posers_answer_after: Option<Duration>,
     /// Whether they also ask without being offered anything, as soon as they have read the last block.
     posers_ask_unoffered: bool,
+    /// By how many roots the block that they ask for is older than the newest.
+    posers_lag: u64,
     /// The followers that have dialled the claimer, and how many more requests of each it answers.
     claimer_answers: BTreeMap<PeerId, usize>,
     /// Of so many blocks only one is large.
@@ -128,6 +130,7 @@ impl Network {
             posers_fake_receipts: false,
             posers_answer_after: None,
             posers_ask_unoffered: false,
+            posers_lag: 0,
             claimer_answers: BTreeMap::new(),
             large_block_every: 1,
             on_the_way: VecDeque::new(),
@@ -263,7 +266,8 @@ impl Network {
         let reads = self.posers_answer_after.is_some();
         let is_reading = reads && uplink.has_more_for(poser);
         if self.posers_ask && (is_offered || self.posers_ask_unoffered) && !is_reading {
-            let request = Request::GetBlocks { first: *reached, count: 1, bytes: u64::MAX };
+            let first = reached.saturating_sub(self.posers_lag);
+            let request = Request::GetBlocks { first, count: 1, bytes: u64::MAX };
             let chain = node.engine.chain();
             let response = chain.answer(&request).unwrap();
             if reads {
@@ -489,6 +493,15 @@ fn peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks() {
     network.add_posers(3);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
     network.posers_ask_unoffered = true;
+    network.assert_lag(20, 7);
+}
+
+#[test]
+fn a_gang_that_keeps_fetching_old_blocks_does_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(10);
+    (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
+    (network.posers_ask_unoffered, network.posers_lag) = (true, 3);
     network.assert_lag(20, 7);
 }
 

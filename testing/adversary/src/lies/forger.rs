@@ -9,7 +9,7 @@
 
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use larkspur_chain::{
-    AccountChange, AccountState, Block, Header, SecretKey, SignedHeader, address_of,
+    AccountChange, AccountState, Block, ChunkList, Header, SecretKey, SignedHeader, address_of,
 };
 use larkspur_trie::EMPTY_CODE;
 use larkspur_wire::{Gossip, Request, Response};
@@ -65,6 +65,14 @@ pub(super) fn answer(asked: &Asked, replica: &Replica, rng: &mut SeededRng) -> R
             let header = Header { epoch: first.saturating_add(at as u64), ..last.header };
             real.push(usurp(header, &last, replica, rng));
             Response::Handovers(real)
+        }
+        (Request::GetChunks { wanted, bytes }, own, _) => {
+            let mut recent = replica.recent().map(|(signed, block)| (&signed.header, block));
+            let Some((header, block)) = recent.find(|it| it.0.number == wanted.number) else {
+                return own;
+            };
+            let keys = replica.validators().stolen(header.epoch);
+            wanted.answer_from(*bytes, block, || Some(ChunkList::sign(header, block, &keys)))
         }
         (_, own, Some((tip, _))) if own.is_refusal() => {
             let root = tip.header.root;

@@ -1,8 +1,9 @@
 //! The `leech`: requests that cost a server the most, in bytes sent or in pages read for nothing.
 
 use alloy_primitives::B256;
+use larkspur_chain::Chunking;
 use larkspur_trie::{Account, EMPTY_ROOT, NodeName, Path, Sketch, Span, Tree};
-use larkspur_wire::{Encoding, Raw, Request, Response};
+use larkspur_wire::{ChunkSet, Encoding, LARGE_ITEM_BYTES, Raw, Request, Response, WantedChunks};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
@@ -123,6 +124,9 @@ impl KnownContracts {
             _ if replica.validators().change() && rng.random() => {
                 ("floods of handovers", Request::GetHandovers { first: 0, bytes })
             }
+            _ if let Some(wanted) = newest_chunks(replica).filter(|_| rng.random()) => {
+                ("floods of chunks", Request::GetChunks { wanted, bytes })
+            }
             _ => {
                 let first =
                     replica.blocks().map_or(1, |blocks| blocks.start().midpoint(*blocks.end()));
@@ -134,4 +138,16 @@ impl KnownContracts {
             request.encode(rng.random(), pick(&[Encoding::Snap, Encoding::Packed], rng)),
         ))
     }
+}
+
+/// All of the newest block, with its list, if it is large.
+fn newest_chunks(replica: &Replica) -> Option<WantedChunks> {
+    let header = replica.newest().filter(|header| header.block_bytes > LARGE_ITEM_BYTES as u64)?;
+    let indices = ChunkSet::all(Chunking::of(header));
+    Some(WantedChunks {
+        number: header.number,
+        block_hash: header.block_hash,
+        indices,
+        with_list: true,
+    })
 }

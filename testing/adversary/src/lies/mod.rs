@@ -415,6 +415,10 @@ fn from_other_root(
             others.retain(|other| other != request);
             if rng.random() { others.last() } else { others.choose(rng) }?.clone()
         }
+        Request::GetChunks { wanted, bytes } => {
+            let (_, other) = replica.recent().find(|it| it.0.header.number + 1 == wanted.number)?;
+            return Some(("chunks of another block", wanted.answer_from(bytes, other, || None)));
+        }
         ref request => {
             let wanted = request.root()?;
             let mut others = replica.roots();

@@ -132,6 +132,36 @@ fn large_blocks_reach_every_home_node_before_the_next() {
     assert_eq!(lag, 1, "a block took longer than an interval");
 }
 
+/// No honest relay may be called a liar, which `run` checks.
+#[test]
+fn chunks_that_are_forged_repeated_or_withheld_hold_up_no_block_and_cost_no_honest_relay() {
+    use Behaviour::{Corrupt, Forger, Gang, Gappy, Garbage, Silent, Slow, Sly, Trickle, WrongRoot};
+    for sign_chunks in [true, false] {
+        let bad = [Corrupt, Forger, Gang, Gappy, Garbage, Silent, Slow, Sly, Trickle, WrongRoot];
+        let bad = bad.map(|behaviour| Machine { behaviour, ..peer(8_000) }).to_vec();
+        let machines = [vec![peer(8_000); 16], bad].concat();
+        let chain = spec::Chain { sign_chunks, ..chain(4, 128, 20) };
+        let plan = Plan { padding_bytes: 100_000, ..Plan::new(1, state(4_000), chain, machines) };
+        let figures = run(plan, |world| world.run_until(seconds(33)));
+        assert!(figures.worst_lag() <= if sign_chunks { 1 } else { 2 }, "{}", figures.worst_lag());
+        assert_eq!(figures.audits, 16);
+    }
+}
+
+/// The one server's uplink carries three copies of each block.
+#[test]
+fn joiners_get_their_blocks_from_each_other() {
+    let machines = [vec![peer(1_200)], vec![joiner(4_000, Duration::ZERO); 12]].concat();
+    let plan = Plan::new(1, state(4_000), chain(2, 128, 5), machines);
+    let figures = run(Plan { padding_bytes: 100_000, ..plan }, |world| {
+        world.run_until(seconds(80));
+        assert_eq!(synced(world, 1..13), 12);
+    });
+    let sum = |bytes: fn(&NodeFigures) -> u64| figures.nodes[1..13].iter().map(bytes).sum::<u64>();
+    let (received, sent) = (sum(|node| node.block_bytes_in), sum(|node| node.block_bytes_out));
+    assert!(sent * 2 > received, "they sent each other {sent} of {received} bytes");
+}
+
 /// The joiners' uplinks could carry a copy for each in about the time that the servers need for one.
 #[test]
 #[should_panic = "the crowd took over 1.5 times its bound"]

@@ -157,6 +157,7 @@ impl SybilShared {
         };
         let mut announcement = self.announcement.subscribe();
         let announce = async {
+            connection.send(&[Gossip::NO_CHUNKS.encode()]).await?;
             loop {
                 let messages = announcement.borrow_and_update().clone();
                 connection.send(&messages).await?;
