@@ -32,7 +32,7 @@ const LAZY_ROOTS: u32 = 2;
 const FOLLOWING_LAG: u64 = LAZY_ROOTS as u64 + 2;
 
 /// A peer hears of new chunks no more often than this.
-const CHUNK_NEWS_INTERVAL: Duration = Duration::from_millis(40);
+const CHUNK_NEWS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What those messages may come to, well within what a peer allows. Each counts for this much more than its size.
 const CHUNK_NEWS: Floor = Floor { burst_bytes: 8 << 10, bytes_per_second: 1536 };
@@ -331,7 +331,7 @@ mod tests {
         let node = &mut follower(3);
         node.on_offer(0, offer(10, 11));
         node.on_chunks(1, vec![(11, (0..2).collect())]);
-        let news = [(1, 100), (2, 110), (2, 150), (2, 200), (3, 250)];
+        let news = [(1, 100), (2, 110), (2, 200), (2, 300), (3, 350)];
         let heard = news.map(|(chunks, ms)| told(node, &offer(10, 10), chunks, ms));
         assert_eq!(heard, [vec![2], vec![], vec![2], vec![], vec![1, 2]]);
     }

@@ -65,7 +65,7 @@ impl Engine {
         let Some(first) = self.chunks.first_number() else { return Vec::new() };
         let chunks_of = |number| match self.chain.blocks().bytes(number) {
             Some(bytes) => (number, ChunkSet::all(Chunking::new(bytes))),
-            None => (number, self.chunks.checked(number)),
+            None => (number, self.chunks.to_announce(number)),
         };
         let numbers = (first..=u64::MAX).take(MAX_CHUNKED_BLOCKS);
         numbers.map(chunks_of).filter(|(_, chunks)| !chunks.is_empty()).collect()

@@ -33,7 +33,7 @@ use crate::requests::REPLY_TIMEOUT;
 const FIRST_ID: u64 = 1 << 48;
 
 /// A request is late after this many times the usual time, and this much more.
-const LATE_FACTOR: u32 = 3;
+const LATE_FACTOR: u32 = 4;
 const LATE_SLACK: Duration = Duration::from_millis(150);
 
 /// Up to this, a peer's own usual time counts however fast the others are: it may be across an ocean.
@@ -113,9 +113,12 @@ impl ChunkFetcher {
         self.assemblies.keys().next().copied()
     }
 
-    /// The chunks of block `number` that may be passed on before it is whole.
-    pub(crate) fn checked(&self, number: u64) -> ChunkSet {
-        self.assemblies.get(&number).map_or(ChunkSet::NONE, Assembly::checked)
+    /// The chunks of block `number` that are worth announcing. Once all the rest are on their way, the block is
+    /// about to be announced whole.
+    pub(crate) fn to_announce(&self, number: u64) -> ChunkSet {
+        let Some(assembly) = self.assemblies.get(&number) else { return ChunkSet::NONE };
+        let unasked = assembly.lacking() - coming(number, self.suppliers.values());
+        if unasked.is_empty() { ChunkSet::NONE } else { assembly.checked() }
     }
 
     /// Whether `peer` has been sent request `id`, and has not answered it.
@@ -253,12 +256,11 @@ impl ChunkFetcher {
         !expects_chunks || now >= assembly.began_at + allowed
     }
 
-    /// Rule 2. Requests that are still open count toward the usual time, or a link that has just filled would
-    /// have everything asked for twice.
+    /// Rule 2.
     fn review_requests(&mut self, peers: &mut Peers, now: Duration) {
         let time = |(id, supplier): (&PeerId, &Supplier)| {
             let peer = peers.get(*id).filter(|peer| peer.connection().dialled)?;
-            Some((supplier.present_reply_time(now)?, peers.weight(peer)))
+            Some((supplier.reply_time()?, peers.weight(peer)))
         };
         let usual = quantile(self.suppliers.iter().filter_map(time).collect(), 0.5);
         let usual = usual.unwrap_or(FAR_REPLY_TIME).min(self.root_interval);
@@ -288,12 +290,7 @@ impl ChunkFetcher {
     ) {
         let assembly = &self.assemblies[&number];
         let coming = |is_doubted: bool| {
-            let suppliers = self.suppliers.values().filter(|it| it.is_doubted(now) == is_doubted);
-            let open = suppliers.flat_map(|supplier| &supplier.open);
-            union(
-                open.filter(|it| it.wanted.number == number && !it.is_late)
-                    .map(|it| it.wanted.indices),
-            )
+            coming(number, self.suppliers.values().filter(|it| it.is_doubted(now) == is_doubted))
         };
         let free = assembly.lacking() - coming(false);
         if free.is_empty() {
@@ -383,8 +380,11 @@ impl ChunkFetcher {
     }
 }
 
-fn union(sets: impl Iterator<Item = ChunkSet>) -> ChunkSet {
-    sets.fold(ChunkSet::NONE, |all, set| all | set)
+/// The chunks of block `number` that `suppliers` have been asked for, and are not late with.
+fn coming<'a>(number: u64, suppliers: impl Iterator<Item = &'a Supplier>) -> ChunkSet {
+    let open = suppliers.flat_map(|supplier| &supplier.open);
+    let awaited = open.filter(|request| request.wanted.number == number && !request.is_late);
+    awaited.fold(ChunkSet::NONE, |all, request| all | request.wanted.indices)
 }
 
 /// Whether `reply` has something, only what was asked for, and each chunk in its size.

@@ -92,12 +92,6 @@ impl Supplier {
         self.reply_seconds.get().map(Duration::from_secs_f64)
     }
 
-    /// The same, or how long its oldest request has waited if that is more.
-    pub(super) fn present_reply_time(&self, now: Duration) -> Option<Duration> {
-        let waited = self.open.first().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
-        Some(self.reply_time()?.max(waited))
-    }
-
     /// Shrinks the window to one request if it has not been used for a while.
     pub(super) fn restart_if_idle(&mut self, now: Duration) {
         if self.open.is_empty() && now > self.replied_at + self.window_delay() {
