@@ -237,6 +237,7 @@ impl Peer {
     /// Books `bytes` of new chunks. They are too small to show its pace.
     pub(crate) fn on_chunks(&mut self, bytes: usize, now: Duration) {
         self.has_sent_chunks = true;
+        self.is_punctual = true;
         self.conduct.on_success();
         self.on_answer(bytes, 0, now);
     }

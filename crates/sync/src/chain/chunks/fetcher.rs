@@ -37,6 +37,7 @@ const LATE_FACTOR: u32 = 4;
 const LATE_SLACK: Duration = Duration::from_millis(150);
 
 /// Up to this, a peer's own usual time counts however fast the others are: it may be across an ocean.
+/// One that has sent nothing is taken to need this long.
 const FAR_REPLY_TIME: Duration = Duration::from_millis(200);
 
 /// A block's list is asked of this many peers at a time, since one may lack it or keep it back.
@@ -256,14 +257,14 @@ impl ChunkFetcher {
         !expects_chunks || now >= assembly.began_at + allowed
     }
 
-    /// Rule 2.
+    /// Rule 2. Peers that have not been measured count too, since a gang can see to it that only its own are.
     fn review_requests(&mut self, peers: &mut Peers, now: Duration) {
         let time = |(id, supplier): (&PeerId, &Supplier)| {
             let peer = peers.get(*id).filter(|peer| peer.connection().dialled)?;
-            Some((supplier.reply_time()?, peers.weight(peer)))
+            Some((supplier.reply_time().unwrap_or(FAR_REPLY_TIME), peers.weight(peer)))
         };
         let usual = quantile(self.suppliers.iter().filter_map(time).collect(), 0.5);
-        let usual = usual.unwrap_or(FAR_REPLY_TIME).min(self.root_interval);
+        let usual = usual.unwrap_or(FAR_REPLY_TIME).min(self.root_interval / LATE_FACTOR);
         for (id, supplier) in &mut self.suppliers {
             let own = supplier.reply_time().unwrap_or_default().min(FAR_REPLY_TIME);
             let allowed = usual.max(own) * LATE_FACTOR + LATE_SLACK;
