@@ -108,7 +108,10 @@ impl WantedChunks {
             has_room
         });
         let (indices, chunks): (Vec<_>, Vec<_>) = fitting.unzip();
-        let list = if self.with_list && !chunks.is_empty() { list() } else { None };
+        if chunks.is_empty() {
+            return Response::Chunks(Chunks::default());
+        }
+        let list = if self.with_list { list() } else { None };
         let indices = indices.into_iter().collect();
         Response::Chunks(Chunks { number: self.number, indices, chunks, list })
     }

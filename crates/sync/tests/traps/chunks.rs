@@ -176,6 +176,20 @@ fn one_honest_peer_of_either_version_is_enough_beside_five_that_earn_trust_and_t
 }
 
 #[test]
+fn the_answer_of_a_node_that_has_dropped_its_chunks_is_no_lie() {
+    let (chain, mut node) = one_block_behind(PEERS);
+    let empty = Joiner::with(&chain, 0, |_| {});
+    follow(&mut node, &chain, |exchange| {
+        if exchange.peer == 0 {
+            exchange.response = empty.engine.chain().answer(&exchange.request).unwrap();
+        }
+        true
+    });
+    assert!(node.answered.iter().any(|exchange| exchange.response.is_refusal()));
+    assert!(liars(&node).is_empty());
+}
+
+#[test]
 fn peers_that_were_all_busy_are_asked_again_and_not_blamed() {
     let (chain, mut node) = one_block_behind(PEERS);
     node.run_for(&chain, Duration::from_millis(100), |_| false);
