@@ -16,9 +16,6 @@ const EXEMPT_FACTOR: f64 = 1.25;
 /// For this long after its last answer was granted, that may be in a proxy and the next request on its way.
 const ACTIVE_TIME: Duration = Duration::from_secs(2);
 
-/// Fewer bytes of blocks than this are not worth holding anyone back for.
-const MIN_BLOCK_BYTES: usize = 32 << 10;
-
 /// The limits, besides the cap, that a connection's bytes wait for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Limits {
@@ -41,8 +38,6 @@ pub(crate) struct Connection {
     /// The lane of its latest answer, and when that was last granted anything.
     pub answer_lane: Lane,
     answered_at: Option<Duration>,
-    /// The bytes of blocks that it has been granted without a pause or any state.
-    run_bytes: usize,
     /// The limits at which its latest grant was paid for.
     pub paid: Limits,
     /// Whether its socket is full, and whether it has been since the last review.
@@ -72,7 +67,6 @@ impl Connection {
             limits: Limits::default(),
             answer_lane: lane,
             answered_at: None,
-            run_bytes: 0,
             paid: Limits::default(),
             is_blocked: false,
             was_blocked: false,
@@ -103,16 +97,11 @@ impl Connection {
         self.answered_at.is_some_and(|at| self.has_more() || now < at + ACTIVE_TIME)
     }
 
-    /// Notes that `bytes` of an answer have been granted.
-    pub(crate) fn on_answer_granted(&mut self, bytes: usize, now: Duration) {
+    /// Notes that part of an answer has been granted.
+    pub(crate) fn on_answer_granted(&mut self, now: Duration) {
         let is_afresh = self.answered_at.is_none_or(|at| now > at + ACTIVE_TIME);
         if is_afresh && !self.flight.has_unacked() {
             self.average = Average::default();
-        }
-        let goes_on = self.lane.class == Class::Block && !is_afresh;
-        self.run_bytes = if goes_on { self.run_bytes + bytes } else { 0 };
-        if self.lane.class == Class::State || self.run_bytes.max(bytes) >= MIN_BLOCK_BYTES {
-            self.answer_lane = self.lane;
         }
         self.answered_at = Some(now);
     }

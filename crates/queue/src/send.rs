@@ -330,7 +330,7 @@ impl SendQueue {
         connection.paid = paid;
         let class = connection.lane.class;
         if class != Class::Control {
-            connection.on_answer_granted(bytes, now);
+            connection.on_answer_granted(now);
         }
         self.cap.pay(bytes, now);
         if paid.held {

@@ -21,6 +21,8 @@ struct Socket {
     wanted_bytes: usize,
     buffered_bytes: usize,
     is_full: bool,
+    /// The size of a block that goes before its next message.
+    block_bytes: Option<usize>,
 }
 
 struct Proxy {
@@ -44,7 +46,13 @@ impl Proxy {
             Host::of(peer.ip.into()),
             peer.dialled,
         );
-        self.sockets.push(Socket { peer, wanted_bytes: 0, buffered_bytes: 0, is_full: false });
+        self.sockets.push(Socket {
+            peer,
+            wanted_bytes: 0,
+            buffered_bytes: 0,
+            is_full: false,
+            block_bytes: None,
+        });
     }
 
     /// Returns the percent of the link that the last peer got, and that all got.
@@ -64,8 +72,11 @@ impl Proxy {
     fn write(&mut self) -> bool {
         for (id, socket) in (0..).zip(&mut self.sockets) {
             if socket.wanted_bytes == 0 && !socket.is_full {
-                socket.wanted_bytes = socket.peer.message_bytes;
-                self.queue.handle_ready(id, socket.peer.class, socket.wanted_bytes, self.now);
+                let class =
+                    if socket.block_bytes.is_some() { Class::Block } else { socket.peer.class };
+                socket.wanted_bytes =
+                    socket.block_bytes.take().unwrap_or(socket.peer.message_bytes);
+                self.queue.handle_ready(id, class, socket.wanted_bytes, self.now);
             }
         }
         let Some(Grant { peer, bytes }) = self.queue.poll_grant(self.now) else { return false };
@@ -106,9 +117,15 @@ impl Proxy {
 }
 
 #[test]
-fn equals_have_the_whole_link_from_the_first_second() {
-    let mut proxy = Proxy::new((0..40).map(peer));
-    assert!((0..30).all(|_| proxy.run(1).1 == 100));
+fn equals_have_the_whole_link_from_the_first_second_although_they_also_get_small_blocks() {
+    let mut proxy = Proxy::new(
+        (0..40).map(|n| Peer { message_bytes: 20_000 + 999 * usize::from(n), ..peer(n) }),
+    );
+    for second in 0..60 {
+        proxy.sockets[second % 40].block_bytes = Some(12_000);
+        proxy.sockets[(second + 7) % 40].block_bytes = Some(12_000);
+        assert_eq!(proxy.run(1).1, 100, "after {second} s");
+    }
 }
 
 #[test]
