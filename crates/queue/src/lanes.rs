@@ -21,7 +21,8 @@ const RANK_WEIGHTS: [f64; 3] = [4.0, 3.0, 1.0];
 pub(crate) enum Rank {
     /// It has lately sent us data that verified.
     Giver,
-    /// We chose it, and it is alone in its subnet. One with many keys is sure to be dialled.
+    /// It wants a block, we chose it, and it is alone in its subnet. One with many keys is sure to be dialled.
+    /// That counts for nothing with state, since joiners dial us.
     Dialled,
     Other,
 }

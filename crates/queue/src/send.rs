@@ -172,7 +172,10 @@ impl SendQueue {
         assert!(bytes > 0 && connection.wanted_bytes == 0, "one message is written at a time");
         let rank = match connection.gave_at {
             Some(at) if now < at + GIVER_TIME => Rank::Giver,
-            _ if connection.dialled && self.subnets[&connection.host.subnet()] == 1 => {
+            _ if class == Class::Block
+                && connection.dialled
+                && self.subnets[&connection.host.subnet()] == 1 =>
+            {
                 Rank::Dialled
             }
             _ => Rank::Other,

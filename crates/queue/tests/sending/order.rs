@@ -36,11 +36,16 @@ fn a_joiner_keeps_a_quarter_however_many_want_blocks() {
 }
 
 #[test]
-fn givers_and_dialled_peers_get_four_and_three_eighths_however_many_others_there_are() {
-    for class in [Class::Block, Class::State] {
-        let peers: Vec<_> = (0..12).map(|n| Peer { class, dialled: n == 1, ..peer(n) }).collect();
-        assert_shares(&peers, &[0], &[50.0, 37.5]);
-    }
+fn givers_and_dialled_peers_get_four_and_three_eighths_of_blocks_however_many_others_there_are() {
+    let peers = (0..12).map(|n| Peer { class: Class::Block, dialled: n == 1, ..peer(n) });
+    assert_shares(&Vec::from_iter(peers), &[0], &[50.0, 37.5]);
+}
+
+#[test]
+fn with_state_only_giving_counts_and_dialled_leeches_do_not_go_before_a_joiner() {
+    let peers = Vec::from_iter((0..12).map(|n| Peer { dialled: n > 0, ..peer(n) }));
+    assert_shares(&peers, &[0], &[80.0]);
+    assert_shares(&peers[..2], &[], &[50.0]);
 }
 
 #[test]
