@@ -18,7 +18,7 @@ by subnet, and a connection is not read until its last one is paid for (`limits/
 a node is behind and waits for a reply, nothing counts as earned. In both cases above the node then stayed ready for the whole minute.
 
 A fixed rate for each subnet was not built: a few subnets would fill a thin link, or else honest heals would be slowed.
-What new connections send before they are no longer read [is still not limited](bug-many-connections-fill-a-thin-link.md).
+What new connections send before they are no longer read [is limited only in part](bug-many-connections-fill-a-thin-link.md).
 On a link of 8 Mbit/s, 130 connections that dialled again whenever they ended kept a node unready at 11 of 30 looks, and at 16 if they also earned their bytes with ranges.
 On 20 Mbit/s it was none, and one.
 

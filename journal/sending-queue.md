@@ -1,6 +1,6 @@
 # One queue for all that a node sends, at a rate that it finds
 
-**Status: stands.** [The rules](../docs/design/limits.md#the-uplink).
+**Status: overturned for proxies**, such as the lab's relay, by [holding a crowd](holding-a-crowd.md). It stands for modems. [The rules](../docs/design/limits.md#the-uplink).
 
 **Problem.** Among 108 nodes on uplinks of 15 Mbit/s, a block of 800 kB reached 99% of them in 6.9 s, and beside nine leeches in 37.5 s. TCP shares a link by connection,
 and the bytes wait in sockets and in the modem, where nothing can overtake them. An order is of use only if the node sends no faster than the link carries, and nobody tells it that rate.
@@ -98,7 +98,7 @@ The lab's test of sixteen leeches on one address failed: the join took 63.5 s, a
 over half of the leeches. That one address so had the dialled rank's three shares and half of the rest's one, and the joiner an eighth.
 
 The first fix (`3dc6c749`) took that rank away for all state, since joiners dial us. That was a wrong guess: with equal shares a simulated crowd of 24 finishes together, nobody serves early,
-and it took 27.4 times its bound where its test allows 18. Now only a subnet with several connections loses the rank. Dialled leeches in subnets of their own still come before a joiner.
+and it took 27.4 times its bound where its test allows 18. Now only a subnet with several connections loses the rank. Dialled leeches in subnets of their own still came before a joiner, [until joiners traded pieces](holding-a-crowd.md#in-the-lab).
 
 | | the join, s |
 |---|---|
