@@ -21,6 +21,15 @@ A heal cannot be quicker than blocks from a peer that sends the blocks. So the o
 
 Before, the first pass outlasted the window and was lost, and so was the second.
 
+## Copies of a heal's requests
+
+When many heal at once, all servers are slow. In a trace one request was sent 13 times, since each late round doubles the copies. A heal's second round now lasts three times as long.
+The network of `known_issue_nodes_that_all_heal_at_once…`, as a scenario with three seeds, was then back in 56, 60 and 61 s, against 66, 64 and 68. With that and the changes of the same hour, which were chunks and peer pools, the `heal-storm` above was back in 23 s.
+
+That test asks for 30 s, and still fails. Its 18 nodes share 0.12 of a core. In the first seven seconds half of that goes to the network's threads, mostly for handshakes as the cut nodes reconnect. A pass has 14 s before its pivot is lost, and gets through little more than the accounts.
+
+Real processes ran `heal-storm` once, on 32 cores that other work kept full (a load of about 600). The cut nodes were back after 39 to 45 s, and a join took up to 40 s. The others fell up to eight roots behind, and none of their logs shows a heal.
+
 ## A heal that stalls
 
 A heal that has written keeps blocks out until they reach its pivot. That doubled the lag of a node on late blocks.

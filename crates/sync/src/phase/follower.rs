@@ -71,7 +71,10 @@ impl Follower {
             self.tip = None;
         }
         match self.lag(context).filter(|lag| self.can_use_block_after(lag.tip, context)) {
-            Some(lag) if context.chain.blocks().contains(lag.tip + 1) => self.patience.pause(),
+            Some(lag) if context.chain.blocks().contains(lag.tip + 1) => {
+                self.patience.on_delivery();
+                self.patience.pause();
+            }
             Some(lag) => self.patience.wait(lag, head.is_some(), context),
             None => self.patience.stop(),
         }
@@ -90,7 +93,7 @@ impl Follower {
         })
     }
 
-    /// Notes that block `number` has arrived, or a part of it.
+    /// Notes that a part of block `number` has arrived.
     pub(super) fn on_delivery(&mut self, number: u64) {
         if self.tip.as_ref().is_some_and(|tip| tip.number.checked_add(1) == Some(number)) {
             self.patience.on_delivery();

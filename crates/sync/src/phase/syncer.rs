@@ -415,14 +415,12 @@ impl Syncer {
     /// Notes that an access list of this size has arrived, before the chain takes it in.
     pub(crate) fn on_list(&mut self, header: &TrustedHeader, bytes: usize, now: Duration) {
         self.fetcher.measure(bytes);
-        self.follower.on_delivery(header.number);
         self.waiting_blocks.on_block(header.number, now);
     }
 
     /// Notes that a block has arrived, before the chain takes it in.
     pub(crate) fn on_block(&mut self, header: &TrustedHeader, now: Duration) {
         self.fetcher.measure(header.block_bytes as usize);
-        self.follower.on_delivery(header.number);
         self.waiting_blocks.on_block(header.number, now);
     }
 
