@@ -12,6 +12,7 @@
 mod average;
 mod class;
 mod connection;
+mod copies;
 mod fair;
 mod flight;
 mod hold;
