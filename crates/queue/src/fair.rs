@@ -185,11 +185,6 @@ impl<T> FairQueue<T> {
         });
     }
 
-    /// The oldest message of each peer.
-    pub(crate) fn firsts(&self) -> impl Iterator<Item = (PeerId, &T)> {
-        self.lanes.iter().filter_map(|(peer, lane)| Some((*peer, &lane.waiting.front()?.1)))
-    }
-
     /// Takes the oldest message of `peer` out of turn, if `which` picks it. That costs the peer nothing.
     pub(crate) fn take_first_if(
         &mut self,

@@ -12,7 +12,6 @@
 mod average;
 mod class;
 mod connection;
-mod copies;
 mod fair;
 mod flight;
 mod hold;

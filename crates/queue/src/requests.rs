@@ -2,19 +2,13 @@
 //!
 //! Most wait for as long as it takes. One that [allows `Busy`](Raw::allows_busy) could be answered by other nodes
 //! too, so it waits only briefly. Those wait apart, and hold up no other request of the same peer.
-//! Among them, the piece that has been sent least often goes first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Raw};
 
-use crate::copies::Copies;
 use crate::fair::{FairQueue, Turn};
-
-/// One piece in this many is sent in turn, however often it has been sent before. So those who ask for ever
-/// new pieces cannot shut out a joiner that needs a second copy.
-const IN_TURN_DIVISOR: u64 = 3;
 
 /// What a thread serves. Blocks have one of their own: a block crosses several nodes on its way, and each is
 /// asked for it just when it is busiest, applying it.
@@ -57,21 +51,12 @@ impl RequestTurn {
     }
 }
 
-#[derive(Debug)]
-struct Waiting<T> {
-    came_at: Duration,
-    piece_start: Option<u64>,
-    request: T,
-}
-
 /// The requests for one [`Service`]. Times count from any fixed start.
 #[derive(Debug)]
 pub struct Requests<T> {
     max_wait: Duration,
-    /// By whether they allow `Busy`.
-    queues: [FairQueue<Waiting<T>>; 2],
-    copies: Copies,
-    pieces_sent: u64,
+    /// By whether they allow `Busy`. Each has the time at which it came.
+    queues: [FairQueue<(Duration, T)>; 2],
     /// When each that allows it came, and from whom. Some have been taken since.
     arrivals: VecDeque<(Duration, PeerId)>,
     /// Whether the last that was taken allowed it. The two queues take turns.
@@ -84,8 +69,6 @@ impl<T> Requests<T> {
         Self {
             max_wait: service.max_wait(),
             queues: [FairQueue::bounded(), FairQueue::bounded()],
-            copies: Copies::default(),
-            pieces_sent: 0,
             arrivals: VecDeque::new(),
             last_allowed_busy: false,
         }
@@ -101,12 +84,17 @@ impl<T> Requests<T> {
         self.queues.iter_mut().for_each(|queue| queue.remove(peer));
     }
 
-    /// Adds the request `raw`. One beyond its peer's share of the queue is dropped. It is not refused, because
+    /// Adds a request of `bytes`. One beyond its peer's share of the queue is dropped. It is not refused, because
     /// the peer would conclude that we lack the root.
-    pub fn push(&mut self, peer: PeerId, raw: &Raw, request: T, now: Duration) {
-        let allows_busy = raw.allows_busy();
-        let waiting = Waiting { came_at: now, piece_start: raw.piece_start(), request };
-        let pushed = self.queues[usize::from(allows_busy)].push(peer, raw.payload.len(), waiting);
+    pub fn push(
+        &mut self,
+        peer: PeerId,
+        bytes: usize,
+        allows_busy: bool,
+        request: T,
+        now: Duration,
+    ) {
+        let pushed = self.queues[usize::from(allows_busy)].push(peer, bytes, (now, request));
         if pushed.is_ok() && allows_busy {
             self.arrivals.push_back((now, peer));
         }
@@ -119,34 +107,13 @@ impl<T> Requests<T> {
         mut has_room: impl FnMut(PeerId, bool) -> bool,
     ) -> Option<(RequestTurn, T)> {
         for allows_busy in [!self.last_allowed_busy, self.last_allowed_busy] {
-            let has_room = |peer| has_room(peer, allows_busy);
-            let next = if allows_busy && !self.pieces_sent.is_multiple_of(IN_TURN_DIVISOR) {
-                self.pop_least_sent(has_room)
-            } else {
-                self.queues[usize::from(allows_busy)].pop(has_room)
-            };
-            if let Some((turn, Waiting { piece_start, request, .. })) = next {
-                if let Some(start) = piece_start {
-                    self.copies.add(start);
-                    self.pieces_sent += 1;
-                }
+            let queue = &mut self.queues[usize::from(allows_busy)];
+            if let Some((turn, (_, request))) = queue.pop(|peer| has_room(peer, allows_busy)) {
                 self.last_allowed_busy = allows_busy;
                 return Some((RequestTurn { turn, allows_busy }, request));
             }
         }
         None
-    }
-
-    fn pop_least_sent(
-        &mut self,
-        mut has_room: impl FnMut(PeerId) -> bool,
-    ) -> Option<(Turn, Waiting<T>)> {
-        let [_, queue] = &mut self.queues;
-        let copies = |it: &Waiting<T>| it.piece_start.map_or(0, |start| self.copies.of(start));
-        let ready = queue.firsts().filter(|(peer, _)| has_room(*peer));
-        let ready = BTreeMap::from_iter(ready.map(|(peer, first)| (peer, copies(first))));
-        let least = ready.values().min()?;
-        queue.pop(|peer| ready.get(&peer) == Some(least))
     }
 
     /// Ends a turn at this `cost`.
@@ -162,9 +129,7 @@ impl<T> Requests<T> {
         }
         let is_expired = |came_at: Duration| came_at + self.max_wait <= now;
         while let Some((_, peer)) = self.arrivals.pop_front_if(|(at, _)| is_expired(*at)) {
-            if let Some(Waiting { request, .. }) =
-                queue.take_first_if(peer, |it| is_expired(it.came_at))
-            {
+            if let Some((_, request)) = queue.take_first_if(peer, |(at, _)| is_expired(*at)) {
                 return Some((peer, request));
             }
         }
@@ -179,8 +144,6 @@ impl<T> Requests<T> {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_wire::{Encoding, Request};
-
     use super::*;
 
     const START: Duration = Duration::ZERO;
@@ -191,39 +154,12 @@ mod tests {
         requests
     }
 
-    fn codes() -> Raw {
-        Request::GetByteCodes { hashes: Vec::new(), bytes: 0 }.encode(0, Encoding::Packed)
-    }
-
-    fn tree(account: u8) -> Raw {
-        let trees = vec![([account; 32].into(), [0; 32].into())];
-        Request::GetTrees { trees, bytes: 0 }.encode(0, Encoding::Packed)
-    }
-
-    #[test]
-    fn new_pieces_go_before_second_copies_but_cannot_shut_those_out() {
-        let mut requests = requests();
-        requests.add(1, Host::of([10, 0, 1, 1].into()));
-        for number in 1..=9 {
-            requests.push(0, &tree(0), "same", START);
-            requests.push(1, &tree(number), "new", START);
-        }
-        let sent = [(); 9].map(|()| {
-            let (turn, request) = requests.pop(|_, _| true).unwrap();
-            requests.charge(turn, 1);
-            request
-        });
-        assert_eq!(sent[..], ["same", "new", "new"].repeat(3));
-        assert_eq!(requests.pop(|peer, _| peer == 0).unwrap().1, "same");
-        assert_eq!(requests.pop(|peer, _| peer == 0).unwrap().1, "same");
-    }
-
     #[test]
     fn only_a_request_that_allows_it_expires_and_each_at_its_own_time() {
         let (mut requests, later) = (requests(), Duration::from_millis(100));
-        requests.push(0, &codes(), "range", START);
-        requests.push(0, &tree(1), "answered", START);
-        requests.push(0, &tree(1), "piece", later);
+        requests.push(0, 1, false, "range", START);
+        requests.push(0, 1, true, "answered", START);
+        requests.push(0, 1, true, "piece", later);
         assert_eq!(requests.pop(|_, allows_busy| allows_busy).unwrap().1, "answered");
         let wait = requests.poll_timeout().unwrap();
         assert_eq!(requests.poll_expired(wait), None);
@@ -236,8 +172,8 @@ mod tests {
     #[test]
     fn neither_kind_of_request_holds_up_the_other() {
         let mut requests = requests();
-        (0..3).for_each(|_| requests.push(0, &tree(1), "piece", START));
-        (0..3).for_each(|_| requests.push(0, &codes(), "nodes", START));
+        (0..3).for_each(|_| requests.push(0, 1, true, "piece", START));
+        (0..3).for_each(|_| requests.push(0, 1, false, "nodes", START));
         assert_eq!(requests.pop(|_, allows_busy| !allows_busy).unwrap().1, "nodes");
         let next = [(); 4].map(|()| requests.pop(|_, _| true).unwrap().1);
         assert_eq!(next, ["piece", "nodes", "piece", "nodes"]);

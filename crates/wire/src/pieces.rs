@@ -3,27 +3,10 @@
 use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_chain::rlp::put_list;
-use larkspur_trie::{NodeName, Path, Tree, head};
+use larkspur_trie::{NodeName, Path, Tree};
 
-use crate::raw::{Code, Subject};
+use crate::Malformed;
 use crate::reader::Reader;
-use crate::{Malformed, Raw};
-
-impl Raw {
-    /// A short name for the tree and key at which its answer starts, if it is a `GetPiece` or a `GetTrees`.
-    pub fn piece_start(&self) -> Option<u64> {
-        let (code, mut fields) = self.open().ok()?;
-        fields.item::<u64>().ok()?;
-        let (account, first) = match code {
-            Code::Request(Subject::Piece) => {
-                (name(&mut fields).ok()?.tree.account().unwrap_or_default(), fields.item().ok()?)
-            }
-            Code::Request(Subject::Trees) => (root(&mut fields.list().ok()?).ok()?.0, B256::ZERO),
-            _ => return None,
-        };
-        Some(head(&account) ^ head(&first))
-    }
-}
 
 /// A tree is its account's key, which is empty for the tree of accounts.
 pub(crate) fn put_tree(tree: Tree, out: &mut Vec<u8>) {

@@ -107,7 +107,8 @@ impl Server {
         let is_old = self.shared.chain.asks_for_old_blocks(&request);
         let service = if is_old { Service::State } else { Service::of(&request) };
         let pending = &self.pending[service as usize];
-        pending.queue.lock().push(peer, &request, (request.clone(), permit), self.now());
+        let (bytes, allows_busy) = (request.payload.len(), request.allows_busy());
+        pending.queue.lock().push(peer, bytes, allows_busy, (request, permit), self.now());
         pending.wake_by_ref();
     }
 

@@ -50,7 +50,7 @@ pub(in crate::many) fn block_bytes(response: &Response) -> usize {
 impl Running {
     pub(super) fn enqueue(&mut self, peer: PeerId, raw: Raw, now: Duration) {
         let requests = &mut self.requests[Service::of(&raw) as usize];
-        requests.push(peer, &raw, raw.clone(), now);
+        requests.push(peer, raw.payload.len(), raw.allows_busy(), raw, now);
     }
 
     /// Works out the next answer, if a peer that has room for one has asked.
