@@ -10,13 +10,13 @@ mod strategy;
 mod tests;
 mod work;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::SignedHeader;
-use larkspur_wire::{Encoding, Gossip, Request, Response};
+use larkspur_wire::{Cells, Encoding, Gossip, Have, MAX_PARTS, Part, Request, Response};
 use rand::{Rng, SeedableRng};
 
 use crate::SeededRng;
@@ -29,6 +29,9 @@ use work::{padded, resized, same_work, start};
 /// How many requests are remembered, to notice work that is asked for again. It is a few for each
 /// of a node's 50 peers.
 const REMEMBERED_REQUESTS: usize = 200;
+
+/// A claim to be fetching something is repeated this often, so that it never expires.
+const FETCHING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A member's index in its gang.
 pub type Member = usize;
@@ -61,6 +64,8 @@ struct Connection {
     /// The number of the newest header that it has sent, and its last claim.
     told_header: Option<u64>,
     told_claim: Option<Gossip>,
+    told_pieces: Option<Have>,
+    fetching_due: Duration,
     noise_due: Duration,
 }
 
@@ -77,6 +82,8 @@ pub struct Gang {
     progress: u32,
     following: bool,
     pivot: Option<(u64, B256)>,
+    /// The parts of the state that the victim has named at that pivot.
+    parts: BTreeSet<Part>,
 }
 
 impl Gang {
@@ -92,6 +99,7 @@ impl Gang {
             progress: 0,
             following: false,
             pivot: None,
+            parts: BTreeSet::new(),
         }
     }
 
@@ -108,6 +116,13 @@ impl Gang {
     /// Notes what the victim announces.
     pub fn on_gossip(&mut self, gossip: &Gossip) {
         self.following |= matches!(gossip, Gossip::Holding { roots: Some(_), .. });
+        let Gossip::Have(have) = gossip else { return };
+        if let Some(number) = have.pivot {
+            // Its requests by hash do not show the root.
+            self.pivot = Some((number, B256::ZERO));
+            self.parts.clear();
+        }
+        self.parts.extend(have.cells.iter().map(|(part, _)| *part));
     }
 
     /// Forgets a member's connection.
@@ -194,9 +209,10 @@ impl Gang {
         let newest =
             window.end().saturating_sub(plan.late_roots.unwrap_or(0).into()).max(*window.start());
         let claim = self.claim(&plan, &(*window.start()..=newest));
+        let mut news = Vec::new();
+        let pose = self.pose(member, &plan, &(*window.start()..=newest), now);
         let Connection { told_header, told_claim, noise_due, .. } = &mut self.connections[member];
         let header = |number| Some(Gossip::Headers(vec![replica.header(number)?.clone()]));
-        let mut news = Vec::new();
         if told_header.replace(newest) != Some(newest) {
             news.extend(header(newest));
         }
@@ -216,18 +232,45 @@ impl Gang {
             let epoch = self.rng.random_range(1..=header.epoch + 1);
             news.push(Gossip::Headers(vec![unknown_header(header, epoch, signatures as usize)]));
         }
+        if let Some(have) = pose {
+            news.push(Gossip::Have(have));
+        }
         news
     }
 
-    fn claim(&self, claim: &Claim, window: &RangeInclusive<u64>) -> Gossip {
-        let number = |mark| {
-            let (base, offset) = match mark {
-                Mark::Oldest(offset) => (*window.start(), offset),
-                Mark::Pivot(offset) => (self.pivot.map_or(*window.end(), |it| it.0), offset),
-                Mark::Newest(offset) => (*window.end(), offset),
-            };
-            base.saturating_add_signed(offset.into())
+    /// What a member that poses as a joiner has yet to say of its pieces.
+    fn pose(
+        &mut self,
+        member: Member,
+        claim: &Claim,
+        window: &RangeInclusive<u64>,
+        now: Duration,
+    ) -> Option<Have> {
+        let pivot = Some(self.number(claim.pieces?, window));
+        let named = self.parts.iter().copied().filter(|part| *part > Part::PAID);
+        let parts = [Part::ACCOUNTS, Part::PAID].into_iter().chain(named).take(MAX_PARTS);
+        let mut have = Have { is_joining: true, pivot, ..Have::default() };
+        let list = if claim.fetching { &mut have.fetching } else { &mut have.cells };
+        list.extend(parts.map(|part| (part, Cells::ALL)));
+        let Connection { told_pieces, fetching_due, .. } = &mut self.connections[member];
+        if told_pieces.as_ref() == Some(&have) && !(claim.fetching && now >= *fetching_due) {
+            return None;
+        }
+        *fetching_due = now + FETCHING_INTERVAL;
+        Some(told_pieces.insert(have).clone())
+    }
+
+    fn number(&self, mark: Mark, window: &RangeInclusive<u64>) -> u64 {
+        let (base, offset) = match mark {
+            Mark::Oldest(offset) => (*window.start(), offset),
+            Mark::Pivot(offset) => (self.pivot.map_or(*window.end(), |it| it.0), offset),
+            Mark::Newest(offset) => (*window.end(), offset),
         };
+        base.saturating_add_signed(offset.into())
+    }
+
+    fn claim(&self, claim: &Claim, window: &RangeInclusive<u64>) -> Gossip {
+        let number = |mark| self.number(mark, window);
         let numbers = |marks: Option<(Mark, Mark)>| {
             let numbers = marks.map_or(window.clone(), |(from, to)| number(from)..=number(to));
             (!numbers.is_empty()).then_some(numbers)

@@ -136,8 +136,13 @@ impl Entry for Claim {
     }
 
     fn mutate(&mut self, rng: &mut SeededRng) {
-        match rng.random_range(0..4) {
+        match rng.random_range(0..6) {
             0 => self.when.mutate(rng),
+            4 => {
+                vary(&mut self.pieces, rng, |old, rng| marks(old.map(|it| (it, it)), rng).1);
+                self.roots = Some((Mark::Newest(1), Mark::Newest(0)));
+            }
+            5 => self.fetching = !self.fetching,
             1 => vary(&mut self.blocks, rng, marks),
             _ => vary(&mut self.roots, rng, marks),
         }
@@ -149,6 +154,8 @@ impl Entry for Claim {
             Self { blocks: None, ..*self },
             Self { late_roots: None, ..*self },
             Self { noise: None, ..*self },
+            Self { pieces: None, ..*self },
+            Self { fetching: false, ..*self },
         ];
         self.when.cleared().map(|when| Self { when, ..*self }).into_iter().chain(others).collect()
     }

@@ -51,6 +51,10 @@ pub(crate) struct Claim {
     pub(crate) roots: Option<(Mark, Mark)>,
     /// The first and last block, likewise.
     pub(crate) blocks: Option<(Mark, Mark)>,
+    /// It poses as a joiner at this pivot, with every piece. A victim takes it for one while it claims no root.
+    pub(crate) pieces: Option<Mark>,
+    /// It then says only that it is fetching those pieces.
+    pub(crate) fetching: bool,
     /// It passes headers on this many roots late, and says that it has nothing newer.
     pub(crate) late_roots: Option<u32>,
     /// Every so many milliseconds it sends a header of unknown validators, with so many signatures.

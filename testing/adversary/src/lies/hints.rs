@@ -22,7 +22,9 @@ impl Hints {
     /// victim has named. A `boaster` also says that it is fetching those, so that nobody else does.
     pub fn answer(&mut self, behaviour: Behaviour, gossip: &Gossip) -> Option<Gossip> {
         let Gossip::Have(theirs @ Have { is_joining: true, .. }) = gossip else { return None };
-        let mut ours = Have { is_joining: behaviour.is_of_bad_joiner(), ..Have::default() };
+        // A gang may pose as joiners. One that claims roots is taken for a server whatever it says here.
+        let is_joining = behaviour.is_of_bad_joiner() || behaviour == Behaviour::Gang;
+        let mut ours = Have { is_joining, ..Have::default() };
         if matches!(behaviour, Behaviour::Boaster | Behaviour::Poisoner) {
             if theirs.pivot.is_some() {
                 self.claimed.clear();
