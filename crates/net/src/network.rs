@@ -100,6 +100,9 @@ impl NetworkHandle {
         if let Some(handle) = self.hub.handle(peer) {
             let bonus_bytes = self.hub.code_bonus.take(peer, request, response);
             handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
+            if request.is_for_leaves_by_hash() {
+                self.hub.uplink.queue().handle_piece(peer, response.bytes());
+            }
             let class = self.hub.uplink.queue().classify(peer, response);
             handle.send_as(class, response.encode(id, encoding));
         }
@@ -131,6 +134,11 @@ impl NetworkHandle {
     pub fn max_answer_bytes(&self, peer: PeerId) -> u64 {
         let by_memory = self.hub.budgets.max_answer_bytes(self.hub.config.max_peers) as u64;
         by_memory.min(self.hub.uplink.queue().max_reply_bytes(peer))
+    }
+
+    /// How large a piece for `peer` should be at most. It is small while a crowd asks of a slow uplink.
+    pub fn max_piece_bytes(&self, peer: PeerId) -> u64 {
+        self.hub.uplink.queue().max_piece_bytes(peer)
     }
 
     /// The bytes read from `peer` so far, with those of a message that is still arriving.

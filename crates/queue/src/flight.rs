@@ -61,6 +61,10 @@ impl Flight {
         self.min_rtt.is_some_and(|rtt| rtt <= NEAR_RTT)
     }
 
+    pub(crate) fn min_rtt(&self) -> Duration {
+        self.min_rtt.unwrap_or_default()
+    }
+
     pub(crate) fn granted(&self) -> u64 {
         self.granted
     }

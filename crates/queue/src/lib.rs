@@ -21,6 +21,7 @@ mod rate;
 mod requests;
 mod room;
 mod send;
+mod underway;
 
 pub use class::Class;
 pub use fair::{FairQueue, MAX_REQUEST_BYTES, Turn};

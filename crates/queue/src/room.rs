@@ -52,6 +52,8 @@ pub struct Room {
 }
 
 impl Room {
+    pub(crate) const NONE: Self = Self { soon: Some((Class::State, 0)) };
+
     pub(crate) fn new(service: Service, allows_busy: bool, rate: f64) -> Self {
         let class = if service == Service::Blocks { Class::Block } else { Class::State };
         let bytes = ((rate * SOON.as_secs_f64()) as usize).max(SOON_BYTES);

@@ -22,6 +22,7 @@ use crate::pacer::Pacer;
 use crate::rate::{Demand, MIN_ROUND, RateFinder, Round};
 use crate::requests::Service;
 use crate::room::Room;
+use crate::underway::Underway;
 
 /// What a limit saves up while it is not used. A burst at the found rate must not look like a queue.
 const CAP_BURST: Duration = Duration::from_millis(50);
@@ -78,6 +79,7 @@ pub struct SendQueue {
     finder: RateFinder,
     held: Pacer,
     holds: Holds,
+    underway: Underway,
     reviewed_at: Duration,
     /// The bytes of blocks that have been begun, and not yet paid for at the found rate.
     reserved_bytes: usize,
@@ -104,6 +106,7 @@ impl SendQueue {
             finder: RateFinder::new(),
             held: Pacer::new(None, CAP_BURST),
             holds: Holds::default(),
+            underway: Underway::default(),
             reviewed_at: Duration::ZERO,
             reserved_bytes: 0,
             was_limited: false,
@@ -129,6 +132,7 @@ impl SendQueue {
             self.subnets.insert(subnet, count - 1);
         }
         self.lanes.remove(peer);
+        self.underway.forget(peer);
         self.busy.remove(&peer);
     }
 
@@ -142,6 +146,13 @@ impl SendQueue {
     /// Notes the `number` of the newest header, which decides which blocks are new.
     pub fn handle_head(&mut self, number: u64) {
         self.head = number;
+    }
+
+    /// Notes that a piece of `bytes` has been made for `peer`.
+    pub fn handle_piece(&mut self, peer: PeerId, bytes: usize) {
+        if self.connections.contains_key(&peer) {
+            self.underway.on_made(peer, bytes);
+        }
     }
 
     /// Notes that `peer` is being sent `response`, and returns its class.
@@ -185,6 +196,9 @@ impl SendQueue {
         connection.is_blocked = false;
         if class != Class::Control {
             connection.answer_lane = connection.lane;
+        }
+        if class == Class::State {
+            self.underway.on_writing(peer, now);
         }
         if class == Class::Block && !connection.is_near() {
             let start = connection.flight.granted();
@@ -239,6 +253,9 @@ impl SendQueue {
             let connection = self.connections.get_mut(peer).expect("a busy peer is connected");
             if connection.flight.has_unacked() && connection.flight.on_ack(ack_of(*peer), now) {
                 self.moved_at = now;
+            }
+            if !connection.has_more() {
+                self.underway.on_drained(*peer, connection.flight.min_rtt(), now);
             }
             connection.has_more()
         });
@@ -313,9 +330,17 @@ impl SendQueue {
         ((rate * REPLY_TIME.as_secs_f64()) as u64).max(MIN_REPLY_BYTES)
     }
 
+    /// The same for a piece, of which the asker can get the rest elsewhere.
+    pub fn max_piece_bytes(&self, peer: PeerId) -> u64 {
+        self.underway.max_piece_bytes(peer) as u64
+    }
+
     /// How much may be unsent to `peer` if it is to get another answer from `service`.
     pub fn room(&self, peer: PeerId, service: Service, allows_busy: bool) -> Room {
         let rate = self.connections.get(&peer).map_or(0.0, |it| it.average.rate);
+        if service == Service::State && allows_busy && !self.underway.has_room_for(peer) {
+            return Room::NONE;
+        }
         Room::new(service, allows_busy, rate)
     }
 
@@ -412,12 +437,15 @@ impl SendQueue {
             Vec::from_iter(self.connections.iter_mut().filter(|(_, it)| it.is_active(now)));
         let shares =
             shares(&Vec::from_iter(active.iter().map(|(_, it)| (it.answer_lane, it.host))));
+        let mut delivered_bytes = 0;
         let usages = active.into_iter().zip(shares).filter_map(|((peer, connection), share)| {
             let usage = connection.take_usage(*peer, share, time);
+            delivered_bytes += usage.delivered_bytes;
             // The lanes give those at the found rate their shares.
             (!connection.is_bound_by(self.finder.capacity())).then_some(usage)
         });
         self.holds.review(usages, time);
+        self.underway.review(delivered_bytes, time, now);
         true
     }
 

@@ -179,6 +179,11 @@ impl Request {
         matches!(self, Self::GetPiece { .. } | Self::GetTrees { .. } | Self::GetNodes { .. })
     }
 
+    /// Whether it is one of those that are answered with leaves.
+    pub fn is_for_leaves_by_hash(&self) -> bool {
+        matches!(self, Self::GetPiece { .. } | Self::GetTrees { .. })
+    }
+
     /// The soft limit on its answer.
     pub fn bytes(&self) -> u64 {
         let (Self::GetAccountRange { bytes, .. }

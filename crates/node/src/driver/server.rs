@@ -26,6 +26,9 @@ const ANSWER_TIME: Duration = Duration::from_millis(100);
 /// A thread that has had no request for this long is not in the middle of serving a join.
 const IDLE_TIME: Duration = Duration::from_millis(500);
 
+/// While a piece waits, the uplink is looked at this often. Nothing wakes a thread when that as a whole has room.
+const ROOM_POLL: Duration = Duration::from_millis(20);
+
 /// Serving state yields the processor to following and to reads, so that a flood delays neither.
 /// Beside one busy thread it still gets a tenth.
 const NICENESS: i32 = 10;
@@ -139,6 +142,9 @@ impl Server {
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
                     request.limit(net.max_answer_bytes(peer));
+                    if request.is_for_leaves_by_hash() {
+                        request.limit(net.max_piece_bytes(peer));
+                    }
                     let began = Instant::now();
                     let response = self.answer(peer, &request, encoding);
                     charge = cost(&request, &response, began.elapsed());
@@ -199,7 +205,7 @@ impl Server {
                 release_spare_memory();
             }
             match timeout {
-                Some(at) => thread::park_timeout(at.saturating_sub(now)),
+                Some(at) => thread::park_timeout(at.saturating_sub(now).min(ROOM_POLL)),
                 None if is_idle => thread::park(),
                 None => thread::park_timeout(IDLE_TIME),
             }

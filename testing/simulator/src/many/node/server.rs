@@ -70,6 +70,9 @@ impl Running {
             return self.answer(service, env);
         };
         request.limit(self.sender.queue.max_reply_bytes(turn.peer()));
+        if request.is_for_leaves_by_hash() {
+            request.limit(self.sender.queue.max_piece_bytes(turn.peer()));
+        }
         let asker = self.sender.socket(turn.peer())?.other;
         let asked = Asked { id, encoding, request };
         let made = match env.plan.machines[asker].behaviour {
@@ -84,6 +87,9 @@ impl Running {
             }
             _ => self.make_answer(&asked),
         };
+        if asked.request.is_for_leaves_by_hash() {
+            self.sender.queue.handle_piece(turn.peer(), made.response.bytes());
+        }
         Some((made.work, Answer { service, turn, made }))
     }
 
