@@ -156,9 +156,10 @@ impl Files {
         Ok(unless_damaged(read)?.map(|()| end))
     }
 
-    /// See [`read_block`].
+    /// Like [`read_block`], but a moment of I/O errors is not taken for damage.
     pub(super) fn read(&self, location: Location) -> Result<Option<SavedBlock>> {
-        read_block(&self.folder, location, self.salt(location.start.file))
+        let salt = self.salt(location.start.file);
+        self.folder.read_until_sure(|| read_block(&self.folder, location, salt))
     }
 
     pub(super) fn salt(&self, number: u32) -> u64 {
@@ -271,13 +272,11 @@ pub(super) fn read_block(
     salt: u64,
 ) -> Result<Option<SavedBlock>> {
     let Some(file) = folder.open(Name::BlockLog(location.start.file))? else { return Ok(None) };
-    folder.read_until_sure(|| {
-        let mut saved = None;
-        read_scattered(folder, &file, salt, &[location], |_, record| {
-            saved = record.and_then(|(_, body)| alloy_rlp::decode_exact(body).ok());
-        })?;
-        Ok(saved)
-    })
+    let mut saved = None;
+    read_scattered(folder, &file, salt, &[location], |_, record| {
+        saved = record.and_then(|(_, body)| alloy_rlp::decode_exact(body).ok());
+    })?;
+    Ok(saved)
 }
 
 impl Head {

@@ -88,6 +88,7 @@ impl Folder {
     }
 
     /// Runs `look`, which must write nothing, again and again until it has met no transient read error.
+    /// A folder has one list of failed reads, so only the thread that opens or writes the store may call this.
     pub(crate) fn read_until_sure<T>(&self, mut look: impl FnMut() -> Result<T>) -> Result<T> {
         for _ in 0..ATTEMPTS {
             *self.failed_reads.lock() = Some(Vec::new());
