@@ -86,6 +86,11 @@ impl Fetcher {
         self.wanted.clone()
     }
 
+    /// Whether any of the wanted blocks has yet to come.
+    pub(crate) fn is_fetching(&self) -> bool {
+        !self.lacking.is_empty()
+    }
+
     /// Wants all blocks after `number`, as [`Self::want`] does.
     pub(crate) fn want_after(&mut self, number: Option<u64>, chain: &Chain) {
         self.want(number.map_or(u64::MAX, |number| number.saturating_add(1))..u64::MAX, chain);

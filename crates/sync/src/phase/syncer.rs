@@ -227,7 +227,7 @@ impl Syncer {
 
     /// Whether `peer` is asked only for blocks, because others serve a heal that is to get ahead of those.
     pub(crate) fn spares(&self, peer: &Peer) -> bool {
-        self.follower.spares(peer)
+        self.fetcher.is_fetching() && self.follower.spares(peer)
     }
 
     /// Whether the present peers are bringing a store that has had a root to a fresh one.
