@@ -145,6 +145,14 @@ fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_bring_back_a_tree_that
 /// A store that has lost its snapshot and the copies that `choose` picks, in which a block has emptied `deleted`
 /// pages of a tree whose 256 pages have not changed otherwise. Returns whether a repair finds its root.
 fn finds_deleted_among_old_pages(deleted: u8, choose: impl Fn(usize, &[&Path]) -> bool) -> bool {
+    // The delta that names the holes can keep the clear records' file from being cleaned.
+    finds_deleted_after(deleted, |disk| {
+        without_deletions(&without_records(disk, &[CLEAR]), &choose)
+    })
+}
+
+/// The same after any `harm`.
+fn finds_deleted_after(deleted: u8, harm: impl Fn(&SimFs) -> SimFs) -> bool {
     let options =
         Options { page_bytes: 2_000, file_bytes: 100_000, retained_roots: 1, ..options() };
     let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
@@ -158,9 +166,7 @@ fn finds_deleted_among_old_pages(deleted: u8, choose: impl Fn(usize, &[&Path]) -
         world.commit(&mut store, block).unwrap();
     }
     assert!(sound.files().contains(&"/state/00000001.log".into()), "the deleted pages are gone");
-    // The delta that names the holes can keep the clear records' file from being cleaned.
-    let sound = without_records(&sound, &[CLEAR]);
-    rebuilt(&without_deletions(&sound, choose), &options).head() == Some(world.header())
+    rebuilt(&harm(&sound), &options).head() == Some(world.header())
 }
 
 #[test]
@@ -202,6 +208,11 @@ fn without_holes(sound: &SimFs) -> SimFs {
         file.write(&disk, &path);
     }
     without_records(&disk, &[CLEAR])
+}
+
+#[test]
+fn a_search_finds_two_deleted_pages_among_hundreds_where_no_record_names_holes() {
+    assert!(finds_deleted_after(2, |disk| without_deletions(&without_holes(disk), |_, _| true)));
 }
 
 /// A repair asks whether to go on once for each equal share of a search's work.
