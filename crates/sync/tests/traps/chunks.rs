@@ -190,6 +190,23 @@ fn the_answer_of_a_node_that_has_dropped_its_chunks_is_no_lie() {
 }
 
 #[test]
+fn a_node_keeps_up_from_one_peer_when_other_traffic_has_filled_the_queues_between_them() {
+    let (mut chain, mut node) = one_block_behind(1);
+    (1..PEERS).for_each(|peer| node.disconnect(peer));
+    follow(&mut node, &chain, |_| true);
+    for _ in 0..30 {
+        add_large_block(&mut chain);
+        chain.window = 0..=chain.head().number;
+        for _ in 0..2 {
+            node.run_for(&chain, chain.network.root_interval / 2, |_| false);
+            std::mem::take(&mut node.withheld).into_iter().for_each(|late| node.deliver(late));
+        }
+        let lag = chain.head().number - node.store().head().expect("it does not heal").number;
+        assert!(lag <= 3, "it is {lag} behind at root {}", chain.head().number);
+    }
+}
+
+#[test]
 fn peers_that_were_all_busy_are_asked_again_and_not_blamed() {
     let (chain, mut node) = one_block_behind(PEERS);
     node.run_for(&chain, Duration::from_millis(100), |_| false);

@@ -375,7 +375,7 @@ impl ChunkFetcher {
             sent_at: now,
             is_late: false,
         };
-        self.suppliers.entry(to).or_default().open.push(request);
+        self.suppliers.entry(to).or_default().on_request(request);
         Request::GetChunks { wanted, bytes: request.bytes() as u64 }
             .encode(request.id, Encoding::Packed)
     }

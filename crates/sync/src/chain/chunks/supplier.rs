@@ -1,9 +1,11 @@
 //! How much one peer is asked for at a time.
 //!
-//! Both sizes follow the *delay* of its replies: what they take beyond its shortest round trip. A request is so
-//! small that it adds little delay, since no chunk can be passed on before its whole reply has come. On a fast
-//! link that is still a whole block. The window grows as TCP's does, and starts afresh after a pause, because
-//! all of a peer's neighbours ask at once when it is the first to have a block.
+//! A request is so small that it adds little to the peer's round trip, since no chunk can be passed on before its
+//! whole reply has come. On a fast link that is still a whole block.
+//!
+//! The window doubles with each round trip, until that makes replies slower. A queue that was there before, such
+//! as our own download, does not stop it. It is halved after a pause, because all of a peer's neighbours ask at once
+//! when it is the first to have a block.
 
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ const REQUEST_DELAY: Duration = Duration::from_millis(20);
 /// A request is at most this many times as large as one that has been answered.
 const MAX_GROWTH: u32 = 4;
 
-/// The window grows while the delay is less than this, or than a round trip.
+/// The window grows while that adds less than this to the time of a reply, or does not double it.
 const WINDOW_DELAY: Duration = Duration::from_millis(100);
 
 /// The most requests that are open at one peer. A larger window makes them larger.
@@ -53,6 +55,10 @@ pub(super) struct Supplier {
     request_bytes: usize,
     window_bytes: usize,
     round_trip: Option<Duration>,
+    /// The least time that a reply has taken since the last pause.
+    least_recent_time: Option<Duration>,
+    /// The most that has been asked for at one time since then.
+    most_open_bytes: usize,
     reply_seconds: Ewma,
     replied_at: Duration,
 }
@@ -66,6 +72,8 @@ impl Default for Supplier {
             request_bytes: MIN_CHUNK_BYTES,
             window_bytes: MIN_CHUNK_BYTES,
             round_trip: None,
+            most_open_bytes: 0,
+            least_recent_time: None,
             reply_seconds: Ewma::default(),
             replied_at: Duration::ZERO,
         }
@@ -75,12 +83,20 @@ impl Default for Supplier {
 impl Supplier {
     /// About how much it may be asked for now, if anything.
     pub(super) fn room_bytes(&self, now: Duration) -> Option<usize> {
-        let open_bytes: usize = self.open.iter().map(OpenRequest::bytes).sum();
-        let has_room = open_bytes < self.window_bytes
+        let has_room = self.open_bytes() < self.window_bytes
             && self.open.len() < MAX_OPEN
             && self.open.iter().all(|request| !request.is_late)
             && now >= self.rests_until;
         has_room.then(|| self.request_bytes.max(self.window_bytes / MAX_OPEN))
+    }
+
+    fn open_bytes(&self) -> usize {
+        self.open.iter().map(OpenRequest::bytes).sum()
+    }
+
+    pub(super) fn on_request(&mut self, request: OpenRequest) {
+        self.open.push(request);
+        self.most_open_bytes = self.most_open_bytes.max(self.open_bytes());
     }
 
     pub(super) fn is_doubted(&self, now: Duration) -> bool {
@@ -92,10 +108,12 @@ impl Supplier {
         self.reply_seconds.get().map(Duration::from_secs_f64)
     }
 
-    /// Shrinks the window to one request if it has not been used for a while.
+    /// Halves the window, once, if it has not been used for a while.
     pub(super) fn restart_if_idle(&mut self, now: Duration) {
-        if self.open.is_empty() && now > self.replied_at + self.window_delay() {
-            self.window_bytes = self.request_bytes;
+        let is_idle = self.open.is_empty() && now > self.replied_at + self.window_delay();
+        if is_idle && self.least_recent_time.take().is_some() {
+            self.window_bytes = self.request_bytes.max(self.window_bytes / 2);
+            self.most_open_bytes = 0;
         }
     }
 
@@ -121,8 +139,11 @@ impl Supplier {
         };
         self.request_bytes = fitting_bytes.clamp(least, most);
 
-        let window_bytes = if delay <= self.window_delay() {
-            self.window_bytes + bytes
+        let least_time = took.min(self.least_recent_time.unwrap_or(took));
+        self.least_recent_time = Some(least_time);
+        let window_bytes = if took <= least_time + WINDOW_DELAY.max(least_time) {
+            // A window that was not filled has shown nothing.
+            (self.window_bytes + bytes).min(self.window_bytes.max(2 * self.most_open_bytes))
         } else {
             self.window_bytes.saturating_sub(bytes / 2)
         };
