@@ -1,6 +1,6 @@
 # Peers that fetch without a turn can keep followers on thin uplinks behind
 
-Open.
+Fixed, by [blocks in chunks](blocks-in-chunks.md) and [the sending queue](sending-queue.md). There are no turns any more. The rest tells of the design before.
 
 ## How it showed
 
@@ -35,4 +35,4 @@ None.
 
 ## Test
 
-`known_issue_peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks`, in `crates/sync/tests/traps/thin_uplinks.rs`, which is expected to fail.
+`peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks`, in `crates/sync/tests/traps/thin_uplinks.rs`.

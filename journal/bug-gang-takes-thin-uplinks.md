@@ -1,5 +1,7 @@
 # A gang that asked for blocks kept followers on thin uplinks behind
 
+The turns and probes described here were replaced by [blocks in chunks](blocks-in-chunks.md).
+
 Fixed, for a gang that asks for what it is offered or fakes its receipts. [One that fetches without a turn](bug-fetching-without-a-turn.md) can still do it.
 
 ## How it showed

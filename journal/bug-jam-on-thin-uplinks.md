@@ -1,5 +1,7 @@
 # Followers on thin uplinks fell behind without end
 
+The turns and probes described here were replaced by [blocks in chunks](blocks-in-chunks.md).
+
 Fixed. The receipts and the draw described here [were replaced](bug-gang-takes-thin-uplinks.md), since a gang could abuse them. [Four flaws in the fix](bug-thin-uplinks-misjudged.md) were mended later.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind
 
-Open.
+Fixed, by [blocks in chunks](blocks-in-chunks.md) and [the sending queue](sending-queue.md). There are no turns any more. The rest tells of the design before.
 
 ## How it showed
 
@@ -34,4 +34,4 @@ None.
 
 ## Test
 
-`known_issue_a_hundred_posers_at_each_follower_do_not_jam_thin_uplinks`, in `crates/sync/tests/traps/thin_uplinks.rs`, which is expected to fail.
+`a_hundred_posers_at_each_follower_do_not_jam_thin_uplinks` and `a_gang_that_keeps_fetching_old_blocks_does_not_jam_thin_uplinks`, in `crates/sync/tests/traps/thin_uplinks.rs`.

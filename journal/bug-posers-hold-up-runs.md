@@ -1,5 +1,7 @@
 # Peers that only posed as followers held up every run on a thin uplink
 
+The turns and probes described here were replaced by [blocks in chunks](blocks-in-chunks.md).
+
 Fixed, for thirty of them. [Far more, or those that take old blocks](bug-many-posers.md), can still keep followers behind. [Turns by merit](bug-gang-takes-thin-uplinks.md) had brought both flaws in.
 
 ## How it showed

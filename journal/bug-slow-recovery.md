@@ -37,4 +37,4 @@ After a restart, reads at the blocks that were stale by then are refused, as are
 
 ## Test
 
-In `crates/sync/tests/traps/outages.rs`: `a_restarted_node_applies_stale_blocks_together…` and `a_node_that_waits_for_its_own_writer_does_not_take_slow_blocks_for_a_thin_uplink`.
+In `crates/sync/tests/traps/outages.rs`: `a_restarted_node_applies_stale_blocks_together…` and `a_node_offers_all_its_blocks_however_slowly_they_came_or_are_applied`.

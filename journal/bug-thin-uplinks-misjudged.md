@@ -1,5 +1,7 @@
 # Thin uplinks were taken for quick ones, and a quick one for thin
 
+The turns and probes described here were replaced by [blocks in chunks](blocks-in-chunks.md).
+
 Fixed. These are four flaws in [the fix for thin uplinks](bug-jam-on-thin-uplinks.md).
 
 ## How it showed

@@ -1,6 +1,6 @@
 # A block is offered to one follower at a time
 
-**Status: stands,** but [a thin uplink](bug-jam-on-thin-uplinks.md) now has turns of its own. Every other turn is now for a peer that we dialled, because of [an attack](attacking-the-bound.md#found-and-left).
+**Status: overturned** by [blocks in chunks](blocks-in-chunks.md).
 
 **The problem.** A node announced each block to all its peers at once. On thin uplinks they all asked at once, every reply was
 late, and each was asked for again elsewhere. With 50 followers at 10 Mbit/s each was sent every block four times. And each link carried
