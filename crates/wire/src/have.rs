@@ -26,13 +26,18 @@ impl Part {
 
     /// The storage of `account` when it has this `root`. The last byte tells its versions apart.
     pub fn tree(account: &B256, root: &B256) -> Self {
-        let name = u32::from_be_bytes([0, account[29], account[30], account[31]]);
+        let name = u32::from_be_bytes([0, account[0], account[1], account[2]]);
         Self(name.max(2) << 8 | u32::from(root[0]))
     }
 
     /// The code with this `hash`.
     pub fn code(hash: &B256) -> Self {
         Self::tree(hash, hash)
+    }
+
+    /// For a tree, the first key that its account can have.
+    pub fn account(self) -> Option<B256> {
+        (self.0 >> 8 >= 2).then(|| B256::right_padding_from(&self.0.to_be_bytes()[..3]))
     }
 
     /// The names of the same part under every root.

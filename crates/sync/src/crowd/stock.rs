@@ -18,7 +18,7 @@ const GENERATION: Duration = Duration::from_millis(1500);
 pub(crate) struct Item {
     pub part: Part,
     /// The cell of an account that names it.
-    owner: Option<u16>,
+    pub owner: Option<u16>,
     /// The number of the pivot that it is wanted at. Code is the same at all.
     pivot: Option<u64>,
 }
@@ -82,6 +82,12 @@ impl Stock {
     /// How many cells of accounts it offers.
     pub(crate) fn account_cells(&self) -> usize {
         self.has.get(Part::ACCOUNTS.versions()).map_or(0, |cells| cells.len())
+    }
+
+    /// The cells of the accounts whose trees it is downloading.
+    pub(crate) fn large_owners(&self) -> Cells {
+        let accounts = self.has.partial().filter_map(|(part, _)| part.account());
+        Cells::touching(&Vec::from_iter(accounts.map(Span::only)))
     }
 
     pub(crate) fn on_have(&mut self, have: Have, now: Duration) {

@@ -21,6 +21,9 @@ const SAMPLE: usize = 96;
 /// What a choice is among.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Need {
+    /// The debts of the accounts that we brought from afar, if no fellow has begun them. All joiners learn of a
+    /// debt at about the same time, and would all ask the servers for it.
+    OwnDebts,
     /// What no fellow has or is fetching.
     NewToCrowd,
     /// What no near fellow has or is fetching.
@@ -34,6 +37,8 @@ pub(super) struct Picker<'a> {
     pub peer: &'a Capacity,
     pub crowd: &'a Crowd,
     pub need: Need,
+    /// The cells of the accounts that we brought from afar.
+    pub brought: Cells,
     pub rng: &'a mut ChaCha8Rng,
 }
 
@@ -43,6 +48,10 @@ impl Picker<'_> {
         let offered = self.peer.offered(item, pivot);
         match self.need {
             _ if offered.is_empty() => offered,
+            Need::OwnDebts => {
+                let is_own = item.owner.is_some_and(|owner| self.brought.contains(owner));
+                if is_own && self.crowd.covered(item).is_empty() { offered } else { Cells::NONE }
+            }
             Need::NewToCrowd => offered & !self.crowd.covered(item),
             Need::NewToSite => offered & !self.crowd.covered_near(item),
             Need::Any if self.peer.source == Source::Near => offered,
@@ -68,6 +77,14 @@ impl Picker<'_> {
         let after = work.range((pivot, start)..=(pivot, Span::ALL.last));
         let before = work.range((pivot, B256::ZERO)..(pivot, start));
         after.chain(before).map(|key| key.1).take(count + SAMPLE)
+    }
+
+    /// Where joiners should not choose the same, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
+    pub(super) fn order(&mut self, accounts: &mut [B256], bytes: impl Fn(&B256) -> f64) {
+        if matches!(self.need, Need::NewToCrowd | Need::NewToSite) {
+            let mut time = |bytes: f64| -libm::log(self.rng.random()) / bytes.max(1.0);
+            accounts.sort_by_cached_key(|account| time(bytes(account)).to_bits());
+        }
     }
 
     /// A span of the `free` keys of `item`, with at most `share` of all keys. It is aligned where it can
@@ -99,7 +116,10 @@ impl Picker<'_> {
         if cells.is_empty() {
             return None;
         }
-        let rarest = self.crowd.rarest(item, cells);
+        // A giant can be fetched only by those who have its account.
+        let stock = self.peer.stock.as_ref().filter(|_| item.owner.is_none());
+        let owners = stock.map(|stock| stock.large_owners() & cells).filter(|it| !it.is_empty());
+        let rarest = owners.unwrap_or_else(|| self.crowd.rarest(item, cells));
         rarest.numbers().nth(self.rng.random_range(0..rarest.len()))
     }
 }

@@ -21,18 +21,15 @@ use super::SnapSync;
 use super::heal::Scope;
 use super::picker::{Need, Picker, complement, without};
 use super::ranges::Ranges;
-use crate::crowd::{Crowd, Item, Offer, Source};
+use crate::crowd::{Crowd, Item, Offer, Piece, Source};
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// A joiner answers no request that names a state's root, so a span of accounts lies under one of its children.
 const MAX_ACCOUNTS_SHARE: f64 = 1.0 / 16.0;
 
-/// All joiners learn of a debt at about the same time. If debts went first, all would ask the servers for the
-/// same few. So they do only once there are this many bytes of them to choose from.
-const AMPLE_DEBT_BYTES: f64 = 32e6;
-
-/// They go first in this share of the choices all the same, since any of them may turn out to be a giant.
-const LEAST_DEBTS_SHARE: f64 = 0.4;
+/// Joiners choose among all bytes that are new with equal chance, so that few choose the same. Accounts count for
+/// no more than this, which keeps the debts of a large state few.
+const MAX_ACCOUNT_BYTES: f64 = 256e6;
 
 /// A pass may need nodes from a fellow whose own pass needs ours. So after this many offers, about a second,
 /// what has been compared is offered without waiting for the rest.
@@ -57,6 +54,8 @@ pub(super) struct Sharing {
     unwritten: Vec<(u64, Tree, Span)>,
     /// What has been asked for since the last offer, because no fellow had it.
     fetching: Vec<(Part, Cells)>,
+    /// All cells of accounts that have been asked for so.
+    brought: Cells,
 }
 
 impl Sharing {
@@ -75,6 +74,7 @@ impl Sharing {
             offers_stuck: 0,
             unwritten: Vec::new(),
             fetching: Vec::new(),
+            brought: Cells::NONE,
         }
     }
 
@@ -88,6 +88,17 @@ impl Sharing {
             self.unwritten.push((write, tree, span));
             let next = pivot.number.saturating_add(1);
             self.lacked_block = Some(self.lacked_block.map_or(next, |first| first.min(next)));
+        }
+    }
+
+    fn on_fetching(&mut self, pieces: &[Piece]) {
+        for Piece { item, cells } in pieces {
+            if item.part == Part::ACCOUNTS {
+                self.brought = self.brought | *cells;
+            }
+            if self.fetching.len() < MAX_PARTS {
+                self.fetching.push((item.part, *cells));
+            }
         }
     }
 
@@ -130,10 +141,8 @@ impl SnapSync {
         let is_afar = peer.source != Source::Near && !crowd.near.is_empty();
         for (need, applies) in [(Need::NewToCrowd, peer.holds(pivot)), (Need::NewToSite, is_afar)] {
             if applies && let Some(assignment) = self.pick(pivot, peer, crowd, need) {
-                if assignment.task.is_bulk() && self.sharing.fetching.len() < MAX_PARTS {
-                    let pieces =
-                        assignment.pieces.iter().map(|piece| (piece.item.part, piece.cells));
-                    self.sharing.fetching.extend(pieces);
+                if assignment.task.is_bulk() {
+                    self.sharing.on_fetching(&assignment.pieces);
                 }
                 return Some(assignment);
             }
@@ -148,16 +157,22 @@ impl SnapSync {
         crowd: &Crowd,
         need: Need,
     ) -> Option<Assignment> {
-        let Sharing { rng, nodes, earlier, .. } = &mut self.sharing;
-        let picker = &mut Picker { peer, crowd, need, rng };
+        let Sharing { rng, nodes, earlier, brought, .. } = &mut self.sharing;
+        let picker = &mut Picker { peer, crowd, need, brought: *brought, rng };
         let nodes_first = self.heal.pick(picker, &self.debts);
         if nodes_first.is_some() || !peer.takes_bulk {
             return nodes_first;
         }
-        let ample_bytes = || self.accounts.free_bytes().clamp(1.0, AMPLE_DEBT_BYTES);
-        let are_debts_first = need == Need::Any
-            || picker.rng.random_bool(LEAST_DEBTS_SHARE)
-            || picker.rng.random::<f64>() * ample_bytes() < self.debts.free_bytes();
+        let mut are_debts_first = true;
+        if need != Need::Any {
+            let own = &mut Picker { need: Need::OwnDebts, rng: picker.rng, ..*picker };
+            if let Some(assignment) = self.debts.pick(own, pivot) {
+                return Some(assignment);
+            }
+            let debt_bytes = self.debts.free_bytes();
+            let all_bytes = debt_bytes + self.accounts.free_bytes().min(MAX_ACCOUNT_BYTES);
+            are_debts_first = picker.rng.random::<f64>() * all_bytes < debt_bytes;
+        }
         let payable = self.debts.payable();
         let mut accounts = |picker: &mut Picker, at: Pivot| {
             let can_name = peer.holds(at) || nodes.get(&at.root).is_some();

@@ -1,3 +1,5 @@
+mod crowds;
+
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;

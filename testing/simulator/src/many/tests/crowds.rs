@@ -1,0 +1,89 @@
+//! Joiners that pass on what they have.
+
+use std::ops::Range;
+
+use larkspur_sync::RollForward;
+
+use super::*;
+
+/// The places of the joiners. The only honest server is before them.
+const JOINERS: Range<usize> = 1..9;
+
+/// Eight joiners, and a server that needs twelve seconds for one copy. A root lasts for eight.
+fn crowd(seed: u64, joiner: Machine) -> Plan {
+    let machines = [vec![peer(1_000)], vec![joiner; JOINERS.len()]].concat();
+    Plan::new(seed, state(30_000), chain(1, 8, 2), machines)
+}
+
+fn fellow() -> Machine {
+    joiner(4_000, Duration::ZERO)
+}
+
+fn finish(world: &mut World) {
+    run_until_synced(world, JOINERS, seconds(120));
+    assert_eq!(synced(world, JOINERS), JOINERS.len());
+}
+
+fn copies_from_server(figures: &Figures) -> f64 {
+    figures.nodes[0].bytes_out as f64 / figures.flat_bytes as f64
+}
+
+#[test]
+fn a_server_sends_a_crowd_under_two_copies_while_the_pivot_moves_with_blocks_or_without() {
+    for roll_forward in [RollForward::Always, RollForward::Never] {
+        let copies =
+            copies_from_server(&run(crowd(1, Machine { roll_forward, ..fellow() }), finish));
+        assert!(copies < 2.0, "{copies} copies with {roll_forward:?}");
+    }
+}
+
+#[test]
+fn joiners_that_get_no_slot_at_the_server_join_through_those_that_do() {
+    let mut plan = crowd(1, fellow());
+    plan.machines[0].max_peers = 3;
+    let copies = copies_from_server(&run(plan, finish));
+    assert!(copies < 2.0, "{copies} copies");
+}
+
+#[test]
+fn a_crowd_that_has_every_piece_finishes_without_its_server_whenever_in_a_move_that_dies() {
+    for dies_at in [7, 8, 9, 10] {
+        // The rest takes longer than a root lasts.
+        let access = Access { uplink: Some(80_000), downlink: Some(80_000) };
+        let mut plan = crowd(dies_at, Machine { access, ..fellow() });
+        plan.machines[0] = peer(4_000);
+        run(plan, |world| {
+            world.run_until(seconds(dies_at));
+            assert_eq!(synced(world, JOINERS), 0);
+            world.strike(0, Fault::Kill, None);
+            finish(world);
+        });
+    }
+}
+
+#[test]
+fn a_crowd_finishes_among_bad_joiners_while_some_of_it_crash() {
+    use Behaviour::{Boaster, Freeloader, Poisoner};
+    let mut plan = crowd(1, fellow());
+    let bad = [Boaster, Boaster, Freeloader, Poisoner];
+    plan.machines.extend(bad.map(|behaviour| Machine { behaviour, ..fellow() }));
+    run(plan, |world| {
+        world.run_until(seconds(8));
+        for (place, fault) in
+            JOINERS.zip([Fault::Kill, Fault::PowerLoss, Fault::Wipe, Fault::Pause])
+        {
+            world.strike(place, fault, Some(seconds(5)));
+        }
+        finish(world);
+    });
+}
+
+#[test]
+fn under_one_and_a_half_copies_cross_the_link_of_a_site() {
+    let member = Machine { site: Some(0), access: Access::default(), ..fellow() };
+    let mut plan = crowd(1, member);
+    plan.machines[0] = peer(100_000);
+    plan.sites = vec![Access { uplink: Some(125_000), downlink: Some(125_000) }];
+    let copies = copies_from_server(&run(plan, finish));
+    assert!(copies < 1.5, "{copies} copies");
+}
