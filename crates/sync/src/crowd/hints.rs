@@ -11,7 +11,7 @@ use larkspur_wire::{Allowance, Cells, Floor, Gossip, Have, MAX_PARTS, Part, Peer
 use super::parts::Parts;
 
 /// A piece takes about twice this long to fetch, so hints add a quarter to the time of each hop.
-const INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const OFFER_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What one fellow is sent at most: half of what it lets us send unasked.
 const BUDGET: Floor = Floor { burst_bytes: 32 << 10, bytes_per_second: 2 << 10 };
@@ -55,7 +55,7 @@ impl Hints {
         offer: Option<Offer>,
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
-        self.next_at = now + INTERVAL;
+        self.next_at = now + OFFER_INTERVAL;
         let Some(offer) = offer else { return Vec::new() };
         let mut messages = Vec::new();
         let changes = self.changes(offer);

@@ -4,14 +4,17 @@
 //! `docs/design/crowds.md` has the whole design.
 
 mod hints;
+mod lots;
 mod parts;
 mod stock;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_wire::Cells;
 
-pub(crate) use self::hints::{Hints, Offer};
+pub(crate) use self::hints::{Hints, OFFER_INTERVAL, Offer};
+pub(crate) use self::lots::Lots;
 pub(crate) use self::stock::{Item, Piece, Stock};
 
 /// Cells that more fellows than this have are all equally common.
@@ -39,6 +42,8 @@ pub(crate) struct Crowd {
     pub stocks: Vec<Arc<Stock>>,
     /// The stocks of those among them that are near, and in good standing.
     pub near: Vec<Arc<Stock>>,
+    /// How long servers usually take to reply.
+    pub server_time: Duration,
 }
 
 impl Crowd {

@@ -145,8 +145,9 @@ impl Stock {
 
     /// The cells of `item` that it has at any pivot, or is fetching.
     pub(super) fn covered(&self, item: Item) -> Cells {
-        let has = self.has.get(item.part.versions()).unwrap_or_else(|| paid(&self.has, item));
-        has | recent(&self.fetching, item.part.versions())
+        let within =
+            |parts: &Parts| parts.get(item.part.versions()).unwrap_or_else(|| paid(parts, item));
+        within(&self.has) | within(&self.had) | recent(&self.fetching, item.part.versions())
     }
 }
 

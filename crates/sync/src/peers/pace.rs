@@ -183,10 +183,6 @@ impl Pace {
         self.reply_seconds.get().map(Duration::from_secs_f64)
     }
 
-    pub(super) fn last_reply_at(&self) -> Duration {
-        self.last_reply_at
-    }
-
     pub(super) fn limit_bytes(&self) -> usize {
         self.limit_bytes
     }

@@ -49,6 +49,7 @@ pub(crate) struct Peer {
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
+    delivered_at: Option<Duration>,
     has_sent_chunks: bool,
     /// For its other answers.
     allowance: Allowance,
@@ -87,6 +88,7 @@ impl Peer {
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
             delivered_bytes: 0,
+            delivered_at: None,
             has_sent_chunks: false,
             allowance,
             is_suspended: false,
@@ -230,6 +232,9 @@ impl Peer {
     /// Books an answer, of which `useful_bytes` proved something new and `wasted_bytes` did not.
     pub(crate) fn on_answer(&mut self, useful_bytes: usize, wasted_bytes: usize, now: Duration) {
         self.delivered_bytes += useful_bytes as u64;
+        if useful_bytes > 0 {
+            self.delivered_at = Some(now);
+        }
         self.allowance.earn(useful_bytes, Floor::LEAST, now);
         self.allowance.spend(wasted_bytes, Floor::LEAST, now);
     }

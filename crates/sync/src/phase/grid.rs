@@ -6,12 +6,12 @@
 //! Fellows have no vote. They can have a root of the grid chosen sooner, if the servers hold it. Their word
 //! alone counts only where no server offers a young root.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use larkspur_chain::Network;
 
 use super::pivot::PivotInputs;
+use crate::crowd::Lots;
 use crate::peers::{Peer, Peers};
 use crate::task::Pivot;
 
@@ -46,7 +46,7 @@ pub(super) struct Download {
 pub(super) struct Grid {
     roots: u64,
     longest_wait: Duration,
-    seed: u64,
+    lots: Lots,
     /// Until it has, it may go back to where its fellows are. It chose its first pivot before it knew of any.
     has_advanced: bool,
     /// Since when there has been a newer root to move to.
@@ -60,7 +60,7 @@ impl Grid {
         Self {
             roots: roots.into(),
             longest_wait: network.root_interval * roots / WAIT_DIVISOR,
-            seed,
+            lots: Lots(seed),
             has_advanced: false,
             waiting_since: None,
         }
@@ -130,20 +130,13 @@ impl Grid {
                 && stock.account_cells() * 2 >= download.account_cells
         });
         let since = *self.waiting_since.get_or_insert(now);
-        let is_due = has_leader || now >= since + self.wait(newer, stocks().count());
+        let is_due = has_leader
+            || now >= since + self.lots.wait(newer.number, stocks().count(), self.longest_wait);
         let keeps_up = download.rolls_forward && !download.are_heals_late;
         let is_left = common >= Some(newer.number) && (keeps_up || is_dropped);
         // Blocks take a complete store on for much less than a move costs.
         let is_ending = inputs.seconds_left < (self.longest_wait * 2).as_secs_f64() && !is_dropped;
         Some(if is_left || (inputs.may_advance && is_due && !is_ending) { newer } else { current })
-    }
-
-    /// How long to wait for one of so many `fellows` to go ahead to `pivot`. About one of them does not wait,
-    /// and the number that have stopped waiting grows exponentially.
-    fn wait(&self, pivot: Pivot, fellows: usize) -> Duration {
-        let lot = BuildHasherDefault::<DefaultHasher>::new().hash_one((self.seed, pivot.number));
-        let count = fellows as u64 + 1;
-        self.longest_wait * (lot % count + 1).ilog2() / count.ilog2().max(1)
     }
 }
 
@@ -152,7 +145,9 @@ impl Grid {
 fn is_alive(pivot: Pivot, peers: &Peers, now: Duration) -> bool {
     let mut proven = peers.all().filter(|peer| peer.has_delivered());
     if proven.clone().all(Peer::is_fellow) {
-        return proven.any(|peer| peer.is_trading(now));
+        return proven.any(|peer| peer.has_lately_delivered(now));
     }
-    proven.any(|peer| peer.holdings().has_root(pivot.number))
+    proven.any(|peer| {
+        peer.holdings().has_root(pivot.number) || peer.finished_at() == Some(pivot.number)
+    })
 }

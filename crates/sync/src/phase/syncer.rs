@@ -23,6 +23,7 @@ use super::submissions::{Rejection, Submissions, Target};
 use crate::Subnet;
 use crate::chain::{Chain, Fetcher, Freshness, Headers};
 use crate::config::{Config, RollForward};
+use crate::crowd::Lots;
 use crate::jobs::{
     Backlog, Change, Checkpoint, HealReply, Held, Outbox, Outcome, ReadSketches, Sketches, Usage,
     WaitingBlocks, Write, WriteResult,
@@ -110,6 +111,7 @@ pub(crate) struct Syncer {
     outbox: Outbox,
     /// The last pivot at which pieces have been opened to fellows. They may finish it after it has left the window.
     shared_pivot: Option<TrustedHeader>,
+    lots: Lots,
 }
 
 impl Syncer {
@@ -157,6 +159,7 @@ impl Syncer {
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
             shared_pivot: None,
+            lots: Lots(config.seed),
         }
     }
 
@@ -714,7 +717,7 @@ impl Syncer {
                 let next = tip.saturating_add(1);
                 may_come(next, context) && is_worth_it(next)
             });
-            match (replayable, rolling) {
+            match (replayable, rolling.or_else(|| self.blocks_to_share(context))) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
                 (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
                 (tip, _) => self.fetcher.want_after(tip, chain),
@@ -725,10 +728,8 @@ impl Syncer {
     /// The number of the pivot, if a store that rolls forward has only healing left. The blocks after it
     /// are needed next, and a heal seldom fills the link.
     fn healing_pivot(&self) -> Option<u64> {
-        // A fellow that has no server gets its blocks from us.
-        let pivot =
-            self.snap.heal().pivot().or(self.snap.pivot().filter(|_| self.snap.is_sharing()));
-        Some(pivot.filter(|_| self.roller.is_on())?.number)
+        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_on())?;
+        Some(pivot.number)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.

@@ -10,10 +10,11 @@
 //! Ranges of the earlier pivot that came after step 1 go through the same steps again.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use larkspur_store::Gaps;
 use larkspur_trie::{Span, Tree, VerifiedNodes};
-use larkspur_wire::{Cells, MAX_PARTS, Part};
+use larkspur_wire::{CELLS, Cells, MAX_PARTS, Part};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,7 +22,7 @@ use super::SnapSync;
 use super::heal::Scope;
 use super::picker::{Need, Picker, complement, without};
 use super::ranges::Ranges;
-use crate::crowd::{Crowd, Item, Offer, Piece, Source};
+use crate::crowd::{Crowd, Item, Lots, OFFER_INTERVAL, Offer, Piece, Source};
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// A joiner answers no request that names a state's root, so a span of accounts lies under one of its children.
@@ -35,6 +36,10 @@ const MAX_ACCOUNT_BYTES: f64 = 256e6;
 /// what has been compared is offered without waiting for the rest.
 const PATIENT_OFFERS: u32 = 4;
 
+/// A joiner leaves the servers' nodes to fellows with better lots for as long as a pass takes them, up to this.
+const PASS_LEVELS: u32 = 6;
+const MAX_NODES_WAIT: Duration = Duration::from_secs(5);
+
 /// What a download keeps for its fellows' sake.
 #[derive(Debug)]
 pub(super) struct Sharing {
@@ -45,11 +50,12 @@ pub(super) struct Sharing {
     earlier: Option<Pivot>,
     /// The first block that some stored ranges of an earlier pivot lack.
     lacked_block: Option<u64>,
-    /// The pivot of the last offer, and how many offers have been made at it since it was left.
+    /// The pivot of the last offer, and how many offers have been made since the pivot moved.
     offered: Option<Pivot>,
-    offers_behind: u32,
+    offers_at_pivot: u32,
     /// For how many offers the pass has had nobody to ask.
     offers_stuck: u32,
+    lots: Lots,
     /// The ranges that are being written, each with the number of its write.
     unwritten: Vec<(u64, Tree, Span)>,
     /// What has been asked for since the last offer, because no fellow had it.
@@ -70,8 +76,9 @@ impl Sharing {
             earlier: None,
             lacked_block: None,
             offered: None,
-            offers_behind: 0,
             offers_stuck: 0,
+            offers_at_pivot: 0,
+            lots: Lots(seed),
             unwritten: Vec::new(),
             fetching: Vec::new(),
             brought: Cells::NONE,
@@ -80,6 +87,16 @@ impl Sharing {
 
     pub(super) fn on_moved(&mut self, from: Option<Pivot>, to: Option<Pivot>) {
         self.earlier = from.filter(|_| from < to);
+        self.offers_at_pivot = 0;
+    }
+
+    /// Whether servers may be asked for nodes. After a move all fellows need much the same ones.
+    fn is_turn_for_nodes(&self, pivot: Pivot, crowd: &Crowd) -> bool {
+        let longest = MAX_NODES_WAIT.min(crowd.server_time * PASS_LEVELS);
+        let wait = self.lots.wait(pivot.number, crowd.stocks.len(), longest);
+        self.earlier.is_none()
+            || self.offered.is_none()
+            || OFFER_INTERVAL * self.offers_at_pivot >= wait
     }
 
     /// Notes that a range of `pivot` goes into write number `write`.
@@ -157,9 +174,11 @@ impl SnapSync {
         crowd: &Crowd,
         need: Need,
     ) -> Option<Assignment> {
+        let takes_nodes =
+            peer.source != Source::Server || self.sharing.is_turn_for_nodes(pivot, crowd);
         let Sharing { rng, nodes, earlier, brought, .. } = &mut self.sharing;
         let picker = &mut Picker { peer, crowd, need, brought: *brought, rng };
-        let nodes_first = self.heal.pick(picker, &self.debts);
+        let nodes_first = if takes_nodes { self.heal.pick(picker, &self.debts) } else { None };
         if nodes_first.is_some() || !peer.takes_bulk {
             return nodes_first;
         }
@@ -170,7 +189,10 @@ impl SnapSync {
                 return Some(assignment);
             }
             let debt_bytes = self.debts.free_bytes();
-            let all_bytes = debt_bytes + self.accounts.free_bytes().min(MAX_ACCOUNT_BYTES);
+            let new = picker.cells(Item::accounts(pivot.number), pivot)
+                & Cells::touching(self.accounts.free().spans());
+            let cell_bytes = self.accounts.total_bytes().unwrap_or(0.0) / f64::from(CELLS);
+            let all_bytes = debt_bytes + MAX_ACCOUNT_BYTES.min(cell_bytes * new.len() as f64);
             are_debts_first = picker.rng.random::<f64>() * all_bytes < debt_bytes;
         }
         let payable = self.debts.payable();
@@ -190,7 +212,7 @@ impl SnapSync {
             false => accounts(picker, pivot).or_else(|| debts.pick(picker, pivot)),
         };
         assignment.or_else(|| {
-            let earlier = earlier.filter(|_| !peer.holds(pivot))?;
+            let earlier = (*earlier)?;
             debts
                 .pick(picker, earlier)
                 .or_else(|| debts.pick_storage(picker, pivot, earlier))
@@ -214,14 +236,13 @@ impl SnapSync {
     pub(crate) fn offer(&mut self) -> Option<Offer> {
         let (pivot, sharing) = (self.pivot?, &mut self.sharing);
         let has_waited =
-            sharing.offers_behind >= PATIENT_OFFERS && self.heal.scope() == Some(Scope::Held);
-        sharing.offers_behind += 1;
+            sharing.offers_at_pivot >= PATIENT_OFFERS && self.heal.scope() == Some(Scope::Held);
+        sharing.offers_at_pivot += 1;
         if sharing.offered.is_none_or(|offered| offered >= pivot)
             || self.heal.has_compared(pivot)
             || (has_waited && self.heal.share_done() > 0.0)
         {
             sharing.offered = Some(pivot);
-            sharing.offers_behind = 0;
         }
         let offered = sharing.offered?;
         let accounts = self.cells(Tree::Accounts, &self.accounts, offered == pivot);

@@ -52,7 +52,16 @@ impl Peer {
     pub(crate) fn is_trading(&self, now: Duration) -> bool {
         let grown_at = self.stock.as_ref().map_or(Duration::ZERO, |stock| stock.grown_at());
         self.is_fellow()
-            && now < grown_at.max(self.pace.last_reply_at()).max(self.connected_at) + IDLE_TIME
+            && (now < grown_at.max(self.connected_at) + IDLE_TIME || self.has_lately_delivered(now))
+    }
+
+    pub(crate) fn has_lately_delivered(&self, now: Duration) -> bool {
+        self.delivered_at.is_some_and(|at| now < at + IDLE_TIME)
+    }
+
+    /// The number of the pivot at which it says that it has finished its download.
+    pub(crate) fn finished_at(&self) -> Option<u64> {
+        self.stock.as_ref().filter(|stock| !stock.is_joining())?.pivot()
     }
 
     pub(crate) fn on_have(&mut self, have: Have, now: Duration) {

@@ -1,12 +1,14 @@
 //! What the syncer does only while its download is shared with fellow joiners.
 
+use std::ops::Range;
+
 use larkspur_chain::TrustedHeader;
 use larkspur_store::NextBlock;
 use larkspur_wire::CELLS;
 
 use super::{Context, Syncer};
 use crate::chain::{Chain, MERGED_BYTES};
-use crate::crowd::Offer;
+use crate::crowd::{Offer, Source};
 use crate::phase::grid::Download;
 use crate::task::Pivot;
 
@@ -55,6 +57,20 @@ impl Syncer {
             rolls_forward: self.roller.is_on(),
             are_heals_late: self.snap.are_heals_late(),
         })
+    }
+
+    /// The blocks after the pivot, which fellows without a server get from us. The newest is not urgent, and is
+    /// left for a while to whichever of the nearest fellows has drawn a better lot.
+    pub(super) fn blocks_to_share(&self, context: Context<'_>) -> Option<Range<u64>> {
+        let Context { chain, peers, now, .. } = context;
+        let pivot = self.snap.pivot().filter(|_| self.snap.is_sharing() && self.roller.is_on())?;
+        let head = chain.headers().newest()?.number;
+        let has_near = peers.credible_fellows(now).any(|it| it.source() == Source::Near);
+        let nearest =
+            || peers.credible_fellows(now).filter(|it| !has_near || it.source() == Source::Near);
+        let is_due = nearest().any(|fellow| fellow.holdings().has_block(head))
+            || chain.head_age() >= self.lots.wait(head, nearest().count(), self.root_interval);
+        Some(pivot.number.saturating_add(1)..head.saturating_add(is_due.into()))
     }
 
     /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That
