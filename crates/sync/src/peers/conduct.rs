@@ -81,6 +81,10 @@ impl Conduct {
         }
     }
 
+    pub(super) fn was_busy(&self) -> bool {
+        !self.rest.is_zero()
+    }
+
     pub(super) fn is_resting(&self, now: Duration) -> bool {
         now < self.busy_at + self.rest
     }

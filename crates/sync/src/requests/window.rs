@@ -42,7 +42,7 @@ impl Rates {
             let time = QUEUE_TIME + round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
             (self.0[source as usize].rate(now) * time.as_secs_f64()) as usize
         });
-        Windows { limit_bytes, asked_bytes: Default::default() }
+        Windows { limit_bytes, asked_bytes: Default::default(), widths: Source::ALL.map(|_| 1) }
     }
 }
 
@@ -51,11 +51,14 @@ impl Rates {
 pub(super) struct Windows {
     limit_bytes: [usize; Source::ALL.len()],
     asked_bytes: [usize; Source::ALL.len()],
+    /// How many times its limit each may be asked for.
+    widths: [usize; Source::ALL.len()],
 }
 
 impl Windows {
     pub(super) fn has_room(&self, source: Source) -> bool {
-        self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
+        let at = source as usize;
+        self.asked_bytes[at] <= self.limit_bytes[at] * self.widths[at]
     }
 
     pub(super) fn request_bytes(&self, source: Source) -> usize {
@@ -65,6 +68,11 @@ impl Windows {
     /// Gives `source` room for a full number of requests, whatever its rate.
     pub(super) fn open_wide(&mut self, source: Source) {
         self.limit_bytes[source as usize] = WIDE_BYTES.max(self.limit_bytes[source as usize]);
+    }
+
+    /// Widens the servers' window where they outnumber the fellows, and so have few other askers.
+    pub(super) fn share_servers(&mut self, servers: usize, fellows: usize) {
+        self.widths[Source::Server as usize] = servers.div_ceil(fellows.max(1)).max(1);
     }
 
     pub(super) fn on_request(&mut self, source: Source, bytes: usize) {

@@ -120,7 +120,7 @@ impl SnapSync {
             debt_limit: DebtLimit::new(config.max_debts),
             heal: Heal::default(),
             doubt: Doubt::default(),
-            sharing: Sharing::new(nodes, config.seed),
+            sharing: Sharing::new(nodes, config),
             passes_lost: 0,
             has_unconfirmed: false,
             doubts_debts: false,
@@ -351,9 +351,7 @@ impl SnapSync {
         backlog: &Backlog,
     ) -> NewWrite {
         self.last_accounts_write = backlog.next_write();
-        if let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) {
-            self.sharing.on_rolled(first.number, last.number.saturating_add(1));
-        }
+        self.sharing.on_rolled(&blocks);
         let bytes = blocks.iter().map(|(_, block)| block.len()).sum();
         NewWrite { change: Change::RollForward(blocks, next_block), bytes, pivot: None }
     }

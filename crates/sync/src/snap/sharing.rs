@@ -12,6 +12,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use alloy_primitives::Bytes;
+use larkspur_chain::TrustedHeader;
 use larkspur_store::Gaps;
 use larkspur_trie::{Span, Tree, VerifiedNodes};
 use larkspur_wire::{CELLS, Cells, MAX_PARTS, Part};
@@ -22,6 +24,7 @@ use super::SnapSync;
 use super::heal::Scope;
 use super::picker::{Need, Picker, complement, without};
 use super::ranges::Ranges;
+use crate::config::Config;
 use crate::crowd::{Crowd, Item, Lots, OFFER_INTERVAL, Offer, Piece, Source};
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
@@ -40,6 +43,10 @@ const PATIENT_OFFERS: u32 = 4;
 const PASS_LEVELS: u32 = 6;
 const MAX_NODES_WAIT: Duration = Duration::from_secs(5);
 
+/// When all that is left is on its way to near fellows, copies would only share the link with it. So the far
+/// peers are left idle for as long as this many of their replies take.
+const WAITED_REPLIES: u32 = 3;
+
 /// What a download keeps for its fellows' sake.
 #[derive(Debug)]
 pub(super) struct Sharing {
@@ -50,6 +57,12 @@ pub(super) struct Sharing {
     earlier: Option<Pivot>,
     /// The first block that some stored ranges of an earlier pivot lack.
     lacked_block: Option<u64>,
+    /// The blocks that have been applied since the pivot moved. Such ranges may come after they have left the window.
+    rolled: Vec<(TrustedHeader, Bytes)>,
+    max_rolled_bytes: usize,
+    /// Whether a far peer has been left idle for near fellows' sake since the last offer, and before how many others.
+    is_waiting: bool,
+    offers_waited: u32,
     /// The pivot of the last offer, and how many offers have been made since the pivot moved.
     offered: Option<Pivot>,
     offers_at_pivot: u32,
@@ -65,8 +78,8 @@ pub(super) struct Sharing {
 }
 
 impl Sharing {
-    pub(super) fn new(nodes: VerifiedNodes, seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    pub(super) fn new(nodes: VerifiedNodes, config: &Config) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         // Peers see these choices, and must learn nothing of the scheduler's from them.
         rng.set_stream(1);
         Self {
@@ -75,10 +88,14 @@ impl Sharing {
             rng,
             earlier: None,
             lacked_block: None,
+            rolled: Vec::new(),
+            max_rolled_bytes: config.block_lookahead_bytes(),
+            is_waiting: false,
+            offers_waited: 0,
             offered: None,
             offers_stuck: 0,
             offers_at_pivot: 0,
-            lots: Lots(seed),
+            lots: Lots(config.seed),
             unwritten: Vec::new(),
             fetching: Vec::new(),
             brought: Cells::NONE,
@@ -88,6 +105,7 @@ impl Sharing {
     pub(super) fn on_moved(&mut self, from: Option<Pivot>, to: Option<Pivot>) {
         self.earlier = from.filter(|_| from < to);
         self.offers_at_pivot = 0;
+        self.rolled.clear();
     }
 
     /// Whether servers may be asked for nodes. After a move all fellows need much the same ones.
@@ -123,11 +141,27 @@ impl Sharing {
         self.unwritten.retain(|(number, ..)| *number > write);
     }
 
-    /// Notes that the blocks from `first` and before `end` go into the next write.
-    pub(super) fn on_rolled(&mut self, first: u64, end: u64) {
-        if self.lacked_block.is_some_and(|lacked| (first..end).contains(&lacked)) {
-            self.lacked_block = Some(end);
+    /// Notes that these consecutive `blocks` go into the next write.
+    pub(super) fn on_rolled(&mut self, blocks: &[(TrustedHeader, Bytes)]) {
+        for block @ (header, _) in blocks {
+            if self.lacked_block == Some(header.number) {
+                self.lacked_block = header.number.checked_add(1);
+            }
+            if self.is_on && self.rolled.last().is_none_or(|(last, _)| last.number < header.number)
+            {
+                self.rolled.push(block.clone());
+            }
         }
+        if self.rolled.iter().map(|(_, block)| block.len()).sum::<usize>() > self.max_rolled_bytes {
+            self.rolled.clear();
+            self.earlier = None;
+        }
+    }
+
+    /// Whether what near fellows are fetching is still left to them. A download gives them that time only once.
+    fn waits_for_near(&mut self, crowd: &Crowd) -> bool {
+        self.is_waiting = true;
+        OFFER_INTERVAL * self.offers_waited < crowd.server_time * WAITED_REPLIES
     }
 }
 
@@ -142,10 +176,12 @@ impl SnapSync {
         self.sharing.is_on = is_on;
     }
 
-    /// The first of the blocks that are to be applied again before the next pass, if that can begin now.
-    pub(crate) fn take_lacked_block(&mut self) -> Option<u64> {
-        let pivot = self.pivot.filter(|_| self.heal.scope().is_none())?;
-        self.sharing.lacked_block.take().filter(|first| *first <= pivot.number)
+    /// The blocks up to the pivot, if ranges from before them have come since they were applied, and the next
+    /// pass can begin now.
+    pub(crate) fn take_lacked_blocks(&mut self) -> Option<Vec<(TrustedHeader, Bytes)>> {
+        let first = self.sharing.lacked_block.take_if(|_| self.heal.scope().is_none())?;
+        let lacked = self.sharing.rolled.iter().filter(|(header, _)| header.number >= first);
+        Some(Vec::from_iter(lacked.cloned())).filter(|blocks| !blocks.is_empty())
     }
 
     /// Work for `peer`. A server's uplink goes first to what would be new to the `crowd`, and the link to
@@ -163,6 +199,9 @@ impl SnapSync {
                 }
                 return Some(assignment);
             }
+        }
+        if is_afar && peer.takes_bulk && peer.holds(pivot) && self.sharing.waits_for_near(crowd) {
+            return None;
         }
         self.pick(pivot, peer, crowd, Need::Any)
     }
@@ -238,6 +277,7 @@ impl SnapSync {
         let has_waited =
             sharing.offers_at_pivot >= PATIENT_OFFERS && self.heal.scope() == Some(Scope::Held);
         sharing.offers_at_pivot += 1;
+        sharing.offers_waited += u32::from(std::mem::take(&mut sharing.is_waiting));
         if sharing.offered.is_none_or(|offered| offered >= pivot)
             || self.heal.has_compared(pivot)
             || (has_waited && self.heal.share_done() > 0.0)

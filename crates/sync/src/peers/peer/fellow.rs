@@ -48,6 +48,11 @@ impl Peer {
         }
     }
 
+    /// Whether it is near, and its last answer was neither a failure nor `Busy`.
+    pub(crate) fn is_near_and_ready(&self) -> bool {
+        self.source() == Source::Near && self.conduct.is_good() && !self.conduct.was_busy()
+    }
+
     /// Whether it is a fellow that is worth its place.
     pub(crate) fn is_trading(&self, now: Duration) -> bool {
         let grown_at = self.stock.as_ref().map_or(Duration::ZERO, |stock| stock.grown_at());

@@ -7,9 +7,10 @@ use larkspur_store::NextBlock;
 use larkspur_wire::CELLS;
 
 use super::{Context, Syncer};
-use crate::chain::{Chain, MERGED_BYTES};
+use crate::chain::Chain;
 use crate::crowd::{Offer, Source};
 use crate::phase::grid::Download;
+use crate::snap::NewWrite;
 use crate::task::Pivot;
 
 impl Syncer {
@@ -76,19 +77,13 @@ impl Syncer {
     /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That
     /// changes no leaf which has had them already. A pass finds what any block that is gone would have changed.
     pub(super) fn roll_late_ranges(&mut self, Context { chain, now, .. }: Context<'_>) {
-        let Some((mut first, pivot)) = self.snap.take_lacked_block().zip(self.snap.pivot()) else {
+        let Some((blocks, pivot)) = self.snap.take_lacked_blocks().zip(self.snap.pivot()) else {
             return;
         };
         let end = pivot.number.saturating_add(1);
-        if !self.roller.is_on() || !(first..end).all(|number| chain.blocks().contains(number)) {
-            return;
-        }
-        while first < end {
-            let blocks = chain.blocks().run(first, (end - first) as usize, MERGED_BYTES);
-            first += blocks.len() as u64;
-            let next = NextBlock { number: end, epoch: chain.least_epoch(end) };
-            let write = self.snap.roll_forward(blocks, next, &self.backlog);
-            self.write(write, now);
-        }
+        let next = NextBlock { number: end, epoch: chain.least_epoch(end) };
+        let write = self.snap.roll_forward(blocks, next, &self.backlog);
+        // A crash would cost none of them.
+        self.write(NewWrite { bytes: 0, ..write }, now);
     }
 }
