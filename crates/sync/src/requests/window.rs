@@ -21,7 +21,7 @@ const REQUESTS: usize = 12;
 const MIN_REQUEST_BYTES: usize = 24 << 10;
 
 /// The window for the nearest fellows is never smaller, so that a join need not wait for it to grow.
-const WIDE_BYTES: usize = 512 << 10;
+const WIDE_BYTES: usize = 160 << 10;
 
 /// The rates at which each kind of peer has been delivering.
 #[derive(Debug, Default)]
@@ -42,7 +42,7 @@ impl Rates {
             let time = QUEUE_TIME + round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
             (self.0[source as usize].rate(now) * time.as_secs_f64()) as usize
         });
-        Windows { limit_bytes, asked_bytes: Default::default(), widths: Source::ALL.map(|_| 1) }
+        Windows { limit_bytes, asked_bytes: Default::default() }
     }
 }
 
@@ -51,14 +51,11 @@ impl Rates {
 pub(super) struct Windows {
     limit_bytes: [usize; Source::ALL.len()],
     asked_bytes: [usize; Source::ALL.len()],
-    /// How many times its limit each may be asked for.
-    widths: [usize; Source::ALL.len()],
 }
 
 impl Windows {
     pub(super) fn has_room(&self, source: Source) -> bool {
-        let at = source as usize;
-        self.asked_bytes[at] <= self.limit_bytes[at] * self.widths[at]
+        self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
     }
 
     pub(super) fn request_bytes(&self, source: Source) -> usize {
@@ -72,7 +69,8 @@ impl Windows {
 
     /// Widens the servers' window where they outnumber the fellows, and so have few other askers.
     pub(super) fn share_servers(&mut self, servers: usize, fellows: usize) {
-        self.widths[Source::Server as usize] = servers.div_ceil(fellows.max(1)).max(1);
+        let limit_bytes = &mut self.limit_bytes[Source::Server as usize];
+        *limit_bytes *= servers.div_ceil(fellows.max(1)).max(1);
     }
 
     pub(super) fn on_request(&mut self, source: Source, bytes: usize) {

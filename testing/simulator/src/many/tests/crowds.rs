@@ -48,9 +48,8 @@ fn joiners_that_get_no_slot_at_the_server_join_through_those_that_do() {
 #[test]
 fn a_crowd_that_has_every_piece_finishes_without_its_server_whenever_in_a_move_that_dies() {
     for dies_at in [7, 8, 9, 10] {
-        // The rest takes longer than a root lasts.
-        let access = Access { uplink: Some(80_000), downlink: Some(80_000) };
-        let mut plan = crowd(dies_at, Machine { access, ..fellow() });
+        // By then the server has sent over two copies. The rest takes longer than a root lasts.
+        let mut plan = crowd(dies_at, joiner(640, Duration::ZERO));
         plan.machines[0] = peer(4_000);
         run(plan, |world| {
             world.run_until(seconds(dies_at));
