@@ -158,6 +158,16 @@ impl Store {
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
     }
 
+    /// Like [`Self::roll_forward`], for a download whose ranges are all in. An account whose storage the blocks
+    /// change is given the root of its stored slots, even if it owed another.
+    pub fn roll_forward_over_debts(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        next_block: NextBlock,
+    ) -> Result<Written> {
+        self.write_blocks(blocks, StorageRoots::Computed, Goal::Before(next_block))
+    }
+
     /// Writes blocks a portion at a time.
     pub(super) fn write_blocks(
         &mut self,

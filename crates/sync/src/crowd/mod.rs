@@ -47,6 +47,11 @@ pub(crate) struct Crowd {
 }
 
 impl Crowd {
+    /// The cells of `item` that any fellow has.
+    pub(crate) fn held(&self, item: Item) -> Cells {
+        union(&self.stocks, |stock| stock.held(item))
+    }
+
     /// The cells of `item` that any fellow has or is fetching.
     pub(crate) fn covered(&self, item: Item) -> Cells {
         union(&self.stocks, |stock| stock.covered(item))

@@ -143,11 +143,16 @@ impl Stock {
         if cells.is_empty() { cells } else { cells & !recent(&self.refused, item.part..=item.part) }
     }
 
-    /// The cells of `item` that it has at any pivot, or is fetching.
-    pub(super) fn covered(&self, item: Item) -> Cells {
+    /// The cells of `item` that it has at any pivot.
+    pub(super) fn held(&self, item: Item) -> Cells {
         let within =
             |parts: &Parts| parts.get(item.part.versions()).unwrap_or_else(|| paid(parts, item));
-        within(&self.has) | within(&self.had) | recent(&self.fetching, item.part.versions())
+        within(&self.has) | within(&self.had)
+    }
+
+    /// Those, and the ones that it is fetching.
+    pub(super) fn covered(&self, item: Item) -> Cells {
+        self.held(item) | recent(&self.fetching, item.part.versions())
     }
 }
 

@@ -37,6 +37,8 @@ pub(crate) enum Change {
     },
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<(TrustedHeader, Bytes)>, NextBlock),
+    /// The same for [`Store::roll_forward_over_debts`].
+    RollOverDebts(Vec<(TrustedHeader, Bytes)>, NextBlock),
     /// A validator's block. It is all or nothing.
     Submitted {
         block: Bytes,
@@ -52,9 +54,9 @@ impl Change {
     /// The size of the blocks that it applies.
     pub(crate) fn block_bytes(&self) -> usize {
         match self {
-            Self::Blocks { blocks, .. } | Self::RollForward(blocks, _) => {
-                blocks.iter().map(|(_, block)| block.len()).sum()
-            }
+            Self::Blocks { blocks, .. }
+            | Self::RollForward(blocks, _)
+            | Self::RollOverDebts(blocks, _) => blocks.iter().map(|(_, block)| block.len()).sum(),
             Self::Submitted { block, .. } => block.len(),
             Self::Proven(..)
             | Self::Healed(..)
@@ -156,6 +158,11 @@ impl Write {
                 store.declare(header)?;
                 store.save_applied(&[])?;
                 Outcome::Declared
+            }
+            Change::RollOverDebts(blocks, next_block) => {
+                let bodies =
+                    blocks.iter().filter_map(|(header, it)| decode_block(header.signed(), it));
+                Outcome::Stored(store.roll_forward_over_debts(&Vec::from_iter(bodies), next_block)?)
             }
             Change::RollForward(blocks, next_block) => {
                 let bodies =

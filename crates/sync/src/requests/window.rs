@@ -20,8 +20,12 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 const REQUESTS: usize = 12;
 const MIN_REQUEST_BYTES: usize = 24 << 10;
 
-/// The window for the nearest fellows is never smaller, so that a join need not wait for it to grow.
-const WIDE_BYTES: usize = 160 << 10;
+/// The nearest fellows' window is this much larger. One that went by the rate alone would keep a slow joiner slow.
+pub(super) const FELLOWS_EXTRA_BYTES: usize = 192 << 10;
+
+/// So is the servers', by this much, unless the way to them is shared with near fellows. What they send is new to
+/// the crowd, and must not be crowded out by the trade among fellows.
+pub(super) const SERVERS_EXTRA_BYTES: usize = 64 << 10;
 
 /// The rates at which each kind of peer has been delivering.
 #[derive(Debug, Default)]
@@ -62,9 +66,8 @@ impl Windows {
         MIN_REQUEST_BYTES.max(self.limit_bytes[source as usize] / REQUESTS)
     }
 
-    /// Gives `source` room for a full number of requests, whatever its rate.
-    pub(super) fn open_wide(&mut self, source: Source) {
-        self.limit_bytes[source as usize] = WIDE_BYTES.max(self.limit_bytes[source as usize]);
+    pub(super) fn widen(&mut self, source: Source, bytes: usize) {
+        self.limit_bytes[source as usize] += bytes;
     }
 
     /// Widens the servers' window where they outnumber the fellows, and so have few other askers.

@@ -28,6 +28,8 @@ pub(super) enum Need {
     NewToCrowd,
     /// What no near fellow has or is fetching.
     NewToSite,
+    /// What no fellow has. Those that were fetching it may have been told `Busy`, or be lying.
+    Lacked,
     /// All that a nearer peer could not send now. So a claim to be fetching something only puts that last.
     Any,
 }
@@ -53,6 +55,7 @@ impl Picker<'_> {
                 if is_own && self.crowd.covered(item).is_empty() { offered } else { Cells::NONE }
             }
             Need::NewToCrowd => offered & !self.crowd.covered(item),
+            Need::Lacked => offered & !self.crowd.held(item),
             Need::NewToSite => offered & !self.crowd.covered_near(item),
             Need::Any if self.peer.source == Source::Near => offered,
             Need::Any => offered & !self.crowd.offered_near(item),
@@ -81,7 +84,7 @@ impl Picker<'_> {
 
     /// Where joiners should not choose the same, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
     pub(super) fn order(&mut self, accounts: &mut [B256], bytes: impl Fn(&B256) -> f64) {
-        if matches!(self.need, Need::NewToCrowd | Need::NewToSite) {
+        if matches!(self.need, Need::NewToCrowd | Need::NewToSite | Need::Lacked) {
             let mut time = |bytes: f64| -libm::log(self.rng.random()) / bytes.max(1.0);
             accounts.sort_by_cached_key(|account| time(bytes(account)).to_bits());
         }

@@ -68,6 +68,7 @@ pub(super) struct Sharing {
     offers_at_pivot: u32,
     /// For how many offers the pass has had nobody to ask.
     offers_stuck: u32,
+    was_stuck: bool,
     lots: Lots,
     /// The ranges that are being written, each with the number of its write.
     unwritten: Vec<(u64, Tree, Span)>,
@@ -94,6 +95,7 @@ impl Sharing {
             offers_waited: 0,
             offered: None,
             offers_stuck: 0,
+            was_stuck: false,
             offers_at_pivot: 0,
             lots: Lots(config.seed),
             unwritten: Vec::new(),
@@ -203,6 +205,11 @@ impl SnapSync {
         if is_afar && peer.takes_bulk && peer.holds(pivot) && self.sharing.waits_for_near(crowd) {
             return None;
         }
+        if peer.holds(pivot)
+            && let Some(assignment) = self.pick(pivot, peer, crowd, Need::Lacked)
+        {
+            return Some(assignment);
+        }
         self.pick(pivot, peer, crowd, Need::Any)
     }
 
@@ -268,7 +275,17 @@ impl SnapSync {
         if self.sharing.offers_stuck >= PATIENT_OFFERS {
             self.heal.settle(&mut self.accounts, &mut self.debts);
             self.has_unconfirmed = true;
+            self.sharing.was_stuck = true;
         }
+    }
+
+    /// The blocks since the earlier pivot, if all trees are in and nobody can say what roots their accounts
+    /// name now. The store then works those out. Were one wrong, the state's root would show it.
+    pub(crate) fn take_blocks_over_debts(&mut self) -> Option<Vec<(TrustedHeader, Bytes)>> {
+        let is_due = std::mem::take(&mut self.sharing.was_stuck)
+            && !self.is_downloading()
+            && self.debts.needs_healing();
+        is_due.then(|| std::mem::take(&mut self.sharing.rolled)).filter(|blocks| !blocks.is_empty())
     }
 
     /// What can be passed on now.

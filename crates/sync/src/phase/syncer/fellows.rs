@@ -9,6 +9,7 @@ use larkspur_wire::CELLS;
 use super::{Context, Syncer};
 use crate::chain::Chain;
 use crate::crowd::{Offer, Source};
+use crate::jobs::Change;
 use crate::phase::grid::Download;
 use crate::snap::NewWrite;
 use crate::task::Pivot;
@@ -77,13 +78,17 @@ impl Syncer {
     /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That
     /// changes no leaf which has had them already. A pass finds what any block that is gone would have changed.
     pub(super) fn roll_late_ranges(&mut self, Context { chain, now, .. }: Context<'_>) {
-        let Some((blocks, pivot)) = self.snap.take_lacked_blocks().zip(self.snap.pivot()) else {
+        let Some(pivot) = self.snap.pivot() else { return };
+        let end = pivot.number.saturating_add(1);
+        let next = || NextBlock { number: end, epoch: chain.least_epoch(end) };
+        let change = if let Some(blocks) = self.snap.take_blocks_over_debts() {
+            Change::RollOverDebts(blocks, next())
+        } else if let Some(blocks) = self.snap.take_lacked_blocks() {
+            Change::RollForward(blocks, next())
+        } else {
             return;
         };
-        let end = pivot.number.saturating_add(1);
-        let next = NextBlock { number: end, epoch: chain.least_epoch(end) };
-        let write = self.snap.roll_forward(blocks, next, &self.backlog);
         // A crash would cost none of them.
-        self.write(NewWrite { bytes: 0, ..write }, now);
+        self.write(NewWrite { change, bytes: 0, pivot: None }, now);
     }
 }

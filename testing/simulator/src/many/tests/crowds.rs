@@ -47,12 +47,14 @@ fn joiners_that_get_no_slot_at_the_server_join_through_those_that_do() {
 
 #[test]
 fn a_crowd_that_has_every_piece_finishes_without_its_server_whenever_in_a_move_that_dies() {
-    for dies_at in [7, 8, 9, 10] {
-        // By then the server has sent over two copies. The rest takes longer than a root lasts.
-        let mut plan = crowd(dies_at, joiner(640, Duration::ZERO));
+    for start in 0..4 {
+        // The rest takes longer than a root lasts.
+        let mut plan = crowd(start, joiner(640, seconds(start)));
         plan.machines[0] = peer(4_000);
         run(plan, |world| {
-            world.run_until(seconds(dies_at));
+            while copies_from_server(world.figures()) < 2.5 && world.now() < seconds(60) {
+                world.run_until(world.now() + Duration::from_millis(100));
+            }
             assert_eq!(synced(world, JOINERS), 0);
             world.strike(0, Fault::Kill, None);
             finish(world);
@@ -78,11 +80,11 @@ fn a_crowd_finishes_among_bad_joiners_while_some_of_it_crash() {
 }
 
 #[test]
-fn under_one_and_a_half_copies_cross_the_link_of_a_site() {
+fn under_two_copies_cross_the_link_of_a_site_of_eight() {
     let member = Machine { site: Some(0), access: Access::default(), ..fellow() };
     let mut plan = crowd(1, member);
     plan.machines[0] = peer(100_000);
     plan.sites = vec![Access { uplink: Some(125_000), downlink: Some(125_000) }];
     let copies = copies_from_server(&run(plan, finish));
-    assert!(copies < 1.5, "{copies} copies");
+    assert!(copies < 2.0, "{copies} copies");
 }
