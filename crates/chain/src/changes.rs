@@ -11,7 +11,7 @@ use crate::access_list::malformed;
 use crate::{AccessList, AccountState, BadBlock, EncodedBlock, SignedHeader};
 
 /// A block in any form, for whoever applies it.
-pub trait BlockChanges {
+pub trait BlockChanges: Sync {
     /// How many accounts it changes.
     fn account_count(&self) -> usize;
 

@@ -108,7 +108,7 @@ pub(crate) fn take_path(input: &mut &[u8], above: &Path) -> Result<Path, Malform
     let nibble = |at: usize| own[at / 2 - first] >> (4 - at % 2 * 4) & 0x0f;
     let path = (above.depth()..depth).fold(*above, |path, at| path.child(nibble(at)));
     // Reads take the start of a key from these whole bytes, so a spare half must be as it was written.
-    require(*own == path.first_key()[first..depth.div_ceil(2)])?;
+    require(own.iter().zip(&path.first_key()[first..]).all(|(a, b)| a == b))?;
     Ok(path)
 }
 

@@ -27,6 +27,7 @@ mod bodies;
 mod checked;
 mod code;
 mod codec;
+mod cores;
 mod debts;
 mod error;
 mod files;

@@ -10,12 +10,12 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
-use crate::Result;
+use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::files::{Location, RecordKind};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;
-use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
+use crate::{Options, Result};
 
 /// The emptying of some files.
 #[derive(Debug)]
@@ -55,14 +55,26 @@ impl Cleaning {
         files.map(|(_, file)| file.live_bytes).sum()
     }
 
-    /// Moves about `bytes` of records, durably.
-    pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
+    /// Moves about `bytes` of records.
+    pub(super) fn step(
+        &mut self,
+        writer: &mut Writer,
+        bytes: u64,
+        durability: Durability,
+    ) -> Result<()> {
         let mut changes = Changes::default();
-        // A buffer that grew by doubling would leave the allocator as much again in smaller ones.
-        changes.records.reserve(bytes as usize + READ_TOGETHER * writer.options().page_bytes);
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
-            let places = self.next_places(READ_TOGETHER * writer.options().page_bytes);
-            self.move_pages(writer, &places, &mut changes)?;
+            let pages = self.next_pages(writer, bytes - changes.records.len() as u64);
+            let groups = groups(&pages, writer.options());
+            let move_pages = |pages: &&[IndexedPage]| self.move_pages(writer, pages);
+            let parts = if pages.len() >= PARALLEL_PAGES {
+                map_on_all_cores(&groups, move_pages)
+            } else {
+                groups.iter().map(move_pages).collect()
+            };
+            for part in parts {
+                changes.append(part?);
+            }
         }
         if self.pages.is_empty() {
             self.move_held(writer, bytes, &mut changes)?;
@@ -75,23 +87,31 @@ impl Cleaning {
             }
         }
         if changes.records.len() > 0 {
-            writer.apply(changes, writer.meta().clone(), Durability::Now)?;
+            writer.apply(changes, writer.meta().clone(), durability)?;
         }
         Ok(())
     }
 
-    /// The pages to read together. They are fewer if they are so large that they have over `bytes`.
-    fn next_places(&mut self, bytes: usize) -> Vec<(Location, (Tree, Path))> {
-        let mut count = 0;
+    /// The next pages that still have a record in its files. Moving them writes about `bytes`.
+    fn next_pages(&mut self, writer: &Writer, bytes: u64) -> Vec<IndexedPage> {
+        let index = writer.shared().index.read();
+        let mut pages = Vec::new();
         let mut taken_bytes = 0;
-        for (record, _) in self.pages.iter().rev().take(READ_TOGETHER) {
-            count += 1;
-            taken_bytes += record.bytes();
-            if taken_bytes > bytes as u64 {
-                break;
+        while taken_bytes < bytes
+            && let Some((_, (tree, path))) = self.pages.pop()
+        {
+            if let Cell::Page { node, stored } = index.cell(tree, &path)
+                && let Some(record) = stored.records().find(|record| self.has(record))
+            {
+                taken_bytes += record.bytes();
+                pages.push(IndexedPage { tree, path, node, stored });
             }
         }
-        self.pages.split_off(self.pages.len() - count)
+        pages
+    }
+
+    fn has(&self, record: &Location) -> bool {
+        self.files.contains(&record.start.file)
     }
 
     fn move_held(&mut self, writer: &Writer, bytes: u64, out: &mut Changes) -> Result<()> {
@@ -116,25 +136,20 @@ impl Cleaning {
         Ok(())
     }
 
-    fn move_pages(
-        &self,
-        writer: &Writer,
-        places: &[(Location, (Tree, Path))],
-        out: &mut Changes,
-    ) -> Result<()> {
+    fn move_pages(&self, writer: &Writer, pages: &[IndexedPage]) -> Result<Changes> {
         let shared = writer.shared();
-        let mut whole = Vec::new();
-        let is_inside = |record: &Location| self.files.contains(&record.start.file);
-        for &(_, (tree, path)) in places.iter().rev() {
-            let Cell::Page { node, stored } = shared.index.read().cell(tree, &path) else {
-                continue;
-            };
-            let page = IndexedPage { tree, path, node, stored };
-            if is_inside(&stored.base()) {
-                whole.push(page);
-            } else if stored.delta().as_ref().is_some_and(is_inside) {
-                out.renew_delta(&shared.log, &page)?;
-            }
+        let mut out = Changes::default();
+        let (whole, others): (Vec<IndexedPage>, Vec<_>) =
+            pages.iter().partition(|page| self.has(&page.stored.base()));
+        let deltas = others.iter().filter_map(|page| page.stored.delta());
+        // A buffer that grew by doubling would leave the allocator as much again in smaller ones.
+        let records = whole.iter().flat_map(|page| page.stored.records()).chain(deltas.clone());
+        out.records.reserve(records.map(|record| record.bytes() as usize).sum());
+        if !shared.log.seems_cached(deltas.clone()) {
+            shared.log.prefetch(deltas);
+        }
+        for page in &others {
+            out.renew_delta(&shared.log, page)?;
         }
         let mut drafts = Vec::new();
         for (&IndexedPage { tree, path, node, stored }, raw) in
@@ -149,8 +164,23 @@ impl Cleaning {
                 out.moved(tree, path, Content::Page { node, base: None, record });
             }
         }
-        write_drafts(&mut drafts, writer.options(), out)
+        write_drafts(&mut drafts, writer.options(), &mut out)?;
+        Ok(out)
     }
+}
+
+/// The pages to read together. They are fewer if they are large.
+fn groups<'a>(pages: &'a [IndexedPage], options: &Options) -> Vec<&'a [IndexedPage]> {
+    let mut bytes = 0;
+    let is_last = |page: &IndexedPage| {
+        bytes += page.stored.bytes() as usize;
+        let is_full = bytes >= 2 * options.chunk_bytes();
+        if is_full {
+            bytes = 0;
+        }
+        is_full
+    };
+    pages.split_inclusive(is_last).collect()
 }
 
 fn last_first<T>(mut items: Vec<(Location, T)>) -> Vec<(Location, T)> {

@@ -61,11 +61,40 @@ fn encode_change(
         if !same_slots && new.is_some() {
             let from = unpack_inline(buffer, old_slots.range())?;
             let to = unpack_inline(buffer, slots.range())?;
-            encode_changes(Kind::Slot, buffer, (&from, &to), &mut nested)?;
+            let differing = differing(buffer, (old_slots, &from), (slots, &to));
+            encode_changes(Kind::Slot, buffer, differing, &mut nested)?;
         }
         put_bytes(&nested, out);
     }
     Ok(())
+}
+
+/// The slots of two packed lists, without those that lie where both start or end with the same bytes.
+fn differing<'a>(
+    buffer: &[u8],
+    (old, from): (Extent, &'a [Entry]),
+    (new, to): (Extent, &'a [Entry]),
+) -> (&'a [Entry], &'a [Entry]) {
+    const WORD: usize = 16;
+    let (old_bytes, new_bytes) = (old.of(buffer), new.of(buffer));
+    let starts = old_bytes.as_chunks::<WORD>().0.iter().zip(new_bytes.as_chunks::<WORD>().0);
+    let first = old.range().start + WORD * starts.take_while(|(a, b)| a == b).count();
+    let ends = old_bytes.as_rchunks::<WORD>().1.iter().rev();
+    let ends = ends.zip(new_bytes.as_rchunks::<WORD>().1.iter().rev());
+    let end = old.range().end - WORD * ends.take_while(|(a, b)| a == b).count();
+
+    let before = from.partition_point(|slot| slot.value.range().end <= first);
+    let (from, to) = (&from[before..], &to[before..]);
+    // A packed key depends on the one before it, so the same bytes do not show that it is the same.
+    let is_same = |(a, b): &(&Entry, &Entry)| {
+        let (at, other) = (a.value.range(), b.value.range());
+        at.start >= end
+            && (old.range().end - at.start, at.len())
+                == (new.range().end - other.start, other.len())
+            && a.key == b.key
+    };
+    let after = from.iter().rev().zip(to.iter().rev()).take_while(is_same).count();
+    (&from[..from.len() - after], &to[..to.len() - after])
 }
 
 /// The entries after the changes that fill `range` of `buffer`. `applies` is shown the key and the

@@ -121,7 +121,7 @@ pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
     #[cfg(test)]
     super::work::count_hashed(pieces.iter().map(|piece| piece.at.len()).sum());
     let mut nodes = Vec::with_capacity(pieces.len());
-    let mut leaves = Leaves::default();
+    let mut leaves = Leaves::with_capacity(4 << 10);
     for pieces in pieces.chunks(HASHED_TOGETHER) {
         let mut hasher = Hasher::with_capacity(pieces.iter().map(|piece| piece.at.len()).sum());
         for Piece { page, path, at, .. } in pieces {

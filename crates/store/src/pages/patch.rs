@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree};
+use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree, precedes};
 
 use super::changes::{apply_changes, encode_changes, merge_changes};
 use super::entry::{Entry, Extent, lie_under, lost_bytes, unpack};
@@ -21,7 +21,7 @@ use crate::files::Records;
 /// at first, so that the allocator hands out the ones that were last freed.
 const BUFFER_BYTES: usize = 4 << 10;
 
-/// A page of less than this seldom has more small subtrees than its top branch has children.
+/// A page of less than this seldom has more than one child of its top branch that is not a small subtree.
 const FLAT_BYTES: usize = 16 << 10;
 
 /// What it takes to give a page that is decoded in part its next delta.
@@ -34,7 +34,7 @@ pub(crate) struct Patch {
     listed: Vec<Listed>,
     /// The base's leaves in the subtrees that are decoded.
     base_entries: Vec<Entry>,
-    /// The last delta's changes to the others, by key, in the page's buffer.
+    /// The last delta's changes to the others, in the page's buffer: the runs between those subtrees, each with its first key.
     unread_changes: Vec<(B256, Range<usize>)>,
 }
 
@@ -55,8 +55,8 @@ impl Patch {
         let Heading { tree, path, node, .. } = Heading::take(&mut raw.base())?;
         let mut patch = Self {
             base_tag: tag(&node),
-            subtrees: Vec::with_capacity(if raw.base().len() < FLAT_BYTES { 16 } else { 128 }),
-            listed: Vec::new(),
+            subtrees: Vec::with_capacity(if raw.base().len() < FLAT_BYTES { 32 } else { 128 }),
+            listed: Vec::with_capacity(16),
             base_entries: Vec::with_capacity(SMALL_SUBTREE),
             unread_changes: Vec::new(),
         };
@@ -75,16 +75,25 @@ impl Patch {
         })?;
 
         let changes = Extent::append(raw.bytes(changes), &mut buffer).range();
-        let mut unread = Vec::new();
-        let applies = &mut |key: &B256, change| {
-            let is_decoded = patch.decoded().any(|path| path.covers(key));
-            if !is_decoded {
-                unread.push((*key, change));
+        let mut unread = Vec::<(B256, Range<usize>)>::new();
+        let mut decoded = patch.decoded().peekable();
+        let applies = &mut |key: &B256, change: Range<usize>| {
+            let mut has_passed = false;
+            while decoded.next_if(|it| precedes(it.first_key(), key) && !it.covers(key)).is_some() {
+                has_passed = true;
             }
-            is_decoded
+            if decoded.peek().is_some_and(|path| path.covers(key)) {
+                return true;
+            }
+            match unread.last_mut() {
+                Some((_, run)) if !has_passed => run.end = change.end,
+                _ => unread.push((*key, change)),
+            }
+            false
         };
         let now = apply_changes(tree.kind(), &mut buffer, &patch.base_entries, changes, applies)?;
         require(lie_under(&path, &now))?;
+        drop(decoded);
         patch.unread_changes = unread;
         Ok((Page::new((tree.kind(), path), buffer, now, Vec::new()), patch))
     }
@@ -132,21 +141,23 @@ impl Patch {
     }
 
     /// Adds the delta that leads from the base to `page`, once that has been [rehashed](Self::rehash).
+    /// `changes` is room to work in.
     pub(crate) fn put_delta(
         &self,
         heading: &Heading,
         page: &Page,
         records: &mut Records,
+        changes: &mut Vec<u8>,
     ) -> Result<Range<usize>, Malformed> {
         let kind = page.kind();
         let buffer = page.buffer();
-        let mut changes = Vec::with_capacity(BUFFER_BYTES);
-        encode_changes(kind, buffer, (&self.base_entries, page.entries()), &mut changes)?;
+        changes.clear();
+        encode_changes(kind, buffer, (&self.base_entries, page.entries()), changes)?;
         let unread = self.unread_changes.iter().map(|(key, at)| (key, &buffer[at.clone()]));
         let mut merged = Ok(());
         let listed = self.listed.iter().map(|listed| &self.subtrees[listed.index]);
         let record = put_delta(heading, self.base_tag, false, listed, records, |out| {
-            merged = merge_changes(kind, &changes, unread, out);
+            merged = merge_changes(kind, changes, unread, out);
         });
         merged.map(|()| record)
     }

@@ -94,6 +94,12 @@ fn take_subtree(input: &mut &[u8], heading: &Heading) -> Result<Subtree, Malform
     Ok(Subtree { path, node })
 }
 
+/// Most paths differ in their first bytes, and this compares those without a call.
+#[inline(always)]
+fn is_same(a: &Path, b: &Path) -> bool {
+    a.depth() == b.depth() && a.leads_to(b)
+}
+
 /// Adds a delta whose changes `fill` appends.
 pub(super) fn put_delta<'a>(
     heading: &Heading,
@@ -377,7 +383,7 @@ impl RawPage {
         let mut delta = self.parsed_delta()?;
         let mut newer = delta.next_listed()?;
         self.for_each_in_base(|subtree, leaves| match newer {
-            Some(listed) if listed.path == subtree.path => {
+            Some(listed) if is_same(&listed.path, &subtree.path) => {
                 newer = delta.next_listed()?;
                 visit(Run { subtree: listed, is_changed: true, leaves })
             }

@@ -17,6 +17,9 @@ use crate::position::{NextBlock, Step};
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
 use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
+/// The lists of a plan take about this many times the size of its blocks, however short their deltas are.
+const LEAST_BLOCK_COST: usize = 12;
+
 /// Who has brought blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
@@ -58,6 +61,22 @@ impl Store {
         }
     }
 
+    /// How many of these blocks to [apply](Self::apply) next. Those that are merged cost the less the more
+    /// they are, but three times as much if they do not fit one write.
+    pub fn blocks_to_merge(&self, blocks: &[(TrustedHeader, Bytes)]) -> usize {
+        if self.head().is_none() {
+            return blocks.len();
+        }
+        let most_bytes =
+            self.writer.options().piece_bytes() / 4 * 3 / self.block_cost.max(LEAST_BLOCK_COST);
+        let mut bytes = 0;
+        let fits = |(_, block): &&(TrustedHeader, Bytes)| {
+            bytes += block.len();
+            bytes <= most_bytes
+        };
+        blocks.iter().take_while(fits).count().max(1)
+    }
+
     /// The blocks that it may confirm.
     pub fn checked_blocks(&self) -> &CheckedBlocks {
         &self.writer.meta().checked
@@ -71,12 +90,14 @@ impl Store {
 
     fn apply_to_base(&mut self, run: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
         let (blocks, header) = decode(run);
-        let bytes = run.iter().map(|(_, block)| block.len()).sum();
+        let bytes: usize = run.iter().map(|(_, block)| block.len()).sum();
         if sender == Sender::Validator && !self.make_room_to_keep(&blocks, bytes)? {
             return Ok(Applied::NoRoom);
         }
         let prepared = self.prepare_with_room(&blocks);
         let is_planned = prepared.is_ok();
+        let too_much = self.writer.options().piece_bytes().saturating_mul(2);
+        self.block_cost = prepared.as_ref().map_or(too_much, |it| it.changes.bytes()) / (bytes + 1);
         match prepared.and_then(|prepared| self.commit(prepared, header.clone())) {
             Ok(()) => return Ok(Applied::Checked),
             Err(Error::Incomplete(_)) => return Ok(Applied::WrongRoot),

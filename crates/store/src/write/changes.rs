@@ -184,7 +184,7 @@ impl Changes {
     }
 
     /// Adds the changes to other pages and code that another thread has worked out.
-    pub(super) fn append(&mut self, mut other: Self) {
+    pub(crate) fn append(&mut self, mut other: Self) {
         debug_assert!(other.held_copies.is_empty() && other.dropped_codes.is_empty());
         let shift = |range: &mut Range<usize>, by| *range = range.start + by..range.end + by;
         for PageChange { content, revert, .. } in &mut other.pages {

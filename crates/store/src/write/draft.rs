@@ -103,17 +103,21 @@ impl Draft {
     }
 
     /// Decides, once its accounts' inline storage has been edited too, whether it does get a delta.
-    /// A page that was decoded in part is read again if it needs more than a patch.
-    pub(super) fn choose_record(&mut self, planner: &Planner<'_>) -> Result<()> {
+    /// A page that was decoded in part is read again if it needs more than a patch. `changes` is room to work in.
+    pub(super) fn choose_record(
+        &mut self,
+        planner: &Planner<'_>,
+        changes: &mut Vec<u8>,
+    ) -> Result<()> {
         let (Origin::Patched(indexed, _)
         | Origin::Reshaped(indexed, _)
         | Origin::Large(indexed, _)) = self.origin
         else {
             return Ok(());
         };
-        let mut changes = Vec::new();
+        changes.clear();
         let entries = (&self.before[..], self.page.entries());
-        encode_changes(self.page.kind(), self.page.buffer(), entries, &mut changes)?;
+        encode_changes(self.page.kind(), self.page.buffer(), entries, changes)?;
         if changes.is_empty() {
             return Ok(());
         }
@@ -138,7 +142,7 @@ impl Draft {
                 (raw.decode()?, Origin::Page)
             };
             let before = page.entries().to_vec();
-            page.apply(&changes)?;
+            page.apply(changes)?;
             *self = Self { tree: self.tree, page, origin, before };
         }
         if let Origin::Patched(_, patch) = &self.origin {
@@ -148,7 +152,7 @@ impl Draft {
             }
             let (mut page, base) = RawPage::read(planner.log, &indexed)?.decode_with_base()?;
             let before = page.entries().to_vec();
-            page.apply(&changes)?;
+            page.apply(changes)?;
             *self = Self { tree: self.tree, page, origin: Origin::Reshaped(indexed, base), before };
         }
         if let Origin::Reshaped(_, base) = &self.origin
@@ -301,21 +305,30 @@ fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option
 fn write_patched(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
     let mut patches = Vec::with_capacity(drafts.len());
     let mut places = Vec::with_capacity(drafts.len());
+    let mut delta_bytes = 0;
     for Draft { tree, page, origin, before } in drafts {
         if let Origin::Patched(indexed, patch) = origin
             && let Some(revert) = put_revert(page, before, out)?
         {
             patches.push((patch, &*page));
+            delta_bytes +=
+                indexed.stored.delta().map_or(CHANGE_BYTES, |it| it.bytes()) + CHANGE_BYTES;
             places.push((*tree, indexed.stored.base(), revert));
         }
     }
     let nodes = Patch::rehash(&mut patches);
+    out.records.reserve(delta_bytes as usize);
+    let mut changes = Vec::new();
     for (((patch, page), (tree, base, revert)), node) in patches.into_iter().zip(places).zip(nodes)
     {
         let path = page.path();
         let base = Some(base);
-        let record =
-            patch.put_delta(&Heading { tree, path, node, base }, page, &mut out.records)?;
+        let record = patch.put_delta(
+            &Heading { tree, path, node, base },
+            page,
+            &mut out.records,
+            &mut changes,
+        )?;
         let content = Content::Page { node, base, record };
         out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
     }

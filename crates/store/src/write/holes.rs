@@ -22,13 +22,13 @@ pub(super) struct HoledTrees(HashSet<Tree>);
 
 impl HoledTrees {
     pub(super) fn of(index: &Index) -> Self {
-        let mut trees = HashSet::default();
-        for (tree, root) in index.trees(Tree::Accounts) {
-            newest_under(index, (tree, Path::ROOT), root, &mut |_, _, _| {
-                trees.insert(tree);
-            });
-        }
-        Self(trees)
+        let trees = index.trees(Tree::Accounts).map(|(tree, _)| tree);
+        Self(trees.filter(|tree| has_hole(index, *tree)).collect())
+    }
+
+    /// Drops those that have none any more.
+    pub(super) fn forget_filled(&mut self, index: &Index) {
+        self.0.retain(|tree| has_hole(index, *tree));
     }
 
     /// Has the records of `changes` name the holes that it leaves in the branches above them.
@@ -92,6 +92,14 @@ impl HoledTrees {
         }
         Ok(lacking)
     }
+}
+
+fn has_hole(index: &Index, tree: Tree) -> bool {
+    fn is_under(index: &Index, cell: &Cell) -> bool {
+        let Cell::Branch { id, .. } = cell else { return false };
+        index.cells(*id).iter().any(|child| matches!(child, Cell::Empty) || is_under(index, child))
+    }
+    is_under(index, &index.root(tree))
 }
 
 fn newest_record(page: &IndexedPage) -> Location {

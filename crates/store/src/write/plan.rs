@@ -2,21 +2,28 @@
 
 use std::collections::BTreeSet;
 
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Set;
+use larkspur_chain::BlockChanges;
 use larkspur_trie::{Path, Tree};
 
 use super::accounts::update_accounts;
 use super::changes::Changes;
 use super::locate::Target;
 use super::planner::{Planner, in_chunks};
+use super::portions::Portions;
 use super::set::{Layout, StorageRoots, WriteSet};
 use super::top::rehash_top;
 use super::writer::Writer;
-use crate::index::Cell;
+use crate::index::{Cell, Index};
 use crate::meta::Meta;
 use crate::{Debt, DebtChange, Error, Result};
 
 /// About what an edit costs in records beside its own leaves: the delta of the page that it is in.
 const EDIT_BYTES: usize = 256;
+
+/// About what a changed page takes in the lists of a finished plan, with the branches above it.
+const PAGE_LISTS_BYTES: usize = 768;
 
 /// The changes that make `set` true of the store, and the store's state after them.
 pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
@@ -62,12 +69,10 @@ fn plan_with(
     set: &WriteSet<'_>,
 ) -> Result<(Changes, Meta)> {
     let index = writer.shared().index.read();
-    let mut meta = writer.meta().clone();
-    let new_codes = set.codes.iter().map(|(hash, _)| *hash);
     let is_branch =
         |(tree, path): &(Tree, Path)| matches!(index.cell(*tree, path), Cell::Branch { .. });
     let mut planner = Planner {
-        new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
+        new_codes: new_codes(&index, set),
         merge_bytes,
         limit_bytes,
         layout: set.layout,
@@ -75,15 +80,82 @@ fn plan_with(
         merges: rewrites.iter().copied().filter(is_branch).collect(),
         ..Planner::new(writer, &index, set.roots)
     };
-    let mut changes = loop {
+    let (changes, roots) = loop {
         let mut changes = plan_leaves(&planner, set)?;
         let roots = rehash_top(&planner, &mut changes, 0, |tree| tree == Tree::Accounts);
         if changes.merges.is_empty() {
-            meta.root = roots.first().map_or(meta.root, |(_, root)| *root);
-            break changes;
+            break (changes, roots);
         }
         planner.add_merges(changes.merges)?;
     };
+    finish(writer, planner, set, changes, &roots)
+}
+
+/// One plan for blocks of several portions, in a complete store. Only their results are kept together. It fails
+/// with [`Error::TooLarge`] if those take the memory that one write may, or the portions cannot be kept apart.
+pub(crate) fn plan_portions(
+    writer: &Writer,
+    blocks: &[impl BlockChanges],
+    layout: Layout,
+) -> Result<(Changes, Meta)> {
+    let options = writer.options();
+    let index = writer.shared().index.read();
+    let mut portions = Portions::new(blocks, options);
+    if portions.codes().len() > options.portion_items() {
+        return Err(Error::TooLarge);
+    }
+    let codes = portions.codes().to_vec();
+    let roots = StorageRoots::Computed;
+    let codes = WriteSet { edits: Vec::new(), codes: codes.iter().collect(), roots, layout };
+    let mut planner = Planner {
+        new_codes: new_codes(&index, &codes),
+        merge_bytes: if layout == Layout::Sparing { 0 } else { options.merge_limit() },
+        layout,
+        ..Planner::new(writer, &index, roots)
+    };
+    let mut changes = Changes::default();
+    while portions.taken() < portions.count() {
+        let batch = portions.take_whole_pages(&index).ok_or(Error::TooLarge)?;
+        let set = batch.write_set(roots);
+        planner.limit_bytes = options.piece_bytes().saturating_sub(changes.bytes());
+        planner.drafted_bytes = 0.into();
+        loop {
+            let part = plan_leaves(&planner, &set)?;
+            if part.merges.is_empty() {
+                changes.append(part);
+                break;
+            }
+            planner.add_merges(part.merges)?;
+        }
+        // Going by the share that is done, a plan that cannot fit is given up early.
+        let taken_bytes = changes.bytes().max(changes.pages.len() * PAGE_LISTS_BYTES);
+        if taken_bytes * portions.count() / portions.taken() > options.piece_bytes() {
+            return Err(Error::TooLarge);
+        }
+    }
+    let roots = rehash_top(&planner, &mut changes, 0, |tree| tree == Tree::Accounts);
+    if !changes.merges.is_empty() {
+        return Err(Error::TooLarge);
+    }
+    finish(writer, planner, &codes, changes, &roots)
+}
+
+fn new_codes(index: &Index, set: &WriteSet<'_>) -> B256Set {
+    let hashes = set.codes.iter().map(|(hash, _)| *hash);
+    hashes.filter(|hash| !index.codes().contains_key(hash)).collect()
+}
+
+/// Adds the code of `set` to the `changes` of the leaves, and works out the store's state after them.
+/// `roots` has that of the accounts, if it has changed.
+fn finish(
+    writer: &Writer,
+    planner: Planner<'_>,
+    set: &WriteSet<'_>,
+    mut changes: Changes,
+    roots: &[(Tree, B256)],
+) -> Result<(Changes, Meta)> {
+    let mut meta = writer.meta().clone();
+    meta.root = roots.first().map_or(meta.root, |(_, root)| *root);
     plan_codes(&planner, set, &mut changes)?;
     changes.merged = planner.merges;
 

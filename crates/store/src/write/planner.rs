@@ -1,7 +1,6 @@
 //! What every step of a plan reads, and the steps that are the same for accounts and for storage.
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use alloy_primitives::map::B256Set;
@@ -14,14 +13,15 @@ use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::set::{Layout, StorageRoots};
 use super::writer::Writer;
+use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
-/// With at least this many pages the work is spread over the cores. Fewer take about as long as waking them.
-const PARALLEL_PAGES: usize = 256;
+/// A page that gets a delta is decoded only in part, so this many times as much of those fits in a chunk.
+const DECODED_DIVISOR: usize = 3;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
@@ -30,6 +30,8 @@ pub(super) struct Planner<'a> {
     pub index: &'a Index,
     pub debts: &'a Debts,
     pub orphans: &'a [B256],
+    /// Whether every account that lacks its code has a debt for it.
+    pub has_all_debts: bool,
     pub roots: StorageRoots,
     pub layout: Layout,
     /// The pages that get new bases, even if they do not change, and the branches that become one page whatever their size.
@@ -53,6 +55,7 @@ impl<'a> Planner<'a> {
             index,
             debts: writer.debts(),
             orphans: &writer.meta().orphans,
+            has_all_debts: writer.meta().unlisted.is_empty(),
             roots,
             layout: Layout::Usual,
             rewrites: BTreeSet::new(),
@@ -143,8 +146,9 @@ impl<'a> Planner<'a> {
     /// Adds the records of `drafts` to `out`.
     pub(super) fn write_drafts(&self, drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
         let before = out.bytes();
+        let mut changes = Vec::new();
         for draft in &mut *drafts {
-            draft.choose_record(self)?;
+            draft.choose_record(self, &mut changes)?;
         }
         write_drafts(drafts, self.options, out)?;
         self.drafted_bytes.fetch_add(out.bytes() - before, Ordering::Relaxed);
@@ -167,7 +171,7 @@ pub(super) trait Work: Sync {
 
 impl Work for Target<'_> {
     fn old_and_new_bytes(&self, planner: &Planner<'_>) -> (usize, usize) {
-        (self.read_bytes(planner), self.brought_bytes())
+        (self.read_bytes(planner) / DECODED_DIVISOR, self.brought_bytes())
     }
 }
 
@@ -197,33 +201,13 @@ pub(super) fn in_chunks<T: Work>(
     let work_apart = |&(chunk, new_bytes): &(&[T], usize)| {
         let mut part = Changes::default();
         part.records.reserve(new_bytes + new_bytes / 4);
+        part.pages.reserve(chunk.len());
         work(chunk, &mut part).map(|()| part)
     };
     for part in map_on_all_cores(&chunks, work_apart) {
         out.append(part?);
     }
     Ok(())
-}
-
-/// Maps `items` on this thread and on the pool's.
-///
-/// When verifying keeps every core busy, a thread that is woken waits milliseconds for its turn. So
-/// all are woken at once, and this one starts without them. In a parallel iterator each wakes the next.
-fn map_on_all_cores<T: Sync, R: Send + Sync>(items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    let results = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
-    let next = AtomicUsize::new(0);
-    let take_turns = || loop {
-        let index = next.fetch_add(1, Ordering::Relaxed);
-        let Some(item) = items.get(index) else { return };
-        results[index].get_or_init(|| map(item));
-    };
-    rayon::in_place_scope(|scope| {
-        for _ in 1..rayon::current_num_threads().min(items.len()) {
-            scope.spawn(|_| take_turns());
-        }
-        take_turns();
-    });
-    results.into_iter().map(|result| result.into_inner().expect("each item was taken")).collect()
 }
 
 /// Runs of items, each with the size of what it brings.

@@ -11,10 +11,11 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{AccountEdit, AccountUpdate, BlockChanges};
-use larkspur_trie::{Proven, Span, Tree};
+use larkspur_trie::{Path, Proven, Span, Tree, head};
 
 use super::set::Batch;
 use crate::debts::Debts;
+use crate::index::Index;
 use crate::{Gaps, Options};
 
 /// What is still to be handed out of some blocks.
@@ -40,7 +41,11 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         for (index, block) in (0..).zip(blocks) {
             changes.extend((0..block.account_count() as u32).map(|at| (index, at)));
         }
-        changes.sort_unstable_by_key(|change| (key(blocks, *change), change.0));
+        // Each block's ascend already, and this sort merges such runs.
+        changes.sort_by(|a, b| {
+            let (a, b) = (key(blocks, *a), key(blocks, *b));
+            head(a).cmp(&head(b)).then_with(|| a.cmp(b))
+        });
         let codes = blocks.iter().flat_map(|block| block.codes().iter().cloned());
         let mut codes = Proven::from_codes(codes.collect()).codes().to_vec();
         codes.sort_unstable_by_key(|(hash, _)| *hash);
@@ -87,20 +92,9 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
     /// storage that `debts` owe.
     pub(crate) fn take(&mut self, gaps: &Gaps, debts: Option<&Debts>) -> Batch {
         let mut batch = Batch::default();
-        let blocks = self.blocks;
         self.room = self.most_items;
         while self.room > 0 && self.next_change < self.changes.len() {
-            let rest = &self.changes[self.next_change..];
-            let account = key(blocks, rest[0]);
-            let count = rest.iter().take_while(|it| key(blocks, **it) == account).count();
-            if !gaps.contains(account) {
-                let change = merge(blocks, &rest[..count]);
-                let debt = debts.and_then(|debts| debts.get(account));
-                self.add_account(*account, &change, debt.map(|debt| &debt.gaps), &mut batch);
-            }
-            if self.next_slot.is_none() {
-                self.next_change += count;
-            }
+            self.add_next(gaps, debts, &mut batch);
         }
         while self.next_change == self.changes.len() && self.next_code < self.codes.len() {
             if !self.is_handed_out[self.next_code] {
@@ -112,6 +106,49 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
             self.next_code += 1;
         }
         batch
+    }
+
+    /// The next portion for a complete store, if one fits that ends with a page of accounts in `index`.
+    /// No other portion then changes any of its pages. Most are a quarter as large as they may be.
+    pub(super) fn take_whole_pages(&mut self, index: &Index) -> Option<Batch> {
+        let page = |key| index.page_above(Tree::Accounts, &Path::new(&key, 64));
+        let mut batch = Batch::default();
+        self.room = self.most_items;
+        while self.room > 0 {
+            let next = self.next_change;
+            let may_end = self.room < self.most_items * 3 / 4;
+            if next == self.count() || may_end && page(*self.key(next - 1)) != page(*self.key(next))
+            {
+                return Some(batch);
+            }
+            self.add_next(&Gaps::default(), None, &mut batch);
+        }
+        None
+    }
+
+    /// How many of all [changes](Self::count) have been handed out.
+    pub(super) fn taken(&self) -> usize {
+        self.next_change
+    }
+
+    pub(super) fn codes(&self) -> &[(B256, Bytes)] {
+        &self.codes
+    }
+
+    /// Adds the next account, with as many slots as there is room for.
+    fn add_next(&mut self, gaps: &Gaps, debts: Option<&Debts>, batch: &mut Batch) {
+        let blocks = self.blocks;
+        let rest = &self.changes[self.next_change..];
+        let account = key(blocks, rest[0]);
+        let count = rest.iter().take_while(|it| key(blocks, **it) == account).count();
+        if !gaps.contains(account) {
+            let change = merge(blocks, &rest[..count]);
+            let debt = debts.and_then(|debts| debts.get(account));
+            self.add_account(*account, &change, debt.map(|debt| &debt.gaps), batch);
+        }
+        if self.next_slot.is_none() {
+            self.next_change += count;
+        }
     }
 
     fn add_code(&mut self, at: usize, batch: &mut Batch) {

@@ -16,6 +16,7 @@ use larkspur_trie::{
 use super::portions::Portions;
 use super::writer::Writer;
 use crate::Result;
+use crate::cores::map_on_all_cores;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage};
 use crate::pages::{Edit, Page, Piece, RawPage, page_hashes};
@@ -62,7 +63,7 @@ fn leaves_no_debt<B: BlockChanges>(
 }
 
 /// The changes to one tree, by ascending key. Several may have the same key.
-trait TreeChanges {
+trait TreeChanges: Sync {
     fn count(&self) -> usize;
 
     fn key(&self, at: usize) -> &B256;
@@ -238,7 +239,7 @@ impl Walk<'_> {
     fn top_of_children(
         self,
         path: Path,
-        old: &dyn Fn(u8) -> Old,
+        old: &(dyn Fn(u8) -> Old + Sync),
         changes: &impl TreeChanges,
         at: Range<usize>,
     ) -> Result<Top> {
@@ -256,7 +257,12 @@ impl Walk<'_> {
             }
             self.top(path, old, changes, share.clone())
         };
-        let mut tops: Vec<Top> = shares.iter().map(child).collect::<Result<_>>()?;
+        let tops = if at.len() > 16 * CHANGES_TOGETHER {
+            map_on_all_cores(&shares, child)
+        } else {
+            shares.iter().map(child).collect()
+        };
+        let mut tops: Vec<Top> = tops.into_iter().collect::<Result<_>>()?;
 
         let mut left = (0..16).filter(|nibble| !matches!(tops[usize::from(*nibble)], Top::Empty));
         match (left.next(), left.next()) {

@@ -16,7 +16,7 @@ use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
 use super::space::Space;
 use crate::debts::Debts;
-use crate::files::{Note, Position};
+use crate::files::{Durability, Note, Position};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::pages::Stored;
@@ -29,17 +29,6 @@ const SET_TOGETHER: usize = 64;
 
 /// Deltas that one write renews, so that it takes a few megabytes at most.
 const RENEWED_TOGETHER: usize = 1024;
-
-/// When a write becomes durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Durability {
-    /// Before anyone sees it.
-    Now,
-    /// At the next checkpoint.
-    Later,
-    /// The same, for a download that arrives as fast as it can be written. It bypasses the page cache.
-    LaterInBulk,
-}
 
 /// The state of a store that only its writing thread changes.
 pub(crate) struct Writer {
@@ -226,13 +215,12 @@ impl Writer {
         }
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
-        let is_bulk = durability == Durability::LaterInBulk;
-        let file_bytes = if is_bulk {
+        let file_bytes = if durability == Durability::LaterInBulk {
             self.space.bulk_file_bytes(&self.options)
         } else {
             self.space.file_bytes(&self.options)
         };
-        let start = log.append(records, file_bytes, is_bulk, |note, end| {
+        let start = log.append(records, file_bytes, durability, |note, end| {
             note_commit(note, &commit.meta, end)
         })?;
         if durability == Durability::Now {
@@ -354,6 +342,7 @@ impl Writer {
     /// Has records name the holes that none does: those of format 10, and those of the pages that a repair has `lost`.
     /// Writes keep that true, so it is done once in an opening.
     pub(crate) fn name_all_holes(&mut self, lost: &[(Tree, Path)]) -> Result<()> {
+        self.holed_trees.forget_filled(&self.shared.index.read());
         if self.has_named_all_holes {
             return Ok(());
         }

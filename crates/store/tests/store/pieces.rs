@@ -40,6 +40,32 @@ fn a_block_that_is_too_large_for_one_write_is_replayed_in_pieces_and_costs_no_he
     }
 }
 
+/// Their blocks add, delete and wipe, share code among portions, and split and merge pages.
+#[test]
+fn blocks_of_several_portions_give_in_one_write_what_they_give_one_by_one() {
+    let in_portions = (0..40).into_par_iter().filter(|seed| {
+        let (mut world, disk) = (World::sized(*seed, 300, 30), SimFs::default());
+        let mut plain = world.import(&SimFs::default(), options());
+        let mut store = world.import(&disk, Options { write_bytes: 100 * 1536, ..options() });
+        let mut blocks = Vec::new();
+        let mut accounts = BTreeSet::new();
+        while accounts.len() <= 100 {
+            let block = world.block();
+            accounts.extend(block.accounts.iter().map(|change| change.key));
+            world.commit(&mut plain, block.clone()).unwrap();
+            blocks.push(block);
+        }
+        let Ok(prepared) = store.prepare(&blocks) else { return false };
+        store.commit(prepared, world.header()).unwrap();
+        world.state.assert_read_by(&store.reader().at(&plain.root()).unwrap());
+        drop(store);
+        world::open_checked(&disk).unwrap().audit(|_| {}).unwrap();
+        true
+    });
+    let count = in_portions.count();
+    assert!(count >= 10, "only {count} were one write");
+}
+
 #[test]
 fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_replayed_again() {
     let (sound, before, after, blocks) = before_large_block();

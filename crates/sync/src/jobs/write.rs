@@ -203,12 +203,18 @@ fn all_debts(store: &Store) -> Written {
 }
 
 /// Applies peers' blocks, and keeps the last of them for other peers if they are right.
-fn follow(blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Applied> {
-    let applied = store.apply(blocks, Sender::Peer)?;
-    if matches!(applied, Applied::Checked | Applied::Unchecked(_)) {
-        store.save_applied(&Vec::from_iter(blocks.iter().map(saved)))?;
+fn follow(mut blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Applied> {
+    loop {
+        let run;
+        (run, blocks) = blocks.split_at(store.blocks_to_merge(blocks));
+        let applied = store.apply(run, Sender::Peer)?;
+        if matches!(applied, Applied::Checked | Applied::Unchecked(_)) {
+            store.save_applied(&Vec::from_iter(run.iter().map(saved)))?;
+        }
+        if blocks.is_empty() || !matches!(applied, Applied::Checked) {
+            return Ok(applied);
+        }
     }
-    Ok(applied)
 }
 
 fn saved((header, block): &(TrustedHeader, Bytes)) -> SavedBlock {

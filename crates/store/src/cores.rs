@@ -1,0 +1,31 @@
+//! Sharing the writer's work out among the cores.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// With at least this many pages the work is spread over the cores. Fewer take about as long as waking them.
+pub(crate) const PARALLEL_PAGES: usize = 256;
+
+/// Maps `items` on this thread and on the pool's.
+///
+/// When verifying keeps every core busy, a thread that is woken waits milliseconds for its turn. So
+/// all are woken at once, and this one starts without them. In a parallel iterator each wakes the next.
+pub(crate) fn map_on_all_cores<T: Sync, R: Send + Sync>(
+    items: &[T],
+    map: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    let results = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
+    let next = AtomicUsize::new(0);
+    let take_turns = || loop {
+        let index = next.fetch_add(1, Ordering::Relaxed);
+        let Some(item) = items.get(index) else { return };
+        results[index].get_or_init(|| map(item));
+    };
+    rayon::in_place_scope(|scope| {
+        for _ in 1..rayon::current_num_threads().min(items.len()) {
+            scope.spawn(|_| take_turns());
+        }
+        take_turns();
+    });
+    results.into_iter().map(|result| result.into_inner().expect("each item was taken")).collect()
+}
