@@ -47,7 +47,7 @@ pub(super) enum CleaningMode {
     DiskShort { free_bytes: u64 },
 }
 
-/// The files before `tail` to empty next: those with the most garbage for their size and age, up to one
+/// The files before `tail` to empty next: those with the most garbage for their size, up to one
 /// file's worth of live records.
 pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BTreeSet<u32> {
     let space = writer.space();
@@ -76,12 +76,7 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     };
     let mut files = Vec::from_iter(space.files());
     files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
-    // Most deltas in a young file are about to be replaced, and an old one gains little garbage by waiting.
-    let head = writer.shared().log.end().file;
-    files.sort_by_key(|(number, file)| {
-        let age = if matches!(mode, CleaningMode::DiskShort { .. }) { 1 } else { head - number };
-        (file.live_bytes << 30) / file.garbage_bytes() / u64::from(age)
-    });
+    files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 
     let mut most_bytes = space.file_bytes(options).max(step_bytes);
     if let CleaningMode::DiskShort { free_bytes } = mode {

@@ -14,6 +14,7 @@ use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::files::{Location, RecordKind};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;
+use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
 use crate::{Options, Result};
 
@@ -97,17 +98,32 @@ impl Cleaning {
         let index = writer.shared().index.read();
         let mut pages = Vec::new();
         let mut taken_bytes = 0;
-        while taken_bytes < bytes
-            && let Some((_, (tree, path))) = self.pages.pop()
-        {
-            if let Cell::Page { node, stored } = index.cell(tree, &path)
-                && let Some(record) = stored.records().find(|record| self.has(record))
-            {
-                taken_bytes += record.bytes();
-                pages.push(IndexedPage { tree, path, node, stored });
+        while taken_bytes < bytes && !self.pages.is_empty() {
+            let places = self.next_places(READ_TOGETHER * writer.options().page_bytes);
+            for (_, (tree, path)) in places.into_iter().rev() {
+                if let Cell::Page { node, stored } = index.cell(tree, &path)
+                    && let Some(record) = stored.records().find(|record| self.has(record))
+                {
+                    taken_bytes += record.bytes();
+                    pages.push(IndexedPage { tree, path, node, stored });
+                }
             }
         }
         pages
+    }
+
+    /// The fewest pages that a step takes. They are fewer if they are so large that they have over `bytes`.
+    fn next_places(&mut self, bytes: usize) -> Vec<(Location, (Tree, Path))> {
+        let mut count = 0;
+        let mut taken_bytes = 0;
+        for (record, _) in self.pages.iter().rev().take(READ_TOGETHER) {
+            count += 1;
+            taken_bytes += record.bytes();
+            if taken_bytes > bytes as u64 {
+                break;
+            }
+        }
+        self.pages.split_off(self.pages.len() - count)
     }
 
     fn has(&self, record: &Location) -> bool {

@@ -65,6 +65,41 @@ fn edits_keep_no_stale_hash_and_can_be_reverted() {
 }
 
 #[test]
+fn the_changes_to_inline_storage_are_those_that_a_comparison_of_every_slot_finds() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let mut model = BTreeMap::new();
+    let mut buffer = vec![1];
+    let mut last = Entry {
+        key: B256::ZERO,
+        value: entry::Extent::before(&[], 1, 1),
+        slots: Default::default(),
+    };
+    for _ in 0..5_000 {
+        for _ in 0..rng.random_range(1..4) {
+            // Their packed forms are often the same though the keys are not.
+            let key = B256::right_padding_from(&[0; 3].map(|_| rng.random_range(0..3)));
+            match rng.random_range(0..3) {
+                0 => model.insert(key, vec![1; rng.random_range(1..3)]),
+                _ => model.remove(&key),
+            };
+        }
+        let mut packed = Vec::new();
+        pack_slots(&Path::ROOT, &Leaves::from_iter(model.clone()), 0..model.len(), &mut packed);
+        let next = Entry { slots: entry::Extent::append(&packed, &mut buffer), ..last };
+        let [from, to] =
+            [last, next].map(|it| entry::unpack_inline(&buffer, it.slots.range()).unwrap());
+        let mut plain = Vec::new();
+        encode_changes(Kind::Slot, &buffer, (&from, &to), &mut plain).unwrap();
+        let mut nested = Vec::new();
+        encode_changes(Kind::Account, &buffer, (&[last], &[next]), &mut nested).unwrap();
+        let nested =
+            nested.get(34..).map_or(&[][..], |mut it| crate::codec::take_bytes(&mut it).unwrap());
+        assert_eq!(nested, plain);
+        last = next;
+    }
+}
+
+#[test]
 fn packed_slots_that_do_not_ascend_or_have_a_leading_zero_are_refused() {
     let decodes = |slots: &[(u8, u8)]| {
         let leaves = Leaves::from_iter(slots.iter().map(|it| (B256::repeat_byte(it.0), [it.1])));

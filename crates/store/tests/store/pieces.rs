@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{AccountChange, Block};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Options};
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::Tree;
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed};
-use crate::layout::{change, commit_block, key, with_code};
+use crate::layout::{change, commit, commit_block, key, with_code};
 use crate::world::{self, World, options};
 
 pub(crate) fn small_writes() -> Options {
@@ -40,30 +41,42 @@ fn a_block_that_is_too_large_for_one_write_is_replayed_in_pieces_and_costs_no_he
     }
 }
 
-/// Their blocks add, delete and wipe, share code among portions, and split and merge pages.
+/// Its blocks add and delete accounts, grow and shrink their storage, and name one new code in every portion.
 #[test]
-fn blocks_of_several_portions_give_in_one_write_what_they_give_one_by_one() {
-    let in_portions = (0..40).into_par_iter().filter(|seed| {
-        let (mut world, disk) = (World::sized(*seed, 300, 30), SimFs::default());
-        let mut plain = world.import(&SimFs::default(), options());
-        let mut store = world.import(&disk, Options { write_bytes: 100 * 1536, ..options() });
-        let mut blocks = Vec::new();
-        let mut accounts = BTreeSet::new();
-        while accounts.len() <= 100 {
-            let block = world.block();
-            accounts.extend(block.accounts.iter().map(|change| change.key));
-            world.commit(&mut plain, block.clone()).unwrap();
-            blocks.push(block);
-        }
-        let Ok(prepared) = store.prepare(&blocks) else { return false };
-        store.commit(prepared, world.header()).unwrap();
-        world.state.assert_read_by(&store.reader().at(&plain.root()).unwrap());
-        drop(store);
-        world::open_checked(&disk).unwrap().audit(|_| {}).unwrap();
-        true
-    });
-    let count = in_portions.count();
-    assert!(count >= 10, "only {count} were one write");
+fn a_block_of_several_portions_gives_in_one_write_what_it_gives_as_one_portion() {
+    const PORTION: usize = 400;
+    let (world, disk) = (World::sized(0, 0, 0), SimFs::default());
+    let options = Options { page_bytes: 8_000, ..options() };
+    let mut plain = world.import(&SimFs::default(), options.clone());
+    let first = || (0..1_000).map(|at| change(key(at), [], &[]));
+    commit(&mut plain, first());
+    commit(&mut world.import(&disk, options.clone()), first());
+    let mut store = disk.open_store(Options { write_bytes: PORTION * 1536, ..options }).unwrap();
+    for round in 1..12u8 {
+        let code = Bytes::from(vec![round; 600]);
+        let changed = |at: u64| match (at + u64::from(round)) % 10 {
+            _ if at < 2 => {
+                let value = vec![round; usize::from(round % 3) * 16];
+                change(key(at), (u64::from(round)..150).map(key), &value)
+            }
+            0 => AccountChange { key: key(at), ..AccountChange::default() },
+            1 => with_code(key(at), &code),
+            2 => change(key(at), [key(at), key(round.into())], &[round]),
+            _ => change(key(at), [], &[]),
+        };
+        let mut accounts = Vec::from_iter((0..2).chain(20..20 + PORTION as u64).map(changed));
+        accounts.sort_by_key(|change| change.key);
+        let block = Block { accounts, codes: vec![code.clone()] };
+        assert!(store.prepare(std::slice::from_ref(&block)).is_ok(), "round {round}");
+        let before = store.root();
+        commit_block(&mut plain, block.clone());
+        commit_block(&mut store, block);
+        assert_eq!((store.root(), store.stored_bytes()), (plain.root(), plain.stored_bytes()));
+        let accounts = |it: &Store| world::read(&it.reader().at(&before).unwrap(), Tree::Accounts);
+        assert_eq!(accounts(&store), accounts(&plain));
+    }
+    drop(store);
+    world::open_checked(&disk).unwrap().audit(|_| {}).unwrap();
 }
 
 #[test]
@@ -75,8 +88,7 @@ fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_repla
     let has_pieces = (0..counted.changes()).into_par_iter().map(|changes| {
         let disk = sound.copy();
         disk.die_after(changes);
-        let replay =
-            |mut store: larkspur_store::Store| world::apply(&mut store, &blocks, after.header());
+        let replay = |mut store: Store| world::apply(&mut store, &blocks, after.header());
         disk.open_store(small_writes()).and_then(replay).ok();
 
         let way = changes as usize % CRASHES.len();
