@@ -127,9 +127,10 @@ pub(crate) fn plan_portions(
             }
             planner.add_merges(part.merges)?;
         }
-        // Going by the share that is done, a plan that cannot fit is given up early.
         let taken_bytes = changes.bytes().max(changes.pages.len() * PAGE_LISTS_BYTES);
-        if taken_bytes * portions.count() / portions.taken() > options.piece_bytes() {
+        // A plan that is far too large is given up early. One account may have many of the changes, so this is rough.
+        let least_bytes = taken_bytes * portions.count() / portions.taken() / 2;
+        if taken_bytes.max(least_bytes) > options.piece_bytes() {
             return Err(Error::TooLarge);
         }
     }
