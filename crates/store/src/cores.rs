@@ -3,6 +3,11 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use crate::Options;
+
+/// About the memory that a thread takes for its share. All together have as much as one write may take.
+const THREAD_BYTES: usize = 2 << 20;
+
 /// With at least this many pages the work is spread over the cores. Fewer take about as long as waking them.
 pub(crate) const PARALLEL_PAGES: usize = 256;
 
@@ -11,9 +16,14 @@ pub(crate) const PARALLEL_PAGES: usize = 256;
 /// When verifying keeps every core busy, a thread that is woken waits milliseconds for its turn. So
 /// all are woken at once, and this one starts without them. In a parallel iterator each wakes the next.
 pub(crate) fn map_on_all_cores<T: Sync, R: Send + Sync>(
+    options: &Options,
     items: &[T],
     map: impl Fn(&T) -> R + Sync,
 ) -> Vec<R> {
+    let threads = items.len().min(options.write_bytes / THREAD_BYTES);
+    if threads <= 1 {
+        return items.iter().map(map).collect();
+    }
     let results = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
     let next = AtomicUsize::new(0);
     let take_turns = || loop {
@@ -22,7 +32,7 @@ pub(crate) fn map_on_all_cores<T: Sync, R: Send + Sync>(
         results[index].get_or_init(|| map(item));
     };
     rayon::in_place_scope(|scope| {
-        for _ in 1..rayon::current_num_threads().min(items.len()) {
+        for _ in 1..rayon::current_num_threads().min(threads) {
             scope.spawn(|_| take_turns());
         }
         take_turns();

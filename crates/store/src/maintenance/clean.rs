@@ -69,7 +69,7 @@ impl Cleaning {
             let groups = groups(&pages, writer.options());
             let move_pages = |pages: &&[IndexedPage]| self.move_pages(writer, pages);
             let parts = if pages.len() >= PARALLEL_PAGES {
-                map_on_all_cores(&groups, move_pages)
+                map_on_all_cores(writer.options(), &groups, move_pages)
             } else {
                 groups.iter().map(move_pages).collect()
             };

@@ -20,6 +20,19 @@ use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 /// The lists of a plan take about this many times the size of its blocks, however short their deltas are.
 const LEAST_BLOCK_COST: usize = 12;
 
+/// The size of some blocks, and of the records and reverts of their plan. Blocks that are too large double the ratio.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BlockCost {
+    bytes: usize,
+    planned_bytes: usize,
+}
+
+impl BlockCost {
+    fn ratio(self) -> usize {
+        self.planned_bytes.div_ceil(self.bytes.max(1))
+    }
+}
+
 /// Who has brought blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
@@ -62,13 +75,13 @@ impl Store {
     }
 
     /// How many of these blocks to [apply](Self::apply) next. Those that are merged cost the less the more
-    /// they are, but three times as much if they do not fit one write.
+    /// they are, but four times as much if they do not fit one write.
     pub fn blocks_to_merge(&self, blocks: &[(TrustedHeader, Bytes)]) -> usize {
         if self.head().is_none() {
             return blocks.len();
         }
-        let most_bytes =
-            self.writer.options().piece_bytes() / 4 * 3 / self.block_cost.max(LEAST_BLOCK_COST);
+        let most_bytes = self.writer.options().piece_bytes() / 4 * 3
+            / self.last_blocks.ratio().max(LEAST_BLOCK_COST);
         let mut bytes = 0;
         let fits = |(_, block): &&(TrustedHeader, Bytes)| {
             bytes += block.len();
@@ -94,10 +107,16 @@ impl Store {
         if sender == Sender::Validator && !self.make_room_to_keep(&blocks, bytes)? {
             return Ok(Applied::NoRoom);
         }
+        // Cleaning makes a plan void, so room is made first for as much as the last blocks took.
+        let last = self.last_blocks;
+        self.clean_for(last.planned_bytes.min(last.ratio() * bytes) as u64)?;
         let prepared = self.prepare_with_room(&blocks);
         let is_planned = prepared.is_ok();
-        let too_much = self.writer.options().piece_bytes().saturating_mul(2);
-        self.block_cost = prepared.as_ref().map_or(too_much, |it| it.changes.bytes()) / (bytes + 1);
+        if let Ok(prepared) = &prepared {
+            self.last_blocks = BlockCost { bytes, planned_bytes: prepared.changes.bytes() };
+        } else {
+            self.last_blocks.bytes /= 2;
+        }
         match prepared.and_then(|prepared| self.commit(prepared, header.clone())) {
             Ok(()) => return Ok(Applied::Checked),
             Err(Error::Incomplete(_)) => return Ok(Applied::WrongRoot),

@@ -104,7 +104,7 @@ impl Store {
         self.maintenance.would_pass_limit(&self.writer, with_margin(planned_bytes))
     }
 
-    fn clean_for(&mut self, planned_bytes: u64) -> Result<()> {
+    pub(super) fn clean_for(&mut self, planned_bytes: u64) -> Result<()> {
         self.maintenance.make_room_under_limit(&mut self.writer, with_margin(planned_bytes))
     }
 

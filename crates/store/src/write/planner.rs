@@ -204,7 +204,7 @@ pub(super) fn in_chunks<T: Work>(
         part.pages.reserve(chunk.len());
         work(chunk, &mut part).map(|()| part)
     };
-    for part in map_on_all_cores(&chunks, work_apart) {
+    for part in map_on_all_cores(planner.options, &chunks, work_apart) {
         out.append(part?);
     }
     Ok(())

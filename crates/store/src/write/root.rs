@@ -15,11 +15,11 @@ use larkspur_trie::{
 
 use super::portions::Portions;
 use super::writer::Writer;
-use crate::Result;
 use crate::cores::map_on_all_cores;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage};
 use crate::pages::{Edit, Page, Piece, RawPage, page_hashes};
+use crate::{Options, Result};
 
 /// The most changes that are made to one page at a time, and whose pages the device is asked for together.
 const CHANGES_TOGETHER: usize = 256;
@@ -32,7 +32,12 @@ pub(crate) fn root_after<B: BlockChanges>(writer: &Writer, blocks: &[B]) -> Resu
     if !leaves_no_debt(writer, &index, &changes) {
         return Ok(None);
     }
-    let walk = Walk { log: &writer.shared().log, index: &index, tree: Tree::Accounts };
+    let walk = Walk {
+        options: writer.options(),
+        log: &writer.shared().log,
+        index: &index,
+        tree: Tree::Accounts,
+    };
     walk.root(Old::Cell(index.root(Tree::Accounts)), &changes).map(Some)
 }
 
@@ -146,6 +151,7 @@ enum Top {
 /// One tree of the store as it is.
 #[derive(Clone, Copy)]
 struct Walk<'a> {
+    options: &'a Options,
     log: &'a Log,
     index: &'a Index,
     tree: Tree,
@@ -258,7 +264,7 @@ impl Walk<'_> {
             self.top(path, old, changes, share.clone())
         };
         let tops = if at.len() > 16 * CHANGES_TOGETHER {
-            map_on_all_cores(&shares, child)
+            map_on_all_cores(self.options, &shares, child)
         } else {
             shares.iter().map(child).collect()
         };
