@@ -1,8 +1,7 @@
-//! Large appends that go on while the next write is worked out.
+//! Large appends that bypass the page cache, and go on while the next is worked out.
 //!
 //! Through the page cache an append costs the kernel more than packing its pages costs us, and the
-//! device starts on it only at the next sync. So a download bypasses the cache, and what cleaning has moved is
-//! synced by the thread that writes it. Both behave as cached writes do: they can be read at
+//! device starts on it only at the next sync. These behave as cached writes do: they can be read at
 //! once, and a failure is reported by a later write or sync.
 //!
 //! A read bypasses the cache only after it has failed there.
@@ -52,25 +51,21 @@ struct Block {
 }
 
 impl DirectAppends {
-    /// Starts to write `parts` at `offset` of `file`. Given its `path`, they bypass the page cache.
+    /// Starts to write `parts` at `offset` of `file`, which is at `path`.
     pub(super) fn begin(
         &self,
-        (file, path): (&fs::File, Option<&Path>),
+        (file, path): (&fs::File, &Path),
         parts: Vec<Vec<u8>>,
         offset: u64,
     ) -> io::Result<()> {
         let append = Arc::new(Append::new(parts, offset));
-        let buffers = path.map(|_| [(); 2].map(|()| Vec::with_capacity(BUFFER_BYTES)));
+        let buffers = [(); 2].map(|()| Vec::with_capacity(BUFFER_BYTES));
         let cached = file.try_clone()?;
-        let direct = path
-            .and_then(|path| fs::File::options().write(true).custom_flags(DIRECT).open(path).ok());
+        let direct = fs::File::options().write(true).custom_flags(DIRECT).open(path).ok();
         let mut state = self.state.lock();
         state.wait()?;
         *self.last.write() = Some(append.clone());
-        let write = move || match buffers {
-            Some(buffers) => append.write(buffers, &cached, direct.as_ref()),
-            None => append.write_and_sync(&cached),
-        };
+        let write = move || append.write(buffers, &cached, direct.as_ref());
         state.thread = Some(thread::Builder::new().name("store-append".into()).spawn(write)?);
         Ok(())
     }
@@ -176,13 +171,6 @@ impl Append {
         part.get((offset - start) as usize..)?.get(..len)
     }
 
-    fn write_and_sync(&self, file: &fs::File) -> io::Result<()> {
-        for (offset, part) in &self.0 {
-            file.write_all_at(part, *offset)?;
-        }
-        file.sync_data()
-    }
-
     /// One buffer is filled while the other is written, so that the device is never idle.
     fn write(
         &self,
@@ -271,9 +259,6 @@ mod tests {
             let (first, second) = bytes.split_at(len / 3);
             if step % 4 == 0 && step < 8 {
                 file.write_at(&bytes, offset as u64).unwrap();
-            } else if step % 4 == 2 {
-                let parts = vec![first.to_vec(), Vec::new(), second.to_vec()];
-                file.append_in_background(parts, offset as u64).unwrap();
             } else {
                 file.append_uncached(
                     vec![first.to_vec(), Vec::new(), second.to_vec()],
@@ -319,18 +304,13 @@ mod tests {
 
     #[test]
     fn an_append_that_fails_stays_readable_and_fails_every_later_call() {
-        assert_failure_lasts(true);
-        assert_failure_lasts(false);
-    }
-
-    fn assert_failure_lasts(is_direct: bool) {
         let appends = DirectAppends::default();
         let full = Path::new("/dev/full");
         let file = fs::File::options().write(true).open(full).unwrap();
-        appends.begin((&file, is_direct.then_some(full)), vec![vec![7; 10_000]], 0).unwrap();
+        appends.begin((&file, full), vec![vec![7; 10_000]], 0).unwrap();
         for _ in 0..2 {
             assert_eq!(appends.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
-            assert!(appends.begin((&file, Some(full)), vec![vec![8]], 10_000).is_err());
+            assert!(appends.begin((&file, full), vec![vec![8]], 10_000).is_err());
         }
         let mut read = [0; 100];
         assert!(appends.read(&mut read, 9_000).unwrap() && read == [7; 100]);

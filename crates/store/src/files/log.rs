@@ -28,19 +28,6 @@ const BLOCK_BYTES: u64 = 4 << 10;
 /// So many places of damage are remembered. Any others are met again once those are mended.
 const MAX_SUSPECTS: usize = 64;
 
-/// When a write becomes durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Durability {
-    /// Before anyone sees it.
-    Now,
-    /// At the next checkpoint.
-    Later,
-    /// The same, for a download that arrives as fast as it can be written. It bypasses the page cache.
-    LaterInBulk,
-    /// With the next write. The device works on it while that is planned.
-    WithNextWrite,
-}
-
 /// The log of an open store. One thread appends; any may read or sync.
 pub(crate) struct Log {
     folder: Folder,
@@ -146,13 +133,13 @@ impl Log {
     }
 
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
-    /// they start. They are durable after the next [`Self::sync`].
+    /// they start. They are durable after the next [`Self::sync`]. With `uncached` they bypass the page cache.
     /// `update` is told where they end, and brings the note up to date.
     pub(crate) fn append(
         &self,
         records: Records,
         file_bytes: u64,
-        durability: Durability,
+        uncached: bool,
         update: impl FnOnce(&mut Note, Position),
     ) -> Result<Position> {
         let Tail { head, end, .. } = self.healthy_tail()?;
@@ -165,10 +152,10 @@ impl Log {
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
         let parts = records.seal_in_parts(self.salt, start);
         let offset = start.offset.into();
-        let written = match durability {
-            Durability::Now | Durability::Later => head.write_parts(parts, offset),
-            Durability::LaterInBulk => head.append_uncached(parts, offset),
-            Durability::WithNextWrite => head.append_in_background(parts, offset),
+        let written = if uncached {
+            head.append_uncached(parts, offset)
+        } else {
+            head.write_parts(parts, offset)
         };
         self.note_failure(written.map_err(Error::from))?;
         let mut tail = self.tail.lock();

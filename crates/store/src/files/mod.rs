@@ -23,7 +23,7 @@ pub(crate) use self::folder::{Folder, Name};
 pub(crate) use self::frozen::Frozen;
 pub use self::header::FORMAT;
 pub(crate) use self::header::{HEADER_BYTES, Header, OLDEST_FORMAT};
-pub(crate) use self::log::{Durability, Log};
+pub(crate) use self::log::Log;
 pub(crate) use self::mark::MarkCopies;
 pub(crate) use self::note::Note;
 pub use self::os::OsFileSystem;

@@ -141,11 +141,7 @@ impl File for OsFile {
     }
 
     fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
-        self.direct.begin((&self.file, Some(&self.path)), parts, offset)
-    }
-
-    fn append_in_background(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
-        self.direct.begin((&self.file, None), parts, offset)
+        self.direct.begin((&self.file, &self.path), parts, offset)
     }
 
     fn allocate(&self, len: u64) -> io::Result<()> {

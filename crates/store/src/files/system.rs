@@ -114,11 +114,6 @@ pub trait File: Send + Sync {
         self.write_parts(parts, offset)
     }
 
-    /// Appends large `parts` that are to stay in the page cache, and may return before the file has them.
-    fn append_in_background(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
-        self.write_parts(parts, offset)
-    }
-
     /// Makes the file take `len` bytes of the disk, without writing them.
     fn allocate(&self, len: u64) -> io::Result<()>;
 

@@ -56,13 +56,8 @@ impl Cleaning {
         files.map(|(_, file)| file.live_bytes).sum()
     }
 
-    /// Moves about `bytes` of records.
-    pub(super) fn step(
-        &mut self,
-        writer: &mut Writer,
-        bytes: u64,
-        durability: Durability,
-    ) -> Result<()> {
+    /// Moves about `bytes` of records, durably.
+    pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
         let mut changes = Changes::default();
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
             let pages = self.next_pages(writer, bytes - changes.records.len() as u64);
@@ -88,7 +83,7 @@ impl Cleaning {
             }
         }
         if changes.records.len() > 0 {
-            writer.apply(changes, writer.meta().clone(), durability)?;
+            writer.apply(changes, writer.meta().clone(), Durability::Now)?;
         }
         Ok(())
     }

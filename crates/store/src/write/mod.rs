@@ -37,5 +37,4 @@ pub(crate) use self::portions::Portions;
 pub(crate) use self::root::root_after;
 pub(crate) use self::set::{Batch, Layout, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};
-pub(crate) use self::writer::Writer;
-pub(crate) use crate::files::Durability;
+pub(crate) use self::writer::{Durability, Writer};

@@ -171,7 +171,8 @@ pub(super) trait Work: Sync {
 
 impl Work for Target<'_> {
     fn old_and_new_bytes(&self, planner: &Planner<'_>) -> (usize, usize) {
-        (self.read_bytes(planner) / DECODED_DIVISOR, self.brought_bytes())
+        let divisor = if self.stored().is_some() { DECODED_DIVISOR } else { 1 };
+        (self.read_bytes(planner) / divisor, self.brought_bytes())
     }
 }
 

@@ -16,7 +16,7 @@ use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
 use super::space::Space;
 use crate::debts::Debts;
-use crate::files::{Durability, Note, Position};
+use crate::files::{Note, Position};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::pages::Stored;
@@ -29,6 +29,17 @@ const SET_TOGETHER: usize = 64;
 
 /// Deltas that one write renews, so that it takes a few megabytes at most.
 const RENEWED_TOGETHER: usize = 1024;
+
+/// When a write becomes durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Durability {
+    /// Before anyone sees it.
+    Now,
+    /// At the next checkpoint.
+    Later,
+    /// The same, for a download that arrives as fast as it can be written. It bypasses the page cache.
+    LaterInBulk,
+}
 
 /// The state of a store that only its writing thread changes.
 pub(crate) struct Writer {
@@ -215,12 +226,13 @@ impl Writer {
         }
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
-        let file_bytes = if durability == Durability::LaterInBulk {
+        let is_bulk = durability == Durability::LaterInBulk;
+        let file_bytes = if is_bulk {
             self.space.bulk_file_bytes(&self.options)
         } else {
             self.space.file_bytes(&self.options)
         };
-        let start = log.append(records, file_bytes, durability, |note, end| {
+        let start = log.append(records, file_bytes, is_bulk, |note, end| {
             note_commit(note, &commit.meta, end)
         })?;
         if durability == Durability::Now {
