@@ -54,6 +54,10 @@ pub const SYBIL_BURST: Duration = Duration::from_secs(5);
 /// A `sybil` gives one part in this many of what was asked, so as not to count as a `trickle`.
 const SYBIL_PARTS: u64 = 12;
 
+/// A `boaster` or a `poisoner` claims whole roots, as a server does, for this many blocks. Then it claims only
+/// pieces for twice as long.
+const GUISE_ROOTS: u64 = 6;
+
 /// What a `sly` peer can be for one answer.
 const SLY_GUISES: [Behaviour; 11] = [
     Behaviour::Slow,
@@ -161,8 +165,6 @@ pub struct Liar {
     /// Whether a `refuser` also announces that it has nothing, or lures requests first; and whether
     /// a `reshaper` lies from the start, or waits for a heal.
     frank: bool,
-    /// Whether a `boaster` or a `poisoner` claims whole roots, as a server does, besides their pieces.
-    claims_roots: bool,
     answers: u64,
     /// The size of its bulkiest well-framed garbage.
     bulk_bytes: usize,
@@ -174,8 +176,7 @@ impl Liar {
     pub fn new(behaviour: Behaviour, seed: u64, bulk_bytes: usize) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
         let frank = rng.random_ratio(1, 3);
-        let claims_roots = seed % 3 == 1;
-        Self { behaviour, rng, frank, claims_roots, answers: 0, bulk_bytes, tally: BTreeMap::new() }
+        Self { behaviour, rng, frank, answers: 0, bulk_bytes, tally: BTreeMap::new() }
     }
 
     /// What it does now.
@@ -239,7 +240,9 @@ impl Liar {
                 vec![headers, Gossip::Holding { roots: None, blocks: None, state_bytes: None }]
             }
             Behaviour::Freeloader => joiners::claim_nothing(),
-            Behaviour::Boaster | Behaviour::Poisoner if !self.claims_roots => {
+            Behaviour::Boaster | Behaviour::Poisoner
+                if newest.number % (3 * GUISE_ROOTS) >= GUISE_ROOTS =>
+            {
                 let blocks = replica.blocks();
                 vec![headers, Gossip::Holding { roots: None, blocks, state_bytes: None }]
             }
