@@ -16,6 +16,10 @@ func (h *history) status(e event) {
 	isStray := func(c *chain) bool { _, ok := c.strays.Load(*s.Head); return ok }
 	h.hold("signed", e, s.Head == nil || isMade || s.State == "syncing" && slices.ContainsFunc(h.chains, isStray))
 	h.hold("honest", e, s.Lies == 0 || h.during(e, "liars"))
+	for _, liar := range s.Liars {
+		_, isHonest := honestTaps.Load(strings.Split(liar.Addr, ":")[0])
+		h.hold("honest", e, !isHonest)
+	}
 	p, isTrue := h.named(e)
 	if s.Root != nil || s.State == "synced" {
 		h.hold("root", e, isTrue)
@@ -107,6 +111,7 @@ func (h *history) command(e event) {
 func (h *history) read(i int) {
 	e := h.events[i]
 	r := e.Read
+	h.holdIfJoining(e, r.Error != nil)
 	if r.Error != nil {
 		h.refusal(i)
 		return
@@ -200,6 +205,7 @@ func (h *history) refusal(i int) {
 func (h *history) served(i int) {
 	e := h.events[i]
 	s, before, after := e.Served, h.nearest(i, -1), h.nearest(i, 1)
+	h.holdIfJoining(e, s.refused())
 	if s.Block == invented {
 		h.hold("expired", e, s.refused())
 		return

@@ -59,18 +59,19 @@ type block struct {
 }
 
 type chain struct {
-	name       string
-	file       string // the name of its network file
-	intervalMs int64
-	retained   uint64
-	bootnodes  []string
-	halt       sync.Mutex // held while it stands still
-	restarts   sync.Map   // the epoch that a restart began, by the hash of the header that it went on from
-	strays     sync.Map   // the numbers of misdated headers that its validators have signed
-	sets       sync.Map   // the validators' keys, by epoch
-	blobs      *sync.Map  // trie nodes and code, by hash
-	mu         sync.Mutex
-	blocks     []block
+	name        string
+	file        string // the name of its network file
+	intervalMs  int64
+	retained    uint64
+	bootnodes   []string
+	signsChunks func(number uint64) bool // if it is set, whose list of chunks the validators sign
+	halt        sync.Mutex               // held while it stands still
+	restarts    sync.Map                 // the epoch that a restart began, by the hash of the header that it went on from
+	strays      sync.Map                 // the numbers of misdated headers that its validators have signed
+	sets        sync.Map                 // the validators' keys, by epoch
+	blobs       *sync.Map                // trie nodes and code, by hash
+	mu          sync.Mutex
+	blocks      []block
 	// The same as a block's, for the one that is being made.
 	removedBytes int64
 }
@@ -265,7 +266,7 @@ func newSlowChain(name string, interval time.Duration) (*chain, []byte) {
 // fork makes a chain that has the same validators, and the same blocks up to `last`.
 func (c *chain) fork(last uint64) *chain {
 	f := &chain{name: fmt.Sprintf("%s, branch %d", c.file, forks.Add(1)), file: c.file, intervalMs: c.intervalMs, retained: c.retained,
-		blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
+		signsChunks: c.signsChunks, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
 	for epoch := range c.head().Epoch + 4 {
 		f.sets.Store(epoch, c.validators(epoch))
 	}

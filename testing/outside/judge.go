@@ -68,6 +68,7 @@ func (h *history) judge(i int) {
 		h.status(e)
 	case "ready":
 		h.hold("fresh", e, !e.Met || len(h.fresh(e)) > 0)
+		h.holdIfJoining(e, !e.Met)
 	case "confirmed":
 		h.raise(e, place{chainNamed(e.Chain), uint64(e.Value)})
 	case "command":
@@ -80,6 +81,10 @@ func (h *history) judge(i int) {
 		h.head(i)
 	case "passed on":
 		h.passedOn(e)
+	case "piece":
+		h.piece(e)
+	case "chunks":
+		h.chunks(e)
 	case "status hung":
 		h.hold("alive", e, h.during(e, "down", "pause") || h.hiccups.between(e.Sent, e.Got) > hearingMs)
 	case "memory":
@@ -155,7 +160,7 @@ func (v *verdict) printFigures() {
 	calls, faults, figures := map[string]int{}, map[string]int{}, map[string][]int64{}
 	for _, e := range v.events {
 		switch e.Kind {
-		case "status", "ready", "read", "served", "head", "confirmed", "command", "passed on":
+		case "status", "ready", "read", "served", "head", "confirmed", "command", "passed on", "piece", "chunks":
 			calls[e.Kind]++
 		case "fault":
 			faults[e.What]++

@@ -88,6 +88,7 @@ func play() {
 		{{"window", outlastRealWindows}, {"giant", joinAndHealGiant},
 			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}},
 		shapes(),
+		sharing(),
 		upgrades(),
 	} {
 		var plays []func()
@@ -96,8 +97,12 @@ func play() {
 				plays = append(plays, s.play)
 			}
 		}
+		from := now()
 		together(plays...)
 		release()
+		if len(plays) > 0 {
+			fmt.Printf("%4d s  The act of %s took %d s.\n", (now()-began)/1000, act[0].name, (now()-from)/1000)
+		}
 	}
 }
 
@@ -219,7 +224,11 @@ func (n *node) getsPast(client *http.Client, c *chain, b block) bool {
 
 func (n *node) offerWith(client *http.Client, c *chain, b block) (r reply) {
 	sent := now()
-	_, answer := n.fetchWith(client, "/", request("larkspur_submitBlock", hexutil.Bytes(encode(c.sign(b.header)...)), hexutil.Bytes(b.body)))
+	params := []any{hexutil.Bytes(encode(c.sign(b.header)...)), hexutil.Bytes(b.body)}
+	if c.signsChunks != nil && c.signsChunks(b.Number) {
+		params = append(params, b.chunksSignedBy(c.validators(b.Epoch)[:3]...))
+	}
+	_, answer := n.fetchWith(client, "/", request("larkspur_submitBlock", params...))
 	if json.Unmarshal(answer, &r); r.Error != nil {
 		record(event{Node: n.name, Kind: "not confirmed", What: r.Error.Message, Sent: sent, Value: int64(b.Number)})
 	}

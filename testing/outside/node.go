@@ -62,7 +62,8 @@ type status struct {
 	Epoch                uint64
 	KeptRoot             *uint64 `json:"kept_root_number,omitempty"`
 	Peers                []struct{}
-	Enode, Enr           string `json:",omitempty"`
+	Liars                []struct{ Addr string } `json:",omitempty"`
+	Enode, Enr           string                  `json:",omitempty"`
 }
 
 func (s *status) isAt(other *status) bool {

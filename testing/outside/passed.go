@@ -41,7 +41,7 @@ func (n *node) noteHeaders(message []byte) {
 
 // askForChain asks for blocks, handovers or code, and tells whether an answer came.
 func (n *node) askForChain(p *peer) bool {
-	c, sent := n.someChain(), now()
+	c := n.someChain()
 	head := c.head()
 	code := hash(accountIn(c.open(head.Root), keccak(address(skewed(contracts)).Bytes())).CodeHash)
 	first := head.Number - min(head.Number, rand.N[uint64](retained+2))
@@ -53,6 +53,11 @@ func (n *node) askForChain(p *peer) bool {
 	case 1:
 		id, message = getCode, encode(uint(1), []hash{hash(noise(32)), code}, uint(2000))
 	}
+	return n.askForItems(p, id, message, first, code)
+}
+
+func (n *node) askForItems(p *peer, id byte, message []byte, first uint64, code hash) bool {
+	sent := now()
 	answer, err := p.ask(id, message)
 	if err != nil {
 		return false
@@ -94,6 +99,7 @@ func (h *history) passedOn(e event) {
 	p := e.Passed
 	if p.Message == getCode {
 		h.hold("passes on", e, *p.Item == *p.Asked)
+		h.holdIfJoining(e, false)
 		return
 	}
 	got := p.Header.Header

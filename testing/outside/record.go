@@ -16,16 +16,17 @@ import (
 type event struct {
 	Sent, Got    int64 // milliseconds since 1970
 	Node, Kind   string
-	Claim, What  string  `json:",omitempty"`
-	Met          bool    `json:",omitempty"`
-	Value, Limit int64   `json:",omitempty"`
-	Status       *status `json:",omitempty"`
-	Read         *read   `json:",omitempty"`
-	Served       *served `json:",omitempty"`
-	Head         *head   `json:",omitempty"`
-	Passed       *passed `json:",omitempty"`
-	Root         *hash   `json:",omitempty"` // that a command went by
-	Chain        string  `json:",omitempty"` // of the block that was named or confirmed
+	Claim, What  string    `json:",omitempty"`
+	Met          bool      `json:",omitempty"`
+	Value, Limit int64     `json:",omitempty"`
+	Status       *status   `json:",omitempty"`
+	Read         *read     `json:",omitempty"`
+	Served       *served   `json:",omitempty"`
+	Head         *head     `json:",omitempty"`
+	Passed       *passed   `json:",omitempty"`
+	Exchange     *exchange `json:",omitempty"`
+	Root         *hash     `json:",omitempty"` // that a command went by
+	Chain        string    `json:",omitempty"` // of the block that was named or confirmed
 	isForged     bool
 }
 

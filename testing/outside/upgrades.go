@@ -12,7 +12,7 @@ func upgrades() []story {
 	if *older == "" {
 		return nil
 	}
-	return []story{{"upgrade", upgradeNetwork}}
+	return []story{{"upgrade", upgradeNetwork}, {"upgrade-crowd", upgradeCrowd}}
 }
 
 func (n *node) useOlder() *node {
@@ -92,4 +92,37 @@ func upgradeNetwork() {
 			n.useOlder().refusesFolder("that the newer program has run on")
 		}
 	}
+}
+
+// upgradeCrowd has no relay between the versions. They find each other by a bootnode, and their blocks are large.
+func upgradeCrowd() {
+	c, genesis := newCrowdChain("upgrade-crowd")
+	nodes := []*node{newNode(c, "upgrade-crowd-server", "--serving-rate", "1MB").useOlder().ownFile()}
+	nodes[0].found(genesis)
+	nodes[0].load()
+	c.bootnodes = []string{nodes[0].enode()}
+	writeNetwork(c, c.file, time.Hour)
+	for i := range 7 {
+		n := newNode(c, fmt.Sprint("upgrade-crowd-", i), "--download-rate", "300KB")
+		if nodes = append(nodes, n); i < 4 {
+			n.useOlder()
+		} else {
+			n.loadLark2()
+		}
+		n.start()
+		n.load()
+	}
+	go c.keepGrowingUnevenly()
+	go feed(c, nodes[0])
+	for _, n := range []*node{nodes[1], nodes[0], nodes[2], nodes[3]} {
+		c.await(c.head().Number + epochSize/2)
+		pick(n.terminate, n.kill, n.losePower)()
+		n.upgrade()
+		n.start()
+		n.loadLark2()
+	}
+	for range epochSize {
+		allGoOn(c, nodes, "recovers", "the upgrade of its crowd")
+	}
+	auditAll(c, nodes)
 }
