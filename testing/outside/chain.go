@@ -74,6 +74,8 @@ type chain struct {
 	blocks      []block
 	// The same as a block's, for the one that is being made.
 	removedBytes int64
+	// Its nodes serve blocks from before the window, as they do by default.
+	keepsOldBlocks bool
 }
 
 var (

@@ -253,7 +253,7 @@ func (n *node) refuseLargeBlock() block {
 // Its server loses power meanwhile, so the blocks come from the disk. The last time that disk is damaged, and the node may heal.
 func catchUpByOldBlocks() {
 	c, genesis := newChain("backlog.toml", time.Hour, 3000, 2000)
-	c.signsChunks = isEven
+	c.signsChunks, c.keepsOldBlocks = isEven, true
 	server, n := founder(c, genesis, "backlog-server", nil), newNode(c, "backlog")
 	var isStateBarred atomic.Bool
 	var blockBytes atomic.Int64

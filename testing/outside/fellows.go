@@ -22,7 +22,7 @@ func sharing() []story {
 
 func newCrowdChain(name string) (*chain, []byte) {
 	c, genesis := newChain(name+".toml", time.Hour, 10_000, 20_000)
-	c.signsChunks = isEven
+	c.signsChunks, c.keepsOldBlocks = isEven, true
 	return c, genesis
 }
 

@@ -126,7 +126,7 @@ func (n *node) commandOn(folder string, args ...string) *exec.Cmd {
 	cmd.Dir = work
 	cmd.Env = append(os.Environ(), "LARKSPUR_NETWORK="+n.network, "LARKSPUR_LISTEN="+n.addr(),
 		"LARKSPUR_HTTP="+n.ip+":8511", "LARKSPUR_MEMORY=256MiB", "RAYON_NUM_THREADS=2", "TOKIO_WORKER_THREADS=2")
-	if !n.isOlder.Load() {
+	if !n.isOlder.Load() && !n.chain.keepsOldBlocks {
 		cmd.Env = append(cmd.Env, fmt.Sprint("LARKSPUR_RETAINED_BLOCKS=", retained)) // so that a long absence ends in a heal
 	}
 	if n.isSourced {
