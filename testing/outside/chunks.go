@@ -16,6 +16,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
 )
 
 type wantedChunks struct {
@@ -129,6 +130,9 @@ func (got sentChunks) checkAt(p place, asked wantedChunks) {
 			want = append(want, chunk)
 		}
 	}
+	if len(want) == 0 {
+		panic("neither chunks nor a refusal")
+	}
 	if new(big.Int).AndNot(got.Indices, asked.Indices).Sign() != 0 || !slices.EqualFunc(got.Chunks, want, bytes.Equal) {
 		panic("other chunks")
 	}
@@ -152,7 +156,7 @@ func forgeChunks(message []byte) []byte {
 	if got.List != nil && rand.N(2) == 0 {
 		got.List.Hashes[got.Indices.TrailingZeroBits()] = keccak(got.Chunks[0])
 	}
-	return fieldsOf(encode(got))[0]
+	return must(rlp.EncodeToBytes(got))
 }
 
 // relayAmongForgers has four nodes in a row, on slow links. The two in the middle also have quick peers that forge

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
 )
 
 const (
@@ -30,6 +32,7 @@ func stayCalm() {
 	sleep(hearingMs + 2)
 	n.begin("calm")
 	n.load()
+	n.loadLark2()
 	for range 3 * forgedEvents {
 		sleep(300)
 		n.hand(c, c.extend(1).Number)
@@ -90,6 +93,8 @@ var forgeries = map[string]func(e *event) bool{
 			p.Header.Signatures[1] = p.Header.Signatures[0]
 		}
 	}),
+	"pieces":   ofExchange(getPiece),
+	"chunks":   ofExchange(getChunks),
 	"commands": of(func(e *event) bool { return e.Kind == "command" }, func(e *event) { *e.Root = e.node().chain.all()[0].Root }),
 }
 
@@ -120,6 +125,17 @@ func ofRange(spoil func(*event)) func(*event) bool {
 	return of(func(e *event) bool {
 		return e.Kind == "served" && e.Served.Request == getAccountRange && !e.Served.refused() && e.Served.Block > 1
 	}, spoil)
+}
+
+// ofExchange changes the last byte of an answer's keys, or of its chunks.
+func ofExchange(request byte) func(*event) bool {
+	return of(func(e *event) bool {
+		return e.Exchange != nil && e.Exchange.Message == request && len(fieldsOf(e.Exchange.Answer)[3]) > 32
+	}, func(e *event) {
+		fields := fieldsOf(e.Exchange.Answer)
+		fields[3][len(fields[3])-1]++
+		e.Exchange.Answer = must(rlp.EncodeToBytes(fields))
+	})
 }
 
 func ofHead(spoil func(*event)) func(*event) bool {
