@@ -233,13 +233,11 @@ func (n *node) refuseLargeBlock() block {
 	wrong, badlySigned := c.withWrongRoot(large), c.fork(c.head().Number)
 	large(badlySigned)
 	b, done := badlySigned.head(), make(chan struct{})
-	p := n.greetLark2(newIP(), newKey())
+	p := n.dialLark2(newIP())
 	if n.expect("alive", p != nil, "it takes a peer"); p == nil {
 		return wrong.head()
 	}
 	defer p.Close()
-	p.send(larkStatus, encode(uint(networkID)))
-	p.send(haveChunks, encode())
 	n.fault("large blocks that must be refused")
 	together(func() { repeatUntil(done, 2, func() { n.askForChunksOf(p, pick(wrong.head(), b)) }) }, func() {
 		defer close(done)
@@ -307,11 +305,24 @@ func catchUpByOldBlocks() {
 			n.start()
 		}
 		s := n.until("backlog", "it is synced after five windows", func(s status) bool { return s.State == "synced" && number(s) > head })
+		n.offerAgain(c.all()[head-4*retained : head])
 		n.losePower()
 		n.audit(c, number(s))
 		n.start()
 	}
 	auditAll(c, []*node{n, server})
+}
+
+// offerAgain hands in blocks that the node is past. It confirms none that it applied together or healed over.
+func (n *node) offerAgain(blocks []block) {
+	var unchecked int64
+	for _, b := range blocks {
+		got := n.offerWith(patient, n.chain, b)
+		if n.expect("refused", !got.isRefusal(), "a block that it is past is not refused: %v", got.Error); got.isPassed() {
+			unchecked++
+		}
+	}
+	n.measure("blocks of a backlog that it does not confirm", unchecked)
 }
 
 // confirmOnlyWhatItChecked is for a node that joins at the head of a chain which stands still.

@@ -67,6 +67,8 @@ var claims = map[string]string{
 	"crowd":     "2, 4: joiners pass on pieces, and finish without their servers if they have all between them",
 	"chunks":    "2: a node announces and sends only the chunks and lists of the chain's blocks, among forgers too",
 	"backlog":   "3: after longer than the window it catches up by blocks alone, through crashes and damage",
+	"busy":      "5: a server that is full says `Busy` to a request for a piece, and does not refuse it",
+	"dials":     "it dials at most four times a second after its first burst",
 	"tools":     "the commands write nothing to its folder, and one that fails leaves nothing that passes for a result",
 	"unblocked": "neither a command nor a log that cannot be written holds it up",
 	"identity":  "it keeps its identity",

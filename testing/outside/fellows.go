@@ -17,7 +17,7 @@ const fellowCheckpointBytes = 1 << 20
 
 func sharing() []story {
 	return []story{{"fellows", joinAmongFellows}, {"orphans", outliveServer}, {"found-crowd", joinInFoundCrowd},
-		{"chunks", relayAmongForgers}, {"backlog", catchUpByOldBlocks}}
+		{"chunks", relayAmongForgers}, {"backlog", catchUpByOldBlocks}, {"busy", overaskForPieces}, {"dials", dialInVain}}
 }
 
 func newCrowdChain(name string) (*chain, []byte) {

@@ -27,6 +27,10 @@ func (n *node) noteExchange(sent int64, x exchange) {
 	record(event{Node: n.name, Kind: exchangeKinds[x.Message], Sent: sent, Exchange: &x})
 }
 
+func (n *node) noteBusy(isAllowed bool) {
+	n.expect("busy", isAllowed, "it says Busy only to GetPiece, GetTrees or GetChunks")
+}
+
 func fieldsOf(message []byte) []rlp.RawValue { return decode[[]rlp.RawValue](message) }
 
 // answersExchange tells the messages that can answer a request for pieces or chunks.
@@ -101,6 +105,9 @@ func (t *tap) carry(from, to *node, in, out *peer, own, others *sync.Map) {
 			from.noteExchange(0, exchange{Message: id, Answer: message})
 		case exchangeKinds[id] != "":
 			own.Store(string(fieldsOf(message)[0]), event{Sent: now(), Exchange: &exchange{Message: id, Asked: message}})
+		case id == busy:
+			asked, ok := others.LoadAndDelete(string(fieldsOf(message)[0]))
+			from.noteBusy(ok && asked.(event).Exchange.Message != getNamed)
 		case answersExchange(id):
 			if asked, ok := others.LoadAndDelete(string(fieldsOf(message)[0])); ok {
 				e := asked.(event)
@@ -121,20 +128,28 @@ func (n *node) greetLark2(from string, key *ecdsa.PrivateKey) *peer {
 	return shakeLark2(conn, key, n.id)
 }
 
-// loadLark2 keeps a client asking for pieces, chunks and blocks of any age. It says that it is a joiner too.
-func (n *node) loadLark2() {
-	visit := func(p *peer) {
-		defer p.Close()
+// dialLark2 connects as a joiner that has nothing yet. It returns nil if the node cannot be reached.
+func (n *node) dialLark2(from string) *peer {
+	p := n.greetLark2(from, newKey())
+	if p != nil {
 		p.send(larkStatus, encode(uint(networkID)))
 		p.send(have, encode(true, []any{}, []any{}, "", []any{}))
 		p.send(haveChunks, encode())
+	}
+	return p
+}
+
+// loadLark2 keeps a client asking for pieces, chunks and blocks of any age.
+func (n *node) loadLark2() {
+	visit := func(p *peer) {
+		defer p.Close()
 		for pick(n.askForPiece, n.askForPiece, n.askForPiece, n.askForChunks, n.askForOldBlocks)(p) {
 			sleep(20)
 		}
 	}
 	go func() {
 		for ip := newIP(); !over.Load() && !n.isRetired.Load(); sleep(200) {
-			if p := n.greetLark2(ip, newKey()); p != nil {
+			if p := n.dialLark2(ip); p != nil {
 				visit(p)
 				ip = newIP()
 			}
@@ -148,8 +163,11 @@ func (n *node) exchange(p *peer, request byte, message []byte) bool {
 	p.SetDeadline(time.Now().Add(5 * time.Second))
 	for p.send(request, message); ; {
 		switch id, answer, err := p.receive(); {
-		case err != nil, id == busy:
-			return err == nil
+		case err != nil:
+			return false
+		case id == busy:
+			n.noteBusy(request != getNamed)
+			return true
 		case id == ping:
 			p.send(pong, encode())
 		case id == haveChunks:
