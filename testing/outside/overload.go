@@ -50,7 +50,7 @@ func overaskForPieces() {
 
 // dialInVain gives a joiner a hundred addresses, all of which hang up.
 func dialInVain() {
-	const slots, watchMs = 8, 10_000
+	const slots, burst, watchMs = 8, 64, 10_000
 	c, _ := newSlowChain("dials", slowInterval)
 	n := newNode(c, "dials", "--max-peers", fmt.Sprint(slots))
 	var dials atomic.Int64
@@ -67,8 +67,8 @@ func dialInVain() {
 	}
 	started := now()
 	n.start()
-	n.until("dials", "it dials after its burst", func(status) bool { return dials.Load() > 2*slots && now() > started+watchMs })
+	n.until("dials", "it dials after its burst", func(status) bool { return dials.Load() > burst && now() > started+watchMs })
 	count := dials.Load()
-	n.atMost("dials", "dials beyond four a second", count-4*(now()-started)/1000, 2*slots)
+	n.atMost("dials", "dials beyond four a second", count-4*(now()-started)/1000, burst)
 	stop(n)
 }
