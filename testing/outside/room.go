@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// outgrow leaves a node down at block 1, while its only peer goes on to a large state and keeps its blocks to itself.
+// outgrow leaves a node down at block 1, or at 2 if it has confirmed that, while its only peer goes on to a large state and keeps its blocks to itself.
 // It returns three quarters of that state's size, or no nodes if their disks cannot be filled.
 func outgrow(name string, hasConfirmed bool) (n, server *node, roomBytes int64) {
 	c, genesis := newSlowChain(name, slowInterval)
@@ -27,7 +27,9 @@ func outgrow(name string, hasConfirmed bool) (n, server *node, roomBytes int64) 
 	n.load()
 	n.reaches(c, "recovers", "its start")
 	if hasConfirmed {
-		n.hand(c, 1)
+		changeOne(c) // it cannot confirm the block that it joined at
+		n.expect("confirmed", n.offerWith(patient, c, c.head()).Result != nil, "it confirms the block after its join")
+		server.hand(c, 2)
 	}
 	n.terminate()
 	w.fill(c, server)
@@ -46,7 +48,7 @@ func waitForRoom() {
 			n.start()
 			n.stuck("disk_full")
 			n.losePower()
-			n.verify("held", 1)
+			n.verify("held", 2)
 		}
 		n.start()
 		n.stuck("disk_full")
