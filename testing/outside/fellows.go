@@ -34,6 +34,8 @@ type party struct {
 	fellows map[*node]*fellow
 	leaves  int          // of the first state
 	shared  atomic.Int64 // the leaves that joiners sent while they cannot have had a root
+	// Of the server's state only code passes, since the taps cannot tell which has been sent.
+	isOrphaned atomic.Bool
 
 	mu       sync.Mutex
 	unserved map[hash]hash // the keys of the first state that the server has sent to nobody, each with its account's
@@ -97,6 +99,9 @@ func (p *party) count(from, to *node, id byte, message []byte) []byte {
 	}
 	if f == nil || id >= busy {
 		return message
+	}
+	if from == p.server && p.isOrphaned.Load() && asksForState(id-1) && id-1 != getPackedCode {
+		return nil
 	}
 	f.count(id, message, &f.codes)
 	if id != getAccounts+1 && id != getStorage+1 {
@@ -245,8 +250,7 @@ func outliveServer() {
 	sleep(3000)
 	p.server.start()
 	p.server.until("crowd", "it sends every key", func(status) bool { return p.hasServedAll() })
-	sleep(2000) // for what is on its way, and for the code of the last accounts
-	p.server.kill()
+	p.isOrphaned.Store(true)
 	unfinished := 0
 	for _, n := range p.joiners {
 		if s, _ := n.status(); s.Number == nil {
@@ -254,6 +258,8 @@ func outliveServer() {
 		}
 	}
 	p.server.measure("joiners without a root when their server died", int64(unfinished))
+	sleep(2000) // or what lies in the joiners' sockets would be lost
+	p.server.kill()
 	allGoOn(c, p.joiners, "crowd", "its server died")
 	p.expectSharing()
 	p.server.isRetired.Store(true)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 )
 
 type verdict struct {
@@ -49,12 +50,23 @@ func judge(events []event) *verdict {
 			byNode[e.Node] = append(byNode[e.Node], e)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(byNode)) {
-		h := newHistory(v, byNode[name])
-		for i := range h.events {
-			h.judge(i)
-		}
+	var merging sync.Mutex
+	var group sync.WaitGroup
+	for _, events := range byNode {
+		group.Go(func() {
+			h := newHistory(&verdict{hiccups: v.hiccups, tested: map[string]int{}, broken: map[string][]event{}}, events)
+			for i := range h.events {
+				h.judge(i)
+			}
+			merging.Lock()
+			defer merging.Unlock()
+			for claim, count := range h.tested {
+				v.tested[claim] += count
+				v.broken[claim] = append(v.broken[claim], h.broken[claim]...)
+			}
+		})
 	}
+	group.Wait()
 	return v
 }
 

@@ -87,8 +87,7 @@ func play() {
 		{{"large-heal", healPastTheLimit}, {"clients", floodWithClients}, {"flicker", flicker}, {"tools", useTools}, {"calm", stayCalm}},
 		{{"window", outlastRealWindows}, {"giant", joinAndHealGiant},
 			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}},
-		shapes(),
-		sharing(),
+		slices.Concat(shapes(), sharing()),
 		upgrades(),
 	} {
 		var plays []func()

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -118,19 +119,23 @@ func (h *history) passedOn(e event) {
 }
 
 // signers are kept by signature, since the same few come again and again.
-var signers = map[string]common.Address{}
+var signers sync.Map
 
 // isSignedFor goes by the rules under "Headers" in docs/design/lark-1.md, but for the trust period.
 func (s *signedHeader) isSignedFor(c *chain) bool {
 	digest, left := keccak([]byte("lark/1 header"), s.Header.hash().Bytes()), c.addresses(s.Header.Epoch)
 	for _, signature := range s.Signatures {
 		known := string(digest[:]) + string(signature)
-		if _, ok := signers[known]; !ok {
-			if key, err := crypto.SigToPub(digest[:], signature); err == nil {
-				signers[known] = crypto.PubkeyToAddress(*key)
+		signer, ok := signers.Load(known)
+		if !ok {
+			key, err := crypto.SigToPub(digest[:], signature)
+			if err != nil {
+				return false
 			}
+			signer = crypto.PubkeyToAddress(*key)
+			signers.Store(known, signer)
 		}
-		at := slices.Index(left, signers[known])
+		at := slices.Index(left, signer.(common.Address))
 		if at < 0 {
 			return false
 		}

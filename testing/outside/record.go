@@ -4,10 +4,12 @@ package main
 // from reading it back, not from the clients.
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +48,7 @@ func (e event) node() *node {
 var (
 	recording sync.Mutex
 	recorder  *json.Encoder
+	recorded  int
 )
 
 func now() int64         { return time.Now().UnixMilli() }
@@ -63,16 +66,29 @@ func record(e event) {
 	recording.Lock()
 	defer recording.Unlock()
 	check(recorder.Encode(e))
+	recorded++
 }
 
-func readRecord() (events []event) {
+func readRecord() []event {
 	recording.Lock()
 	defer recording.Unlock()
-	for decoder := json.NewDecoder(must(os.Open(recordPath()))); decoder.More(); {
-		var e event
-		check(decoder.Decode(&e))
-		events = append(events, e)
+	events := make([]event, recorded)
+	lines, cores := bufio.NewReaderSize(must(os.Open(recordPath())), 1<<20), make(chan struct{}, runtime.NumCPU())
+	var group sync.WaitGroup
+	for batch := range slices.Chunk(events, 1000) {
+		texts := make([][]byte, len(batch))
+		for i := range texts {
+			texts[i] = must(lines.ReadBytes('\n'))
+		}
+		cores <- struct{}{}
+		group.Go(func() {
+			for i, text := range texts {
+				check(json.Unmarshal(text, &batch[i]))
+			}
+			<-cores
+		})
 	}
+	group.Wait()
 	return events
 }
 
