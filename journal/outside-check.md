@@ -632,3 +632,21 @@ and each of the nine fuzzers ran for five minutes and found nothing. `aged.toml`
 
 Close reading of the newest fixes, with a test for each guess, found more than a dozen bugs that no sweep had. Most were about two headers of one number, or a confirmed block that damage had cost.
 Several of those fixes had a gap or a fault of their own, which the next reader found. So more may be left there.
+
+## Pieces, chunks and old blocks
+
+The check's peers spoke only lark/1, so none of its relays had carried a piece or a chunk. Someone who wrote none of the node added lark/2 from the documents: taps between
+nodes, a client that asks by hash, seven claims, and rows P81 to P99. The older stories are as they were, and their nodes keep only a window of blocks, so that their absences still end in heals.
+
+| found at `77f4281d` | cause | outcome |
+|---|---|---|
+| A paused joiner called three honest peers liars, and four nodes did so to one in a crowd that was being upgraded. | A refusal of chunks had the block's number, and the asker took only zero for one. | Fixed in `14189ca1`. |
+| A joiner with eight slots began with 63 dials, where the document said 16. | The burst is at least 64. | The document now says so, and the check goes by that. |
+| `no-room-confirmed` lost its root. | Its node was handed the block that it had joined at, which is no longer confirmed. | The story was wrong. The node now confirms the next block, and must keep that. |
+
+**Wrong guesses.** The refusal's number was first taken for a slip in the document, and the check let it pass. Only the pause showed what it cost. The first strict check then missed it too, since no chunks at all were "the right chunks".
+`orphans` first killed its server 2 s after the last key, by when every joiner could have finished. It now cuts the server's leaves and nodes off at that key.
+
+**The new checks can fail.** `backlog` fails at `9ae6cbf3`, which served no old blocks. `chunks` and `honest` failed as above. Forged events test the judge of `pieces` and `chunks` in every run. `joining`, `crowd` and `busy` have not been seen to fail.
+
+**Time.** The new stories take 47 s, and run beside an act of 72 s. Reading and judging a record of 1 GB took 102 s on one core, under a load of 300, and now use all cores.

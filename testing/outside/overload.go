@@ -69,6 +69,7 @@ func dialInVain() {
 	n.start()
 	n.until("dials", "it dials after its burst", func(status) bool { return dials.Load() > burst && now() > started+watchMs })
 	count := dials.Load()
-	n.atMost("dials", "dials beyond four a second", count-4*(now()-started)/1000, burst)
+	quartersBegun := 1 + (now()-started)/250
+	n.atMost("dials", "dials beyond four a second", count-quartersBegun, burst)
 	stop(n)
 }
