@@ -71,6 +71,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [What a heal of 63 roots costs, and what is left](heal-cost.md) (partly replaced)
 - [A block does not wait long for a peer that has never answered](first-block-wait.md) (replaced)
 - [A root source gives heads, and nothing else](root-source.md) (partly replaced)
+- [One rule for when a node that is behind heals](one-rule-for-healing.md)
+- [Pieces by hash: what a joiner can prove, and how it sends that](pieces-by-hash.md)
 
 ### The chain
 
@@ -86,6 +88,10 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A block's root is known before any of it is written](root-before-the-write.md)
 - [An access list is a block like our own](access-lists.md)
 - [Bearing the root sources that operators have](real-root-sources.md)
+- [Large blocks travel in chunks, and a node announces all that it has](blocks-in-chunks.md)
+- [How many blocks go into one write](blocks-in-one-write.md)
+- [Blocks from before the window](old-blocks.md)
+- [A node confirms only the blocks that it has checked](confirming-only-what-was-checked.md)
 
 ### Hashing and the store
 
@@ -113,6 +119,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Room for a heal](room-for-a-heal.md)
 - [A new format opens the released one in place](format-11.md)
 - [Deletions are kept in the log](deletions-in-the-log.md)
+- [Live records name the holes](holes-named-by-live-records.md)
+- [The cost of a change](the-cost-of-a-change.md)
 
 ### The network
 
@@ -132,6 +140,10 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
 - [lark/2 reserves its codes, and has no list of features](lark-2.md)
 - [One queue for all that a node sends, at a rate that it finds](sending-queue.md)
+- [Behind a proxy, hold a crowd back and pace nobody else](holding-a-crowd.md)
+- [Peers are kept in fixed pools](peer-pools.md)
+- [The bootnodes know every subnet](bootnodes-know-every-subnet.md)
+- [Ports behind a home router](port-mapping.md)
 
 ### On many machines
 
@@ -199,22 +211,15 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 
 ### Open
 
-- [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
 - [Chosen keys make small blocks slow](bug-chosen-keys-make-blocks-slow.md)
 - [A clock that has been ahead since the start is only suspected](bug-clock-ahead-since-the-start.md)
-- [A damaged node far ahead of its peers waits for them, and they for it](bug-damaged-node-far-ahead-of-its-peers.md)
-- [One peer can make a node stale if its blocks are five roots late](bug-false-heal-on-later-blocks.md)
-- [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A gang that calls on every node gets most of a joiner's dials](bug-gang-calls-on-everyone.md)
 - [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](bug-heal-through-a-thin-link.md)
 - [The loss of the snapshot and of both inventories costs the root](bug-index-and-inventories-lost.md)
 - [One liar can give a new node behind NAT a wrong address for a time](bug-liar-gets-a-turn.md)
-- [A busy peer on our side of the modem hides a full uplink](bug-local-peer-hides-a-full-uplink.md)
 - [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
-- [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
 - [Some nodes whose honest peers have no blocks do not settle near the head](bug-no-blocks-and-behind.md)
 - [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
-- [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 
 ### Fixed
 
@@ -250,6 +255,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A flood could leave addresses blocked in discovery until a restart](bug-blocks-that-never-end.md)
 - [A node could stop dialling its bootnodes](bug-bootnode-forgotten.md)
 - [A read error between two failed writes cost both copies of the validators](bug-both-copies-of-the-validators-torn.md)
+- [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
 - [The simulator wanted reads while two headers of one number were fresh](bug-check-wants-reads-beside-rivals.md)
 - [The simulator took a later root on the disk for a step back](bug-check-wants-the-mark-at-the-end.md)
 - [Chosen keys made a joiner say that the state would not fit its disk](bug-chosen-keys-seem-endless.md)
@@ -268,6 +274,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A crash shortened the trust by up to a 64th of its period](bug-crash-shortens-trust.md)
 - [A trial that was taken back on a full disk left the store damaged](bug-cut-leaves-the-mark-ahead.md)
 - [A network file with a damaged handover was taken, and a misdated one was dropped from it](bug-damaged-handover-in-the-file.md)
+- [A damaged node far ahead of its peers waits for them, and they for it](bug-damaged-node-far-ahead-of-its-peers.md)
 - [A damaged node could heal only to the rival of its confirmed block](bug-damaged-node-heals-to-a-rival.md)
 - [A damaged node called a right block wrong, and confirmed a wrong one](bug-damaged-node-judges-blocks.md)
 - [A damaged store healed back to a stale root, and fetched its blocks again](bug-damaged-store-heals-backward.md)
@@ -290,9 +297,11 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node with a right clock said `clock_off`](bug-false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](bug-false-disk-stalled.md)
 - [One peer could make a node on late blocks stale](bug-false-heal-makes-a-node-stale.md)
+- [One peer can make a node stale if its blocks are five roots late](bug-false-heal-on-later-blocks.md)
 - [A node with no free slot never got a peer that took over a second to answer its dial](bug-far-peer-loses-every-swap.md)
 - [A far peer whose first range was nearly empty was taken for useless](bug-far-peer-seems-slow.md)
 - [Under a root source, tips and the next base fee were made up](bug-fees-made-up.md)
+- [Peers that fetch without a turn can keep followers on thin uplinks behind](bug-fetching-without-a-turn.md)
 - [A node with peers in fewer than three subnets never doubted itself](bug-few-peers-no-doubt.md)
 - [A file from a node that had heard a handover, and not applied it, stranded the heir](bug-file-before-the-handover-is-applied.md)
 - [A network file carried only the newest 256 KiB of handovers](bug-file-carries-few-handovers.md)
@@ -354,6 +363,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Laggards' blocks could keep a node a whole short window behind](bug-late-blocks-in-a-short-window.md)
 - [One peer that served each pivot late kept a node from ever being synced](bug-late-peer-keeps-every-pivot.md)
 - [A valid network file could not join from peers that began with later ones](bug-later-file-strands-a-joiner.md)
+- [A busy peer on our side of the modem hides a full uplink](bug-local-peer-hides-a-full-uplink.md)
 - [A node that left a block for another of its number forgot all that it had confirmed](bug-loser-takes-the-floor-along.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
 - [A node that had lost several confirmed blocks forgot the last when it was given the first again](bug-lost-blocks-forgotten.md)
@@ -362,6 +372,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A majority that announced only the newest root stopped a join](bug-lost-passes-not-counted.md)
 - [A useful peer that was lost waited for a swap](bug-lost-peer-waits-for-a-swap.md)
 - [One flipped bit in `index` took the root from a store whose log was sound](bug-lost-snapshot-loses-the-root.md)
+- [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](bug-many-posers.md)
 - [The mark was counted as smaller than it is](bug-mark-counted-short.md)
 - [On a full disk that copies on write, damage could pass for a torn write](bug-mark-on-a-disk-that-copies.md)
 - [After an opening on a full disk, damage could pass for a torn write](bug-mark-stays-behind-on-a-full-disk.md)
@@ -471,6 +482,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Two bad nodes could take every dial of a node that was behind](bug-turned-away-on-purpose.md)
 - [The vote's turns could keep a slow honest peer from ever getting its heals in a row](bug-turns-starve-a-slow-peer.md)
 - [Beside a running node, a command missed the last block if two copies of the mark had rotted](bug-two-rotten-copies-of-the-mark.md)
+- [A node with two slots can be slow to find the one honest peer among dozens](bug-two-slots-among-many.md)
 - [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
 - [A block with a wrong root stayed for good in a node whose heal had replaced its root](bug-unchecked-block-stays.md)
 - [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](bug-unchecked-blocks-take-room.md)
