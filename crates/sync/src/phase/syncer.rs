@@ -36,9 +36,6 @@ use crate::task::{Assignment, Capacity, Pivot, Place, Task, TaskSource};
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
 
-/// A heal that has stalled is undone when one part in this many of the held root's freshness is left.
-const UNDO_DIVISOR: u32 = 8;
-
 /// A write of blocks beside a download takes about one part in this many of the checkpoint interval. After twice
 /// that, no more replies are verified.
 const ROLL_TIME_DIVISOR: u32 = 8;
@@ -583,17 +580,15 @@ impl Syncer {
         self.follower.must_heal(context) && !(is_read && self.follower.puts_off_healing())
     }
 
-    /// Whether a heal that has stalled is about to leave the node stale, and the next block would not.
+    /// Whether a heal that has stalled keeps out a block that would give a fresh root.
     fn must_undo_heal(&self, Context { chain, now, unix_ms, .. }: Context<'_>) -> bool {
         let Some(held) = self.held.newest.as_ref().filter(|_| !self.is_complete()) else {
             return false;
         };
-        let soon_ms = unix_ms + (self.freshness.0 / UNDO_DIVISOR).as_millis() as u64;
         let keeps_fresh = |(next, _): &(TrustedHeader, Bytes)| {
             next.parent == held.hash() && self.freshness.admits(next, unix_ms)
         };
         self.follower.is_heal_stalled(now)
-            && !self.freshness.admits(held, soon_ms)
             && self.follower.may_build_on(held)
             && held.number >= chain.floor()
             && chain.blocks().run(held.number.saturating_add(1), 1, 0).iter().any(keeps_fresh)
