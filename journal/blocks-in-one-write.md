@@ -10,13 +10,14 @@ On a chain of 25,000 changes a second the writer is the limit, and the engine ma
 
 ## What was chosen
 
-The engine times its writes of blocks (`phase/block_pace.rs`). A follower merges those that it could not make up for within four root intervals, and wants the next ones meanwhile.
+The engine times its writes of blocks (`phase/block_pace.rs`). A follower that is about to be stale merges those that it could not make up for within four root intervals, and wants the next ones meanwhile.
 A download's write is sized to a quarter of a second, or to an eighth of what it is behind.
 
 | not chosen | why |
 |---|---|
 | Always merge a backlog. | A node that was only paused would stop holding its window, for no gain that anyone sees. |
 | Merge once the writer is busy for four fifths of the time. | One stall of the disk looks the same. The lesser of the last two writes does not. |
+| Merge however fresh the node is, as at first, and as in the runs below. | A server of `aged.toml` that was only four roots behind gave up seven roots. |
 | Merge up to 8 MiB. | With the default memory that is more than one plan holds, and is written in pieces. |
 
 ## Measured

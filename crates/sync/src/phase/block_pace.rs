@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-/// A follower merges blocks if it would otherwise take more than this many root intervals to catch up. That is
+/// A follower that is going stale merges blocks if it would otherwise take more than this many root intervals to catch up. That is
 /// half of what stays fresh by default.
 const CATCH_UP_ROOTS: u32 = 4;
 
@@ -44,7 +44,8 @@ impl BlockPace {
         }
     }
 
-    fn each(&self) -> Duration {
+    /// How long a block takes.
+    pub(super) fn each(&self) -> Duration {
         self.each[0].min(self.each[1])
     }
 

@@ -635,8 +635,16 @@ impl Syncer {
             !self.readiness.is_ready() && !self.freshness.admits(header, context.unix_ms)
         };
         let newest = chain.headers().newest().map_or(0, |newest| newest.number);
-        let first_held = newest.saturating_sub(self.pace.single_blocks(self.root_interval));
-        let first_held = first_held.max(chain.headers().oldest_number());
+        // Roots are given up only if the next one would not stay fresh through its own write and one more.
+        let later = self.pace.each() * 2 + self.root_interval / 2;
+        let later_ms = context.unix_ms + later.as_millis() as u64;
+        let next =
+            self.follower.tip().and_then(|tip| chain.headers().get(tip.number.checked_add(1)?));
+        let mut first_held = chain.headers().oldest_number();
+        if !next.is_some_and(|next| self.freshness.admits(next, later_ms)) {
+            let single_blocks = self.pace.single_blocks(self.root_interval);
+            first_held = first_held.max(newest.saturating_sub(single_blocks));
+        }
         let may_skip = |header: &TrustedHeader| header.number < first_held || is_unwanted(header);
         let (tip, fetched) =
             (self.follower.tip(), self.follower.next_blocks(chain.blocks(), may_skip));
