@@ -535,3 +535,25 @@ fn a_peer_that_claims_the_head_and_begins_heals_does_not_turn_a_jam_to_healing()
 fn a_peer_that_serves_a_few_heals_and_stops_does_not_prolong_a_jam() {
     assert_jam_clears_beside_a_claimer(12);
 }
+
+#[test]
+fn blocks_whose_chunks_are_not_signed_do_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.chain.signs_chunks = false;
+    network.add_posers(10);
+    network.posers_ask = true;
+    network.assert_lag(30, 7);
+}
+
+#[test]
+#[should_panic(expected = "a follower was")]
+fn known_issue_a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed()
+{
+    let mut network = Network::new(33);
+    network.chain.signs_chunks = false;
+    network.add_posers(10);
+    (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
+    let lag = network.worst_lag(30);
+    assert!(lag <= 20, "it has become worse: {lag} roots");
+    assert!(lag <= 7, "a follower was {lag} behind");
+}

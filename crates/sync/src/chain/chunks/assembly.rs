@@ -18,6 +18,10 @@ use super::ServedChunks;
 pub(super) struct Assembly {
     pub header: TrustedHeader,
     pub began_at: Duration,
+    /// A random number from 0 to 1, by which nodes that want the same blocks differ in which they finish first.
+    pub lot: f64,
+    /// Whether most of our peers lack the block too.
+    pub is_scarce: bool,
     /// The chunks that have ever been asked for.
     pub asked: ChunkSet,
     /// The peers that have answered without the list, and those that have refused.
@@ -31,10 +35,12 @@ pub(super) struct Assembly {
 }
 
 impl Assembly {
-    pub(super) fn new(header: TrustedHeader, now: Duration) -> Self {
+    pub(super) fn new(header: TrustedHeader, lot: f64, now: Duration) -> Self {
         Self {
             header,
             began_at: now,
+            lot,
+            is_scarce: false,
             asked: ChunkSet::NONE,
             without_list: BTreeSet::new(),
             refusers: BTreeSet::new(),

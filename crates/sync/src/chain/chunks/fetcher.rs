@@ -7,6 +7,9 @@
 //!    nobody waits for it.
 //! 4. **Peers that have no chunks are asked for the whole block**, by the scheduler, unless chunks are coming
 //!    fast enough. All peers are, if chunks that could not be checked did not give the block.
+//! 5. **Without a signed list, nodes see to it that they finish at different times.** Only a whole block is passed on
+//!    then, so if all shared its first holders equally, every other uplink would be idle. Each node draws which
+//!    block it finishes first, and how far it gives way to others at a crowded peer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +21,8 @@ use larkspur_chain::{Chunking, MAX_CHUNKS, TrustedHeader};
 use larkspur_wire::{
     ChunkSet, Chunks, Encoding, MAX_CHUNKED_BLOCKS, PeerId, Raw, Request, Response, WantedChunks,
 };
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::assembly::Assembly;
@@ -42,6 +45,9 @@ const FAR_REPLY_TIME: Duration = Duration::from_millis(200);
 
 /// A block's list is asked of this many peers at a time, since one may lack it or keep it back.
 const LISTS_AT_ONCE: usize = 2;
+
+/// Only so many blocks change places, so that the next one is not put off for long.
+const REORDERED_BLOCKS: u64 = 8;
 
 /// For how many root intervals a peer is doubted, unless it delivers.
 const DOUBT_ROOTS: u32 = 4;
@@ -157,6 +163,11 @@ impl ChunkFetcher {
                 supplier.on_reply(&request, reply.bytes(), now);
                 if let Some(assembly) = assembly {
                     received = take_in(reply, (from, &request), assembly, chain);
+                    let is_unsigned = !assembly.has_list() && assembly.without_list.contains(&from);
+                    if is_unsigned && assembly.is_scarce {
+                        let lot = assembly.lot * (1.0 - assembly.progress());
+                        supplier.give_way(&request, lot, self.root_interval, now);
+                    }
                 }
             }
             _ => _ = received.liars.insert(from),
@@ -217,7 +228,7 @@ impl ChunkFetcher {
                 .filter_map(|number| headers.get(number))
                 .filter(|it| Chunking::of(it).is_used())
             {
-                let begin = || Assembly::new(header.clone(), now);
+                let begin = || Assembly::new(header.clone(), self.rng.random(), now);
                 self.assemblies.entry(header.number).or_insert_with(begin);
             }
         }
@@ -230,7 +241,12 @@ impl ChunkFetcher {
         if !self.assemblies.is_empty() {
             self.review_requests(peers, now);
         }
-        for number in Vec::from_iter(self.assemblies.keys().copied()) {
+        for (number, assembly) in &mut self.assemblies {
+            let holders =
+                self.suppliers.keys().filter(|id| peers[**id].holdings().has_block(*number));
+            assembly.is_scarce = 2 * holders.count() < self.suppliers.len();
+        }
+        for number in self.order() {
             self.ask_for_block(number, peers, now, &mut requests);
         }
         for (id, peer) in peers.iter_mut() {
@@ -241,6 +257,20 @@ impl ChunkFetcher {
             peer.holdings_mut().set_chunked_from(first);
         }
         requests
+    }
+
+    /// The numbers of the blocks, in the order in which they are asked for: oldest first, except by rule 5.
+    fn order(&self) -> Vec<u64> {
+        let mut order = Vec::from_iter(self.assemblies.values());
+        let are_unsigned = order.iter().all(|it| !it.has_list())
+            && order.iter().any(|it| !it.without_list.is_empty());
+        if let Some(first) = self.first_number().filter(|_| are_unsigned) {
+            let near = order.partition_point(|it| it.header.number - first < REORDERED_BLOCKS);
+            order[..near].sort_by(|a, b| {
+                b.progress().total_cmp(&a.progress()).then(a.lot.total_cmp(&b.lot))
+            });
+        }
+        order.iter().map(|assembly| assembly.header.number).collect()
     }
 
     /// Rule 4.

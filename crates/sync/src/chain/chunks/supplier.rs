@@ -23,6 +23,10 @@ const MAX_GROWTH: u32 = 4;
 /// The window grows while that adds less than this to the time of a reply, or does not double it.
 const WINDOW_DELAY: Duration = Duration::from_millis(100);
 
+/// With the highest lot, a crowded peer is left alone for this many times the delay that the crowd caused. The
+/// lot counts cubed, so of twenty askers two or three hardly pause.
+const GIVE_WAY_FACTOR: f64 = 400.0;
+
 /// The most requests that are open at one peer. A larger window makes them larger.
 const MAX_OPEN: usize = 4;
 
@@ -50,7 +54,7 @@ pub(super) struct Supplier {
     pub open: Vec<OpenRequest>,
     /// Until when it is asked only for chunks that nobody else offers, because it has failed us.
     pub doubted_until: Duration,
-    /// Until when it is asked for nothing, because it was busy.
+    /// Until when it is asked for nothing, because it was busy or crowded.
     rests_until: Duration,
     request_bytes: usize,
     window_bytes: usize,
@@ -148,6 +152,21 @@ impl Supplier {
             self.window_bytes.saturating_sub(bytes / 2)
         };
         self.window_bytes = window_bytes.clamp(self.request_bytes, MAX_BLOCK_BYTES);
+    }
+
+    /// Leaves it to others for a while if `request` has shown it to be crowded: the longer the higher our `lot`,
+    /// and at most for `longest`.
+    pub(super) fn give_way(
+        &mut self,
+        request: &OpenRequest,
+        lot: f64,
+        longest: Duration,
+        now: Duration,
+    ) {
+        let uncrowded = self.round_trip.unwrap_or_default() + self.window_delay();
+        let excess = (now - request.sent_at).saturating_sub(uncrowded);
+        let rest = excess.mul_f64(GIVE_WAY_FACTOR * lot * lot * lot).min(longest);
+        self.rests_until = self.rests_until.max(now + rest);
     }
 
     /// Notes that it could not start on a request.
