@@ -30,6 +30,7 @@ Replies are hashed on the engine's thread, which the simulator does not charge f
 
 - *Chunks of 16 KiB are small enough.* In `thin_uplinks.rs` a block has 70 kB and an uplink 105 kB/s, so twenty askers each got their first chunk after 3 s. Without the sending queue, 12 of its tests failed, at lags of up to 26 roots.
   With chunks from 2 KiB and the real queue, changed together, the lag is 0 without attackers, 1 beside a hundred posers, and 3 beside ten that fetch every block. The honest `home-blocks` went from 2.7 to 2.2 s.
+  After the changes below, and others to the queue, those lags are 1, 2 and 6. Which change cost that was not traced.
 - *A node that is behind knows the headers.* It is told only the newest four, and fetched the rest whole, all from the same four peers. After ten blocks at once the lag rose to 27, and was gone after 27 roots.
   Now it asks for the header first: 11, and gone after 10.
 - *Open requests should count toward the usual reply time,* so that a link which has just filled causes no duplicates. Five withholders of six then put off every deadline.
@@ -37,6 +38,21 @@ Replies are hashed on the engine's thread, which the simulator does not charge f
   Among 16 honest nodes and ten bad ones, over eight seeds, the worst root then took 2.7 s signed and 2.6 s unsigned, against 8.3 and 14.9 in seven seeds before that. Whole blocks took 2.7 s, with up to 2.7 copies against 1.2 and 1.5.
 - *Any delay beyond the shortest round trip is ours.* Behind a queue that other traffic had filled, a node with one source took one chunk a round trip. The window now goes by the shortest reply since the last pause.
 - *An empty answer is a refusal.* Ours named the block, and the asker took it for a lie. No test had fed a real node's refusal to a real fetcher.
+
+## Unsigned blocks on thin uplinks
+
+The worst wrong guess was that turns could go for unsigned blocks too. `thin_uplinks.rs` passed only because its validator signed. Without that, 16 of its 19 tests failed:
+twenty askers shared four holders equally, finished together, and had nobody left to serve. These are the lags over the last ten of 30 roots, with ten posers that ask and do not read:
+
+| | lag |
+|---|--:|
+| oldest block first | 10 to 11, rising |
+| each node draws which block it finishes first | 3 to 4 |
+| each draws how long it leaves a crowded peer alone | 4 to 5, rising |
+| **both** | 2 to 3 |
+
+Drawing among eight blocks cleared a backlog sooner than among four. On 15 Mbit/s it gains nothing: unsigned `large-blocks` now takes 13.2, 19.5, and the honest `home-blocks` 5.2, 7.0, with other changes in between.
+[Four of those tests would still fail unsigned](bug-unsigned-chunks-on-thin-uplinks.md).
 
 ## What messages cost
 
@@ -68,3 +84,7 @@ With 1 MB every 400 ms among 40 nodes on 1 Gbit/s, a request soon has the whole 
 | all new | 3.3, 4.4 | 1 | 1.47 |
 
 The joiner was new in all four, and took 4 to 6 s. Why it was quickest among old servers was not traced. An old node passes on no list, so behind one a block moves as if unsigned.
+
+On a quiet machine of 32 cores, one run each of 82c1ee10 gave `large-blocks` 99% in 6.1 s and a join of 1.045 times its bound, and `home-blocks` 3.5 s and 1.02. No node lagged more than one root.
+
+Four nodes on 1 Gbit/s, with 15,000 changes every 400 ms and a load of 200: the threads of the engine, the network, the checkers and the server took 9.1 ms for each block, against 7.8 in c6ddbc0f. Applying it took over 130.
