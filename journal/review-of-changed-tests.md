@@ -40,3 +40,35 @@ Neither passes both, so it stays `known_issue_small_unchecked_blocks_that_change
 
 The new ceiling was tried with `CI` set, and two seeds failed for another reason: "its pages have given two roots for one block". A repair had left a store with gaps, and its saved blocks had all of
 its small state. `root_after` counted every change, and the write left out those in the gaps. A write that is to make the store complete now leaves out nothing.
+
+## From 8be9014f to 28e363c5
+
+This review too is model-made, by a model that wrote none of the changes. It compared the names of all tests, and read the lines that were removed from tests, checkers and simulators.
+
+| test | change | verdict |
+|---|---|---|
+| "Two of hundreds" | Its body stayed, but holes now answer before the search. | **Weaker.** No test had the search succeed, which format 10 still needs. Restored without holes, and it passes. |
+| A jam is not waited for while the lag swings | Removed with the old rule for healing. | **Gone.** Restored as a trap of the behaviour, which passes. Its simulator seed now settles in 9 s, where it took 158, so that was not taken for a test. |
+| Any one copy of a deletion is enough | Removed. | Right. The test beside it now loses every copy and every clear record, in six steps. |
+| The search gives up in time; the first maintenance of a released folder | Holes are blanked; deletions are damaged too. | As strict; stricter. |
+| Six traps that had a block confirmed after a join or a heal | They expect `Passed`, or follow by that block first. | Right. Each still has a block confirmed at its end. |
+| The outside check's `feed` and `hand` | They go on after -32020, "already at block". | Right. It is not recorded as a confirmation. |
+| The lab, the simulator of many nodes, the outside check | `--retained-blocks` is the window. | Needed, or their heals would become runs of blocks. Those runs say nothing of the default. |
+| A busy writer outlasts its peers | New blocks keep the writer busy. | As strict: the old backlog is now one write, and the time limit is the same. |
+| `thin_uplinks.rs` | The real sending queue, in place of equal shares. | The loads, seeds and limits are the same. Three known issues pass. |
+| Six tests of turns; the probe; "slow blocks are no thin uplink" | Removed or turned round, with the mechanism. | Right. `thin_uplinks.rs` has the behaviour, but no follower there hides blocks as lark/1 does. |
+| A clique that calls on every node | It passes, in a model in which bootnodes know every honest subnet. | Another network than before. The old one stays a known issue, as `CallsOnEveryoneFirst`. Joiners' orders are now seeded. |
+| The shares of dialled peers | Only for blocks. | Right: the rule changed, and a new test has the rule for state. |
+| Equals have the whole link; eight blocks after a power cut; sybils are replaced | Longer; all blocks; all sybils. | Stricter. |
+| Other known issues that lost their prefix | None in their bodies. | Stricter. |
+| A heal is undone wherever its peer stops | One case got peers two roots late, in place of five. | **A case was gone.** Both now run. |
+| The `boaster` and the `poisoner` | They claim whole roots for a third of the time, and otherwise only pieces. | Fewer false claims to roots, and new ones to pieces. Accepted: a peer that claims roots is not taken for a fellow. |
+| The outside check's node without room | It confirms block 2, since it joined at 1. | Right, and stricter: the confirmation is now asserted. |
+| The outside check's judge | Each node's history on its own thread. | As strict. |
+
+### Two bugs that reading the changes found
+
+- **A request for an old block could cost sound pages.** Serving it used the retries of recovery, and a folder has one list of failed reads. A serving thread emptied that list during a mend, which then took an outage of the disk for damage. Old blocks are now read once. The test is in `mending.rs`.
+- **One peer could keep a node syncing beside three honest ones.** Those that had its next block were spared the heal, also when the lookahead was full and no block was being fetched. With that peer dragging out the heal, the node took 47.8 s, and now takes 3.4. The test is in `live_chain.rs`.
+
+Two other guesses were not borne out by tests: that old blocks can have a validator's block refused for room, and that answers with only a header can put off a heal for ever.
