@@ -649,4 +649,8 @@ nodes, a client that asks by hash, seven claims, and rows P81 to P99. The older 
 
 **The new checks can fail.** `backlog` fails at `9ae6cbf3`, which served no old blocks. `chunks` and `honest` failed as above. Forged events test the judge of `pieces` and `chunks` in every run. `joining`, `crowd` and `busy` have not been seen to fail.
 
-**Time.** The new stories take 47 s, and run beside an act of 72 s. Reading and judging a record of 1 GB took 102 s on one core, under a load of 300, and now use all cores.
+**Repeated at `15456f42`.** 65 of 66 claims held, with 373,806 reads and 15,729 requests for pieces, and so did both upgrades. `memory` broke once: the node `shape-codes` peaked at 325 MiB, where 324 are allowed.
+No node had more than 321 at `77f4281d`. The cause has not been found.
+
+**Time.** The new stories took 47 s alone, and the shapes 72 s. Side by side, as they are now, they took 148 s. Reading and judging the record took 102 s on one core, and 40 s on all.
+Each is one run on 32 cores under a load of 120 to 800, so what either change saves on a quiet machine is not known.
