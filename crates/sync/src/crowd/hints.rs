@@ -13,6 +13,10 @@ use super::parts::Parts;
 /// A piece takes about twice this long to fetch, so hints add a quarter to the time of each hop.
 pub(crate) const OFFER_INTERVAL: Duration = Duration::from_millis(250);
 
+/// While fellows are busy with what they know of already, more is only told this often. Each hint wakes two
+/// of a fellow's threads, and they would outnumber all other messages.
+const BUSY_INTERVAL: Duration = Duration::from_millis(900);
+
 /// What one fellow is sent at most: half of what it lets us send unasked.
 const BUDGET: Floor = Floor { burst_bytes: 32 << 10, bytes_per_second: 2 << 10 };
 
@@ -40,6 +44,9 @@ pub(crate) struct Hints {
     told: Parts,
     listeners: BTreeSet<PeerId>,
     next_at: Duration,
+    told_at: Duration,
+    /// What has been finished since then.
+    untold: Vec<Part>,
     sent: Allowance,
 }
 
@@ -53,10 +60,20 @@ impl Hints {
         &mut self,
         fellows: BTreeSet<PeerId>,
         offer: Option<Offer>,
+        are_busy: bool,
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
         self.next_at = now + OFFER_INTERVAL;
-        let Some(offer) = offer else { return Vec::new() };
+        let Some(mut offer) = offer else { return Vec::new() };
+        offer.finished.append(&mut self.untold);
+        let can_wait = offer.fetching.is_empty()
+            && self.pivot == Some(offer.pivot)
+            && fellows.is_subset(&self.listeners);
+        if are_busy && can_wait && now < self.told_at + BUSY_INTERVAL {
+            self.untold = offer.finished;
+            return Vec::new();
+        }
+        self.told_at = now;
         let mut messages = Vec::new();
         let changes = self.changes(offer);
         if changes != Self::greeting() {

@@ -56,7 +56,7 @@ impl Engine {
         syncer.reconsider_pivot();
         let fellows = self.peers.iter().filter(|(_, peer)| peer.is_joining());
         let fellows = BTreeSet::from_iter(fellows.map(|(id, _)| id));
-        let messages = self.hints.tell(fellows, syncer.offer(), now);
+        let messages = self.hints.tell(fellows, syncer.offer(), self.peers.are_fellows_busy(), now);
         self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }
 }

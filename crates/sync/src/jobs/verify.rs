@@ -76,11 +76,12 @@ impl Verify {
         Self { id, assignment, asked, nodes, reply, chain }
     }
 
-    /// Whether it is of one ordinary block. That is hashed in under a millisecond, which is less than it
+    /// Whether it is of one ordinary block, or a piece. That is hashed in under a millisecond, which is less than it
     /// costs to wake a pool of threads that has nothing else to do.
     pub fn is_quick(&self) -> bool {
         let is_one_block = matches!(&self.assignment.task, Task::Blocks(numbers) if numbers.end - numbers.start == 1);
-        is_one_block && self.reply.unpacked_bytes() <= QUICK_BYTES
+        (is_one_block || !self.assignment.pieces.is_empty())
+            && self.reply.unpacked_bytes() <= QUICK_BYTES
     }
 
     /// The size of the reply, as it came.

@@ -17,7 +17,7 @@ const ROUND_TRIPS: u32 = 2;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// A window is shared out in this many requests, of at least this size.
-const REQUESTS: usize = 12;
+const REQUESTS: usize = 8;
 const MIN_REQUEST_BYTES: usize = 24 << 10;
 
 /// The nearest fellows' window is this much larger. One that went by the rate alone would keep a slow joiner slow.
@@ -26,6 +26,9 @@ pub(super) const FELLOWS_EXTRA_BYTES: usize = 192 << 10;
 /// So is the servers', by this much, unless the way to them is shared with near fellows. What they send is new to
 /// the crowd, and must not be crowded out by the trade among fellows.
 pub(super) const SERVERS_EXTRA_BYTES: usize = 64 << 10;
+
+/// At this many times its size the servers' window no longer holds anything back.
+const MAX_WIDENING: usize = 4;
 
 /// The rates at which each kind of peer has been delivering.
 #[derive(Debug, Default)]
@@ -70,10 +73,12 @@ impl Windows {
         self.limit_bytes[source as usize] += bytes;
     }
 
-    /// Widens the servers' window where they outnumber the fellows, and so have few other askers.
+    /// Widens the servers' window where they outnumber the fellows, and so have few other askers, or send more than those do.
     pub(super) fn share_servers(&mut self, servers: usize, fellows: usize) {
-        let limit_bytes = &mut self.limit_bytes[Source::Server as usize];
-        *limit_bytes *= servers.div_ceil(fellows.max(1)).max(1);
+        let [limit_bytes, far_bytes, near_bytes] = &mut self.limit_bytes;
+        let by_rate = (*limit_bytes / (*far_bytes + *near_bytes + FELLOWS_EXTRA_BYTES))
+            .clamp(1, MAX_WIDENING);
+        *limit_bytes *= servers.div_ceil(fellows.max(1)).max(by_rate);
     }
 
     pub(super) fn on_request(&mut self, source: Source, bytes: usize) {

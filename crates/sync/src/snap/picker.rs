@@ -128,7 +128,8 @@ impl Picker<'_> {
 }
 
 fn first_within(keys: &Gaps, span: Span) -> Option<Span> {
-    keys.spans().iter().find_map(|it| it.intersection(&span))
+    let at = keys.spans().partition_point(|it| it.last < span.first);
+    keys.spans().get(at)?.intersection(&span)
 }
 
 /// All other keys.
