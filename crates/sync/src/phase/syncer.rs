@@ -722,6 +722,11 @@ impl Syncer {
             });
             match (replayable, rolling.or_else(|| self.blocks_to_share(context))) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
+                // Saved blocks that are older than the window must be kept until there is a pivot to roll to.
+                (None, None) if self.snap.pivot().is_none() => {
+                    let next = self.next_to_roll();
+                    self.fetcher.want(next..next, chain);
+                }
                 (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
                 (tip, _) => self.fetcher.want_after(tip, chain),
             }
