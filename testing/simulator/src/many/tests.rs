@@ -173,7 +173,7 @@ fn known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy() {
     let figures = run(plan, |world| run_until_synced(world, 2..26, seconds(200)));
     let slowest = figures.nodes.iter().map(|node| node.synced_at.expect("all join")).max().unwrap();
     let ratio = slowest.as_secs_f64() / (figures.flat_bytes as f64 / 250_000.0);
-    assert!(ratio <= 6.0, "it has become worse: {ratio}");
+    assert!(ratio <= 5.0, "it has become worse: {ratio}");
     assert!(ratio <= 1.5, "the crowd took over 1.5 times its bound: {ratio}");
 }
 
