@@ -25,7 +25,7 @@ No root outlives the join, so the crowd must move, and after a move nobody can s
 | First version: random rarest cells, one window for fellows, servers kept busy as by a lone joiner | 1.11 / 1.24 | 1.46 / 1.50 |
 | Windows for servers, far and near fellows; newcomers really reach the grid; finished fellows have no vote | 1.05 / 1.22 | 1.31 / 1.35 |
 | Who brings an account begins its debts; the rest is chosen by bytes (`--scale 0.6`) | | 1.08 / 1.12 |
-| A smaller fixed part in the window, the serving side's bound, fewer and larger pieces, fewer hints | 1.09 / 1.31 | SITE6 |
+| A smaller fixed part in the window, the serving side's bound, fewer and larger pieces, fewer hints | 1.09 / 1.31 | |
 
 With a third of the joiners bad the second row's successor gave 1.11 / 1.19. The last row is worse in the simulator than the second. It was kept for thin links, where a floor of 512 KiB
 made replies take 2.5 s, and for real processes: 16 joiners at `--scale 0.6` on five loaded cores went from 21.1 / 22.8 s to 19.2 / 21.7 (bound 16.3). Verifying pieces on the engine's thread took the
@@ -33,15 +33,13 @@ pool's share of a joiner's samples, mostly spinning, from 28% to 2%. But process
 
 ## Where the servers are the limit
 
-Two servers of 8 Mbit/s; the bound is 51 s. **This misses the aim of 1.5 copies, or only just meets it.** THIN
+Two servers of 8 Mbit/s; the bound is 51 s. They now send 1.3 copies, and the joins take 1.29 / 1.34. The second version had not finished at 76 s.
 
 - Debts first sent every joiner to the servers for the same few trees. Accounts first found the giant last. Hence the rule that whoever brings an account begins its debts.
 - Every joiner fetched each move's nodes from a server: 5.1 MB in 80 s. With lots it was 1.8 MB in 66 s. Blocks from servers went from 1.6 MB to 0.8.
 - A request for a whole tree claimed all of a giant for seconds, and trees looked unheld between a move and the next comparison.
 - What is left is mostly the end. The last pieces wait in the servers' queues behind copies of each other, for a time that grows with the number of joiners and not with the state.
   So a state of 1 MB and 24 joiners take 3.2 times the bound (it was allowed 18), and that test is still a known issue.
-
-SITE50
 
 ## When the servers die
 

@@ -75,7 +75,8 @@ mod tests {
 
     #[test]
     fn a_peer_that_names_parts_without_end_takes_bounded_memory_and_its_newest_whole_ones_count() {
-        let (mut parts, part) = (Parts::default(), |it: u64| Part::code(&U256::from(it).into()));
+        let (mut parts, part) =
+            (Parts::default(), |it: u64| Part::code(&(U256::from(it) << 232_usize).into()));
         for number in 1..50_000 {
             parts.add(part(2 * number), Cells::NONE);
             parts.add_whole(part(2 * number + 1));
