@@ -55,7 +55,7 @@ This review too is model-made, by a model that wrote none of the changes. It com
 | The outside check's `feed` and `hand` | They go on after -32020, "already at block". | Right. It is not recorded as a confirmation. |
 | The lab, the simulator of many nodes, the outside check | `--retained-blocks` is the window. | Needed, or their heals would become runs of blocks. Those runs say nothing of the default. |
 | A busy writer outlasts its peers | New blocks keep the writer busy. | As strict: the old backlog is now one write, and the time limit is the same. |
-| `thin_uplinks.rs` | The real sending queue, in place of equal shares. | The loads, seeds and limits are the same. Three known issues pass. |
+| `thin_uplinks.rs` | The real sending queue, in place of equal shares. The validator signs its lists of chunks. | **Weaker**, though loads, seeds and limits are the same: released validators do not sign. This review missed that, and the change's author found it. Some cases now run unsigned too. One that 0.1.0 passed is a known issue. |
 | Six tests of turns; the probe; "slow blocks are no thin uplink" | Removed or turned round, with the mechanism. | Right. `thin_uplinks.rs` has the behaviour, but no follower there hides blocks as lark/1 does. |
 | A clique that calls on every node | It passes, in a model in which bootnodes know every honest subnet. | Another network than before. The old one stays a known issue, as `CallsOnEveryoneFirst`. Joiners' orders are now seeded. |
 | The shares of dialled peers | Only for blocks. | Right: the rule changed, and a new test has the rule for state. |
@@ -66,9 +66,9 @@ This review too is model-made, by a model that wrote none of the changes. It com
 | The outside check's node without room | It confirms block 2, since it joined at 1. | Right, and stricter: the confirmation is now asserted. |
 | The outside check's judge | Each node's history on its own thread. | As strict. |
 
-### Two bugs that reading the changes found
+### Bugs that reading the changes found
 
 - **A request for an old block could cost sound pages.** Serving it used the retries of recovery, and a folder has one list of failed reads. A serving thread emptied that list during a mend, which then took an outage of the disk for damage. Old blocks are now read once. The test is in `mending.rs`.
 - **One peer could keep a node syncing beside three honest ones.** Those that had its next block were spared the heal, also when the lookahead was full and no block was being fetched. With that peer dragging out the heal, the node took 47.8 s, and now takes 3.4. The test is in `live_chain.rs`.
 
-Two other guesses were not borne out by tests: that old blocks can have a validator's block refused for room, and that answers with only a header can put off a heal for ever.
+Two more were fixed from the reading alone, and got their tests afterwards: old blocks could have a validator's block refused for room, and answers with only a header could put off a heal.

@@ -1,15 +1,17 @@
 //! The block log: what it keeps, what that costs, and what crashes, damage and a full disk do to it.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Result, SavedBlock, Store, Submitted};
+use larkspur_store::{Applied, Error, Options, Result, SavedBlock, Store, Submitted};
 use larkspur_trie::EMPTY_ROOT;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
+use crate::layout::next_header;
 use crate::world::{self, in_case};
 
 /// With these options about eight such blocks are kept, in four files.
@@ -318,23 +320,35 @@ fn only_the_retained_ancestors_of_a_header_are_read_for_peers_and_none_once_the_
     assert!(old.before(&child) == (3..6) && old.read(2, &child).is_none());
 }
 
-#[test]
-fn a_larger_state_leaves_room_for_more_blocks_which_outlast_a_restart_and_make_way_on_a_full_disk()
-{
+/// A block that brings a contract with a large code for each of `bytes`.
+fn block_of_codes(bytes: Range<u8>) -> Block {
+    let codes = Vec::from_iter(bytes.map(|byte| Bytes::from(vec![byte; 40_000])));
+    let mut accounts = Vec::from_iter(codes.iter().map(|code| {
+        let state = AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(code) };
+        AccountChange { key: state.code_hash, state: Some(state), ..Default::default() }
+    }));
+    accounts.sort_by_key(|account| account.key);
+    Block { accounts, codes }
+}
+
+/// A store of 8 MB that has followed a chain of 61 blocks up to the 59th.
+fn with_old_blocks() -> (SimFs, Store, Chain) {
     let disk = SimFs::default();
     let mut store = disk.open_store(options()).unwrap();
     Chain::new(0).follow(&mut store, 0).unwrap();
     for byte in 1..=200 {
-        let code = Bytes::from(vec![byte; 40_000]);
-        let state = AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(&code) };
-        let account =
-            AccountChange { key: state.code_hash, state: Some(state), ..Default::default() };
-        let block = Block { accounts: vec![account], codes: vec![code] };
-        store.roll_forward(&[block], Default::default()).unwrap();
+        store.roll_forward(&[block_of_codes(byte..byte + 1)], Default::default()).unwrap();
     }
     let chain = Chain::new(0).fork_with_root(1, 61, 0, store.root());
-    let kept = |store: &Store| store.reader().old_blocks().before(&chain.header(61)).count();
     (1..60).for_each(|number| chain.follow(&mut store, number).unwrap());
+    (disk, store, chain)
+}
+
+#[test]
+fn a_larger_state_leaves_room_for_more_blocks_which_outlast_a_restart_and_make_way_on_a_full_disk()
+{
+    let (disk, store, chain) = with_old_blocks();
+    let kept = |store: &Store| store.reader().old_blocks().before(&chain.header(61)).count();
     drop(store);
     let mut store = disk.open_store(options()).unwrap();
     chain.follow(&mut store, 60).unwrap();
@@ -345,4 +359,23 @@ fn a_larger_state_leaves_room_for_more_blocks_which_outlast_a_restart_and_make_w
     disk.set_capacity(Some(used_bytes as u64 + 100_000));
     store.maintain().unwrap();
     assert!(size(&disk) <= options().block_log_bytes() && kept(&store) >= 5);
+}
+
+#[test]
+fn a_block_is_not_refused_for_the_room_that_old_blocks_take() {
+    let (sound, ..) = with_old_blocks();
+    let blocks = [block_of_codes(201..211)];
+    let is_confirmed = |free_bytes: u64, keeps_old_blocks: bool| {
+        let disk = sound.copy();
+        let capacity_bytes = disk.used_bytes() + free_bytes;
+        while !keeps_old_blocks && size(&disk) > options().block_log_bytes() {
+            disk.replace(&disk.block_log_files()[0], None);
+        }
+        let mut store = disk.open_store(options()).unwrap();
+        let header = next_header(&store, store.prepare(&blocks).unwrap().root());
+        disk.set_capacity(Some(capacity_bytes));
+        matches!(world::submit(&mut store, &blocks, header), Ok(Applied::Checked))
+    };
+    let least_bytes = (1..40).map(|step| step * 50_000).find(|free| is_confirmed(*free, false));
+    assert!(is_confirmed(least_bytes.unwrap(), true));
 }
