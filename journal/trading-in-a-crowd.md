@@ -25,7 +25,7 @@ No root outlives the join, so the crowd must move, and after a move nobody can s
 | First version: random rarest cells, one window for fellows, servers kept busy as by a lone joiner | 1.11 / 1.24 | 1.46 / 1.50 |
 | Windows for servers, far and near fellows; newcomers really reach the grid; finished fellows have no vote | 1.05 / 1.22 | 1.31 / 1.35 |
 | Who brings an account begins its debts; the rest is chosen by bytes (`--scale 0.6`) | | 1.08 / 1.12 |
-| A smaller fixed part in the window, the serving side's bound, fewer and larger pieces, fewer hints | 1.09 / 1.31 | |
+| A smaller fixed part in the window, the serving side's bound, fewer and larger pieces, fewer hints | 1.09 / 1.31 | 1.09 / 1.14 |
 
 With a third of the joiners bad the second row's successor gave 1.11 / 1.19. The last row is worse in the simulator than the second. It was kept for thin links, where a floor of 512 KiB
 made replies take 2.5 s, and for real processes: 16 joiners at `--scale 0.6` on five loaded cores went from 21.1 / 22.8 s to 19.2 / 21.7 (bound 16.3). Verifying pieces on the engine's thread took the
@@ -40,6 +40,8 @@ Two servers of 8 Mbit/s; the bound is 51 s. They now send 1.3 copies, and the jo
 - A request for a whole tree claimed all of a giant for seconds, and trees looked unheld between a move and the next comparison.
 - What is left is mostly the end. The last pieces wait in the servers' queues behind copies of each other, for a time that grows with the number of joiners and not with the state.
   So a state of 1 MB and 24 joiners take 3.2 times the bound (it was allowed 18), and that test is still a known issue.
+
+A site of fifty takes 1.48 / 1.53, with its link as the limit. The honest servers sent it 1.0 copies; what the bad ones added was not counted, so the aim of 1.3 is probably missed.
 
 ## When the servers die
 
@@ -57,6 +59,7 @@ duplicates, since a joiner knows only its neighbours' holdings. The first form o
 - *A window of rate times time finds its own size.* It collapses when replies are slow for another reason, such as our own full uplink. Two joiners among twenty servers took 2.02 / 2.47, and one alone 0.98.
   Widening it by servers over fellows gave 1.26 / 1.41. Peers that only said they were joiners had doubled a lone join in the same way; that is now 23.4 s against 22.3 without them.
 - *Finished joiners are just servers.* They announce only the newest roots, outvoted the first servers, and pulled the last joiners off the grid.
+- *Any fellow may take part in the lots.* A gang that only greeted as joiners was waited for at each move: 35.0 s, where 30.9 is allowed. Counting only fellows that deliver gave at most 26.4 in four seeds.
 - *Fetching blocks ahead is free.* It brought out that a resumed download dropped saved blocks from before the window while it chose a pivot, which broke promise 3.
 
 ## Not done

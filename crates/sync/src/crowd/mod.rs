@@ -42,6 +42,8 @@ pub(crate) struct Crowd {
     pub stocks: Vec<Arc<Stock>>,
     /// The stocks of those among them that are near, and in good standing.
     pub near: Vec<Arc<Stock>>,
+    /// How many fellows take part in drawing lots.
+    pub traders: usize,
     /// How long servers usually take to reply.
     pub server_time: Duration,
 }

@@ -131,7 +131,7 @@ impl Grid {
         });
         let since = *self.waiting_since.get_or_insert(now);
         let is_due = has_leader
-            || now >= since + self.lots.wait(newer.number, stocks().count(), self.longest_wait);
+            || now >= since + self.lots.wait(newer.number, peers.traders(now), self.longest_wait);
         let keeps_up = download.rolls_forward && !download.are_heals_late;
         let is_left = common >= Some(newer.number) && (keeps_up || is_dropped);
         // Blocks take a complete store on for much less than a move costs.

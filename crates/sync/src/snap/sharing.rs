@@ -113,7 +113,7 @@ impl Sharing {
     /// Whether servers may be asked for nodes. After a move all fellows need much the same ones.
     fn is_turn_for_nodes(&self, pivot: Pivot, crowd: &Crowd) -> bool {
         let longest = MAX_NODES_WAIT.min(crowd.server_time * PASS_LEVELS);
-        let wait = self.lots.wait(pivot.number, crowd.stocks.len(), longest);
+        let wait = self.lots.wait(pivot.number, crowd.traders, longest);
         self.earlier.is_none()
             || self.offered.is_none()
             || OFFER_INTERVAL * self.offers_at_pivot >= wait
