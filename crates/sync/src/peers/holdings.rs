@@ -16,6 +16,8 @@ const TRAILING_BLOCKS: u64 = 4;
 pub(crate) struct Holdings {
     roots: Option<RangeInclusive<u64>>,
     earlier_roots: EarlierRoots,
+    /// The oldest of the first roots that it announced.
+    first_root: Option<u64>,
     blocks: Option<RangeInclusive<u64>>,
     /// What it has of other blocks, by number, if it answers `GetChunks`.
     chunks: Option<Vec<(u64, ChunkSet)>>,
@@ -102,6 +104,13 @@ impl Holdings {
             || self.earlier_roots.contains(number)
     }
 
+    /// Whether it has announced root `number` or an older one, and has since moved past it.
+    pub(crate) fn has_dropped_root(&self, number: u64) -> bool {
+        self.first_root.is_some_and(|first| first <= number)
+            && self.newest_root() > Some(number)
+            && !self.has_root(number)
+    }
+
     pub(crate) fn has_block(&self, number: u64) -> bool {
         self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }
@@ -141,6 +150,7 @@ impl Holdings {
         blocks: Option<RangeInclusive<u64>>,
         state_bytes: Option<u64>,
     ) {
+        self.first_root = self.first_root.or(roots.as_ref().map(|roots| *roots.start()));
         self.earlier_roots.on_announced(self.roots.take(), roots.as_ref());
         (self.roots, self.blocks, self.state_bytes) = (roots, blocks, state_bytes);
     }
@@ -149,6 +159,7 @@ impl Holdings {
     /// apart from the old roots that it has refused.
     pub(super) fn assume(&mut self, window: RangeInclusive<u64>) {
         let (oldest, newest) = window.into_inner();
+        self.first_root.get_or_insert(oldest);
         let refused_before = self.roots.as_ref().map_or(0, |roots| *roots.start());
         self.roots = Some(refused_before.clamp(oldest, newest)..=newest);
     }

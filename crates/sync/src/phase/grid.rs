@@ -142,12 +142,18 @@ impl Grid {
 
 /// Whether a `pivot` that fellows offer is worth keeping against the votes. Joiners that have just finished hold only
 /// the newest roots, and soon outnumber the first servers. And once those have gone, any stranger is a majority.
+/// So only peers that have had the pivot count, and it stays while at least half of them still do.
 fn is_alive(pivot: Pivot, peers: &Peers, now: Duration) -> bool {
     let mut proven = peers.all().filter(|peer| peer.has_delivered());
     if proven.clone().all(Peer::is_fellow) {
         return proven.any(|peer| peer.has_lately_delivered(now));
     }
-    proven.any(|peer| {
+    let holds = |peer: &&Peer| {
         peer.holdings().has_root(pivot.number) || peer.finished_at() == Some(pivot.number)
-    })
+    };
+    let has_dropped = |peer: &&Peer| {
+        peer.is_credible(now) && !holds(peer) && peer.holdings().has_dropped_root(pivot.number)
+    };
+    let holders: f64 = proven.filter(holds).map(|peer| peers.weight(peer)).sum();
+    holders > 0.0 && holders >= peers.all().filter(has_dropped).map(|peer| peers.weight(peer)).sum()
 }
