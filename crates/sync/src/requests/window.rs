@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::downlink::Downlink;
 use crate::crowd::Source;
+use crate::peers::Peer;
 
 /// A window has what its peers send in this long and so many round trips. Requests come to each peer at
 /// random, so its uplink is busy only if some are always waiting.
@@ -30,6 +31,10 @@ pub(super) const SERVERS_EXTRA_BYTES: usize = 64 << 10;
 /// At this many times its size the servers' window no longer holds anything back.
 const MAX_WIDENING: usize = 4;
 
+/// Far fellows are left alone while the servers deliver this many times what all of them could. Their uplinks are then
+/// thin, and their own requests would wait behind our pieces.
+const NEGLIGIBLE_DIVISOR: f64 = 4.0;
+
 /// The rates at which each kind of peer has been delivering.
 #[derive(Debug, Default)]
 pub(super) struct Rates([Downlink; Source::ALL.len()]);
@@ -37,6 +42,11 @@ pub(super) struct Rates([Downlink; Source::ALL.len()]);
 impl Rates {
     pub(super) fn on_reply(&mut self, source: Source, bytes: usize, now: Duration) {
         self.0[source as usize].on_reply(bytes, now);
+    }
+
+    /// Whether so many `bytes_per_second` are little beside what the servers have been delivering.
+    pub(super) fn is_negligible(&self, bytes_per_second: f64, now: Duration) -> bool {
+        bytes_per_second < self.0[Source::Server as usize].rate(now) / NEGLIGIBLE_DIVISOR
     }
 
     /// Empty windows, for peers with these round trips.
@@ -49,7 +59,7 @@ impl Rates {
             let time = QUEUE_TIME + round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
             (self.0[source as usize].rate(now) * time.as_secs_f64()) as usize
         });
-        Windows { limit_bytes, asked_bytes: Default::default() }
+        Windows { limit_bytes, asked_bytes: Default::default(), spares_far_fellows: false }
     }
 }
 
@@ -58,11 +68,17 @@ impl Rates {
 pub(super) struct Windows {
     limit_bytes: [usize; Source::ALL.len()],
     asked_bytes: [usize; Source::ALL.len()],
+    /// Whether far fellows are asked only until they have been measured.
+    pub spares_far_fellows: bool,
 }
 
 impl Windows {
-    pub(super) fn has_room(&self, source: Source) -> bool {
-        self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
+    pub(super) fn has_room(&self, peer: &Peer) -> bool {
+        let source = peer.source();
+        let is_spared = self.spares_far_fellows
+            && source == Source::Far
+            && peer.pace().measured_rate().is_some();
+        !is_spared && self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
     }
 
     pub(super) fn request_bytes(&self, source: Source) -> usize {

@@ -1,4 +1,5 @@
 mod crowds;
+mod few_fellows;
 
 use std::time::Duration;
 
