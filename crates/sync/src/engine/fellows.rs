@@ -45,8 +45,9 @@ impl Engine {
         let is_at_pivot = |peer: &Peer| {
             pivot.is_some() && peer.stock().is_some_and(|stock| stock.pivot() == pivot)
         };
-        let is_sharing =
-            is_joining && self.peers.all().any(|peer| peer.is_joining() || is_at_pivot(peer));
+        let is_sharing = is_joining
+            && self.peers.all().any(|peer| peer.is_joining() || is_at_pivot(peer))
+            && !syncer.is_better_alone(&self.peers, now);
         syncer.set_sharing(is_sharing);
         if !is_sharing || !self.hints.are_due(now) {
             return;

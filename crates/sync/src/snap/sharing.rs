@@ -172,6 +172,11 @@ impl SnapSync {
         self.sharing.is_on
     }
 
+    /// Whether the download has gone on from an earlier pivot.
+    pub(crate) fn has_advanced(&self) -> bool {
+        self.sharing.earlier.is_some()
+    }
+
     /// Notes whether there are fellows to trade with.
     pub(crate) fn set_sharing(&mut self, is_on: bool) {
         self.has_unconfirmed |= is_on && !self.sharing.is_on;

@@ -1,6 +1,7 @@
 //! What the syncer does only while its download is shared with fellow joiners.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
 use larkspur_store::NextBlock;
@@ -10,11 +11,27 @@ use super::{Context, Syncer};
 use crate::chain::Chain;
 use crate::crowd::{Offer, Source};
 use crate::jobs::Change;
+use crate::peers::{Peer, Peers};
 use crate::phase::grid::Download;
 use crate::snap::NewWrite;
 use crate::task::Pivot;
 
 impl Syncer {
+    /// Whether the join is quicker without its fellows. To trade, it must heal all that it holds at every pivot, and
+    /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, or passes are being lost.
+    pub(crate) fn is_better_alone(&self, peers: &Peers, now: Duration) -> bool {
+        let is_late = self.snap.are_heals_late();
+        let heals_each_move = !self.roller.is_on() && self.snap.has_advanced();
+        let has_near = || peers.all().any(|peer| peer.source() == Source::Near);
+        if !is_late && (!heals_each_move || has_near()) {
+            return false;
+        }
+        let is_server = |peer: &&Peer| !peer.is_fellow() && peer.has_delivered();
+        let servers = peers.all().filter(is_server).count();
+        let is_ending = is_late && self.snap.is_download_ending(0.0);
+        servers > 0 && (is_ending || servers >= peers.credible_fellows(now).count())
+    }
+
     pub(crate) fn set_sharing(&mut self, is_on: bool) {
         if self.snap.is_sharing() != is_on {
             self.snap.set_sharing(is_on);

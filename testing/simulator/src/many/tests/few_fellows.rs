@@ -1,35 +1,49 @@
-//! Joiners that have plenty of servers, and so must lose nothing by having a fellow.
+//! Joiners whose servers have plenty to spare, and which so must lose little by having fellows.
 
 use larkspur_sync::RollForward;
 
 use super::*;
 
-/// When the last of `count` joiners is synced, with this `uplink` and these `servers`. The join lasts three windows.
-fn join_time(count: usize, uplink: u64, servers: &[Machine]) -> Duration {
-    let access = Access { uplink: Some(uplink), downlink: Some(200_000) };
-    let joiner = Machine { access, roll_forward: RollForward::Never, ..joiner(0, Duration::ZERO) };
-    let machines = [&vec![joiner; count], servers].concat();
-    let mut time = Duration::MAX;
-    run(Plan::new(1, state(100_000), chain(1, 128, 10), machines), |world| {
-        run_until_synced(world, 0..count, seconds(120));
-        time = world.now();
+const DOWNLINK: u64 = 200_000;
+
+fn fellow(uplink: u64, roll_forward: RollForward) -> Machine {
+    let access = Access { uplink: Some(uplink), downlink: Some(DOWNLINK) };
+    Machine { access, roll_forward, ..joiner(0, Duration::ZERO) }
+}
+
+/// A join lasts three of their windows.
+fn quick_servers(count: usize) -> Vec<Machine> {
+    vec![Machine { retained_roots: Some(8), ..peer(20_000) }; count]
+}
+
+/// Compares the slowest of the `joiners` with one that joins alone.
+fn assert_fellows_cost_little(joiners: &[Machine], servers: &[Machine], changes_per_root: u32) {
+    let [alone, together] = [&joiners[..1], joiners].map(|joiners| {
+        let chain = spec::Chain { hot_skew: 0.3, ..chain(1, 128, changes_per_root) };
+        let mut time = Duration::MAX;
+        run(Plan::new(1, state(100_000), chain, [joiners, servers].concat()), |world| {
+            run_until_synced(world, 0..joiners.len(), seconds(90));
+            time = world.now();
+        });
+        time
     });
-    time
-}
-
-fn quick_servers() -> Vec<Machine> {
-    vec![Machine { retained_roots: Some(8), ..peer(20_000) }; 6]
+    assert!(alone < seconds(40) && together < alone.mul_f64(1.25), "{together:?}, {alone:?} alone");
 }
 
 #[test]
-fn one_slow_server_cannot_keep_two_joiners_at_a_pivot_that_all_others_have_dropped() {
-    let servers = [quick_servers(), vec![peer(200)]].concat();
-    let [alone, together] = [1, 2].map(|count| join_time(count, 200_000, &servers));
-    assert!(together < alone.mul_f64(1.25), "{together:?}, and {alone:?} alone");
+fn one_slow_server_cannot_keep_joiners_at_a_pivot_that_all_others_have_dropped() {
+    let servers = [quick_servers(2), vec![peer(200)]].concat();
+    assert_fellows_cost_little(&vec![fellow(DOWNLINK, RollForward::Never); 5], &servers, 10);
 }
 
 #[test]
-fn two_joiners_do_not_fill_each_others_thin_uplinks_while_their_servers_are_idle() {
-    let [alone, together] = [1, 2].map(|count| join_time(count, 20_000, &quick_servers()));
-    assert!(together < alone.mul_f64(1.25), "{together:?}, and {alone:?} alone");
+fn joiners_do_not_fill_each_others_thin_uplinks_while_their_servers_are_idle() {
+    let joiners = vec![fellow(DOWNLINK / 10, RollForward::Always); 2];
+    assert_fellows_cost_little(&joiners, &quick_servers(6), 10);
+}
+
+#[test]
+fn joiners_without_blocks_do_not_heal_at_every_pivot_for_each_others_sake() {
+    let joiners = vec![fellow(DOWNLINK, RollForward::Never); 3];
+    assert_fellows_cost_little(&joiners, &quick_servers(3), 300);
 }
