@@ -256,6 +256,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node could stop dialling its bootnodes](bug-bootnode-forgotten.md)
 - [A read error between two failed writes cost both copies of the validators](bug-both-copies-of-the-validators-torn.md)
 - [A peer that serves a few heals and stops can prolong a jam](bug-brief-server-prolongs-a-jam.md)
+- [The check after a crash listed every small code at once](bug-check-lists-every-code.md)
 - [The simulator wanted reads while two headers of one number were fresh](bug-check-wants-reads-beside-rivals.md)
 - [The simulator took a later root on the disk for a step back](bug-check-wants-the-mark-at-the-end.md)
 - [Chosen keys made a joiner say that the state would not fit its disk](bug-chosen-keys-seem-endless.md)

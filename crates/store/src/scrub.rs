@@ -19,8 +19,10 @@ use crate::{Error, Result};
 /// and memory for the list of what is in it, which is then about a tenth of the index's.
 const STRETCHES: u64 = 24;
 
-/// A shorter stretch would not be worth that walk.
+/// A shorter stretch would not be worth that walk, unless it has this many codes. A code may take far less room in the
+/// log than in that list.
 const MIN_STRETCH_BYTES: u64 = 512 << 20;
+const STRETCH_CODES: u64 = 100_000;
 
 /// Pages that are passed under one lock of the index, so that the writer waits little.
 const WALKED_TOGETHER: usize = 4096;
@@ -167,7 +169,9 @@ impl Shared {
             earlier.map(|(_, bytes)| bytes).sum::<u64>() + u64::from(at.offset)
         };
         let all_bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
-        let stretch_bytes = MIN_STRETCH_BYTES.max(all_bytes / STRETCHES);
+        let for_codes = 1 + self.index.read().codes().len() as u64 / STRETCH_CODES;
+        let stretch_bytes =
+            MIN_STRETCH_BYTES.min(all_bytes / for_codes + 1).max(all_bytes / STRETCHES);
         for (number, _) in &sizes {
             let end = Position { file: *number, offset: u32::MAX };
             let next = Position { file: number.saturating_add(1), offset: 0 };

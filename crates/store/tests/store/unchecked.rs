@@ -263,3 +263,22 @@ fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_s
     assert!(percent <= 185, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }
+
+#[test]
+#[should_panic(expected = "the waiting block has to be sent again")]
+fn known_issue_a_repair_that_leads_back_to_the_base_keeps_the_blocks_that_wait() {
+    let (base, disk) = (World::sized(0, 50, 0), SimFs::default());
+    let mut store = base.import(&disk, options());
+    let source = base.import(&SimFs::default(), options());
+    let mut first = base.clone();
+    let block = [first.block()];
+    lose_base(&mut store, &[first.clone().large_block(50, 0, 0)]);
+    assert!(matches!(submit(&mut store, &block, first.header()).unwrap(), Applied::Waiting(_)));
+
+    base.finish(&source, &mut store);
+    drop(store);
+    disk.repair_store(options()).unwrap();
+    let store = disk.open_store(options()).unwrap();
+    assert_eq!(store.head(), Some(base.header()));
+    assert_eq!(store.tip(), Some(first.header()), "the waiting block has to be sent again");
+}
