@@ -73,6 +73,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A root source gives heads, and nothing else](root-source.md) (partly replaced)
 - [One rule for when a node that is behind heals](one-rule-for-healing.md)
 - [Pieces by hash: what a joiner can prove, and how it sends that](pieces-by-hash.md)
+- [Joiners trade at a grid of pivots, and go on at the old one while they move](trading-in-a-crowd.md)
+- [Fellows that cost time](fellows-that-cost-time.md)
 
 ### The chain
 
@@ -220,6 +222,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
 - [Some nodes whose honest peers have no blocks do not settle near the head](bug-no-blocks-and-behind.md)
 - [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
+- [Blocks that wait must be sent again after a repair has led back to the base](bug-waiting-blocks-sent-again.md)
 
 ### Fixed
 

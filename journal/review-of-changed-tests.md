@@ -72,3 +72,12 @@ This review too is model-made, by a model that wrote none of the changes. It com
 - **One peer could keep a node syncing beside three honest ones.** Those that had its next block were spared the heal, also when the lookahead was full and no block was being fetched. With that peer dragging out the heal, the node took 47.8 s, and now takes 3.4. The test is in `live_chain.rs`.
 
 Two more were fixed from the reading alone, and got their tests afterwards: old blocks could have a validator's block refused for room, and answers with only a header could put off a heal.
+
+## After that audit
+
+| test | change | finding |
+|---|---|---|
+| `no-room-confirmed`, from outside | The node confirms the block after its join, since it cannot confirm the one that it joined at. | As strict. The confirmation is now asserted. |
+| `a_crowd_that_has_every_piece_finishes…` | Before it first landed, the server's death moved from a fixed time to when it has sent 2.5 copies. | The fixed time did not ensure that the crowd had every piece. This does not either, and is later than need be: the moment when the last piece has only one holder is not tested. |
+| `under_two_copies_cross_the_link…` | Before it first landed, its limit went from 1.5 copies to 2. | It guards against getting worse. It does not show the aim of 1.3. |
+| `dials`, from outside | The first burst may have 64 dials. | That is the code's floor, which the document now states. |
