@@ -26,11 +26,21 @@ impl Class {
     }
 }
 
+/// Whether block `number` is new.
+pub(crate) fn is_new(number: u64, head: u64) -> bool {
+    number.abs_diff(head) < NEW_BLOCKS
+}
+
 /// What one peer has been sent of each new block.
 #[derive(Debug, Default)]
 pub(crate) struct SentBlocks(BTreeMap<u64, ChunkSet>);
 
 impl SentBlocks {
+    /// How many chunks of block `number` it has been sent.
+    pub(crate) fn count(&self, number: u64) -> usize {
+        self.0.get(&number).map_or(0, |sent| sent.len())
+    }
+
     /// Notes an answer with the blocks of these `numbers`, and returns its class.
     pub(crate) fn add(&mut self, numbers: impl IntoIterator<Item = u64>, head: u64) -> Class {
         let class = |number| self.add_chunks(number, (0..MAX_CHUNKS).collect(), head);
@@ -39,9 +49,8 @@ impl SentBlocks {
 
     /// Notes an answer with these chunks of block `number`, and returns its class.
     pub(crate) fn add_chunks(&mut self, number: u64, indices: ChunkSet, head: u64) -> Class {
-        let is_new = |number: u64| number.abs_diff(head) < NEW_BLOCKS;
-        self.0.retain(|number, _| is_new(*number));
-        if !is_new(number) {
+        self.0.retain(|number, _| is_new(*number, head));
+        if !is_new(number, head) {
             return Class::State;
         }
         let sent = self.0.entry(number).or_default();

@@ -29,6 +29,8 @@ pub(crate) struct Connection {
     pub dialled: bool,
     pub gave_at: Option<Duration>,
     pub blocks: SentBlocks,
+    /// How many chunks it has been sent of the block that it last asked for, if it can pass that on only whole.
+    pub progress: usize,
     /// The offset in `flight` at which its latest new block ends.
     pub block_end: u64,
     /// The lane of its latest message, how much of that has yet to be granted, and what it waits for.
@@ -61,6 +63,7 @@ impl Connection {
             dialled,
             gave_at: None,
             blocks: SentBlocks::default(),
+            progress: 0,
             block_end: 0,
             lane,
             wanted_bytes: 0,

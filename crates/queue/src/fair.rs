@@ -176,6 +176,27 @@ impl<T> FairQueue<T> {
         Some((turn, message))
     }
 
+    /// Takes the next message of `peer` before its turn, unless it, its host or its subnet is already
+    /// `most_lead` ahead of the last turn that its level gave in order. It is charged as usual, so the others
+    /// make up for it afterwards.
+    pub(crate) fn pop_early(&mut self, peer: PeerId, most_lead: u64) -> Option<(Turn, T)> {
+        let turn = Turn { peer, host: *self.hosts.get(&peer)? };
+        let mut level = &self.subnets;
+        for party in turn.parties() {
+            let account = &self.accounts[&party];
+            if account.usage.charged.saturating_sub(level.floor) >= most_lead {
+                return None;
+            }
+            level = &account.below;
+        }
+        let message = self.take_from_lane(peer, |_| true)?;
+        self.update(&turn, |usage, floor| {
+            usage.charged = usage.charged.max(*floor);
+            usage.in_service += 1;
+        });
+        Some((turn, message))
+    }
+
     /// Ends a turn at this `cost`. The peer's address is charged even if the peer has disconnected
     /// meanwhile.
     pub fn charge(&mut self, turn: Turn, cost: u64) {

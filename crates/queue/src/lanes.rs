@@ -16,6 +16,9 @@ pub(crate) const CLASS_WEIGHTS: [f64; 3] = [12.0, 3.0, 1.0];
 /// By [`Rank`]. Anyone can dial us, so all who have done no more than that share at most an eighth.
 const RANK_WEIGHTS: [f64; 3] = [4.0, 3.0, 1.0];
 
+/// After this many early turns in a row, a lane gives one in order. So no gang of favourites stops the others.
+const MAX_EARLY_TURNS: u8 = 7;
+
 /// What a peer has done for us.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Rank {
@@ -42,6 +45,8 @@ pub(crate) struct Lanes {
     ranks: [Shares; 3],
     /// By class and rank.
     queues: [[FairQueue<()>; 3]; 3],
+    /// By rank, how many early turns blocks have had in a row.
+    early_turns: [u8; 3],
 }
 
 impl Lanes {
@@ -50,6 +55,7 @@ impl Lanes {
             classes: Shares::default(),
             ranks: Default::default(),
             queues: [(); 3].map(|()| [(); 3].map(|()| FairQueue::unbounded())),
+            early_turns: [0; 3],
         }
     }
 
@@ -65,17 +71,29 @@ impl Lanes {
         queue.push(peer, 0, ()).expect("the peer was added, and the queue has no bound");
     }
 
-    /// Takes the next of the connections that are `ready`, and charges it its `cost`.
+    /// Takes the next of the connections that are `ready`, and charges it its `cost`. With blocks, the
+    /// `favourite` of a rank goes early, until it is `most_lead` ahead of its share.
     pub(crate) fn pop(
         &mut self,
         ready: impl Fn(PeerId) -> bool,
         cost: impl FnOnce(PeerId) -> u64,
+        favourite: impl Fn(usize) -> Option<PeerId>,
+        most_lead: u64,
     ) -> Option<PeerId> {
         for class in self.classes.order() {
             for rank in self.ranks[class].order() {
                 let weight = self.rank_weight(class, rank);
                 let queue = &mut self.queues[class][rank];
-                let Some((turn, ())) = queue.pop(&ready) else { continue };
+                let is_block = class == Class::Block as usize;
+                let may_be_early =
+                    is_block && !queue.is_empty() && self.early_turns[rank] < MAX_EARLY_TURNS;
+                let early =
+                    may_be_early.then(|| queue.pop_early(favourite(rank)?, most_lead)).flatten();
+                let is_early = early.is_some();
+                let Some((turn, ())) = early.or_else(|| queue.pop(&ready)) else { continue };
+                if is_block {
+                    self.early_turns[rank] = if is_early { self.early_turns[rank] + 1 } else { 0 };
+                }
                 let peer = turn.peer();
                 let cost = cost(peer);
                 queue.charge(turn, cost);
@@ -152,5 +170,38 @@ impl Shares {
         let floor = self.charged[party].max(0.0);
         self.charged = self.charged.map(|charged| (charged - floor).max(0.0));
         self.charged[party] += cost;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Who has each of 200 turns, if two always want blocks and the second is the favourite.
+    fn turns(most_lead: u64) -> Vec<PeerId> {
+        let (mut lanes, lane) = (Lanes::new(), Lane { class: Class::Block, rank: Rank::Other });
+        let host = |peer: PeerId| Host::of([10, peer as u8, 0, 1].into());
+        (0..2).for_each(|peer| lanes.push(lane, peer, host(peer)));
+        let turn = |_| {
+            let peer = lanes.pop(|_| true, |_| 1, |_| Some(1), most_lead).unwrap();
+            lanes.push(lane, peer, host(peer));
+            peer
+        };
+        (0..200).map(turn).collect()
+    }
+
+    #[test]
+    fn a_favourite_goes_first_but_leaves_every_eighth_turn() {
+        assert!(turns(u64::MAX).chunks(8).all(|turns| turns == [1, 1, 1, 1, 1, 1, 1, 0]));
+    }
+
+    #[test]
+    fn a_favourite_gets_no_further_ahead_than_its_lead_and_the_other_makes_up_for_it() {
+        let mut lead = 0;
+        let leads = Vec::from_iter(turns(20).into_iter().map(|peer| {
+            lead += if peer == 1 { 1 } else { -1 };
+            lead
+        }));
+        assert!(leads.iter().all(|lead| *lead <= 20) && leads.contains(&0), "{leads:?}");
     }
 }

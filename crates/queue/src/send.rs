@@ -7,13 +7,16 @@
 //!   itself met the link's end at about that rate. So peers that read slowly while nobody else asks for anything
 //!   slow only themselves.
 //! - A crowd that takes another connection's share is [*held*](crate::hold) to a rate of its own.
+//!
+//! A block without a signed list of chunks is passed on only whole. If its askers shared the link equally they would
+//! finish together, with all their uplinks idle until then. So within a rank the one that has most of it goes first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Response, Subnet};
 
-use crate::class::Class;
+use crate::class::{Class, is_new};
 use crate::connection::{Connection, Limits};
 use crate::flight::Ack;
 use crate::hold::Holds;
@@ -44,6 +47,9 @@ const OUTRUN_FACTOR: u64 = 2;
 
 /// Blocks are reserved no more of the link than this at a time.
 const MAX_RESERVED_TIME: Duration = Duration::from_secs(2);
+
+/// To finish a block, a peer may get ahead of its share by what the link carries in this time.
+const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
 
 /// An answer has at most what the link carries in this time. Shorter ones cost more processor time for each byte.
 const REPLY_TIME: Duration = Duration::from_secs(1);
@@ -90,6 +96,8 @@ pub struct SendQueue {
     /// When an answer's bytes were last granted or acknowledged.
     moved_at: Duration,
     head: u64,
+    /// The newest block whose list of chunks has been sent.
+    listed: Option<u64>,
 }
 
 impl SendQueue {
@@ -114,6 +122,7 @@ impl SendQueue {
             next_poll: Duration::ZERO,
             moved_at: Duration::ZERO,
             head: 0,
+            listed: None,
         }
     }
 
@@ -160,7 +169,12 @@ impl SendQueue {
         if let Response::Chunks(chunks) = response
             && let Some(connection) = self.connections.get_mut(&peer)
         {
-            return connection.blocks.add_chunks(chunks.number, chunks.indices, self.head);
+            self.listed = self.listed.max(chunks.list.as_ref().map(|_| chunks.number));
+            let class = connection.blocks.add_chunks(chunks.number, chunks.indices, self.head);
+            let has_lists = self.listed.is_some_and(|number| is_new(number, self.head));
+            connection.progress =
+                if has_lists { 0 } else { connection.blocks.count(chunks.number) };
+            return class;
         }
         let Response::Blocks(blocks) = response else { return Class::State };
         let whole = blocks.iter().filter(|(_, block)| !block.is_empty());
@@ -173,7 +187,9 @@ impl SendQueue {
         peer: PeerId,
         numbers: impl IntoIterator<Item = u64>,
     ) -> Class {
-        self.connections.get_mut(&peer).map_or(Class::State, |it| it.blocks.add(numbers, self.head))
+        let Some(connection) = self.connections.get_mut(&peer) else { return Class::State };
+        connection.progress = 0;
+        connection.blocks.add(numbers, self.head)
     }
 
     /// Notes that `peer` has a message of `bytes` to write, and room in its socket. It gets grants until they
@@ -302,7 +318,17 @@ impl SendQueue {
             let connection = &self.connections[&peer];
             connection.wanted_bytes.min(slice(paid(connection)).unwrap_or(0)) as u64
         };
-        let peer = self.lanes.pop(is_due, cost)?;
+        let favourite = |rank| {
+            let busy = self.busy.iter().map(|peer| (*peer, &self.connections[peer]));
+            let askers = busy.filter(|(peer, it)| {
+                let is_in_lane = it.lane.class == Class::Block && it.lane.rank as usize == rank;
+                it.progress > 0 && it.wanted_bytes > 0 && is_in_lane && is_due(*peer)
+            });
+            askers.max_by_key(|(_, it)| it.progress).map(|(peer, _)| peer)
+        };
+        let rate = self.cap.rate().into_iter().chain(self.finder.capacity()).reduce(f64::min);
+        let most_lead = (rate.unwrap_or(0.0) * MAX_LEAD_TIME.as_secs_f64()) as u64;
+        let peer = self.lanes.pop(is_due, cost, favourite, most_lead)?;
         let paid = paid(&self.connections[&peer]);
         Some(self.grant(peer, slice(paid).unwrap_or(usize::MAX), paid, now))
     }

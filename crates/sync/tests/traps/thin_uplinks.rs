@@ -1,4 +1,6 @@
 //! A network of followers that get their blocks from each other, over uplinks with little to spare.
+//!
+//! Unless a test says otherwise, the validator signs no lists of chunks, which is the harder case.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -103,6 +105,7 @@ impl Network {
     fn drawn(load_percent: usize, seed: u64) -> Self {
         let mut chain = Chain::new();
         (chain.network.root_interval, chain.offers_blocks) = (INTERVAL, true);
+        chain.signs_chunks = false;
         change(&mut chain);
         let follower = |seed| {
             let mut node = Joiner::with(&chain, 0, |config| {
@@ -482,6 +485,7 @@ fn a_gang_that_fakes_its_receipts_does_not_jam_thin_uplinks() {
 #[test]
 fn a_gang_that_really_fetches_every_block_from_every_follower_does_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
+    network.chain.signs_chunks = true;
     network.add_posers(10);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
     network.assert_lag(30, 7);
@@ -499,6 +503,7 @@ fn peers_that_fetch_without_a_turn_do_not_jam_thin_uplinks() {
 #[test]
 fn a_gang_that_keeps_fetching_old_blocks_does_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
+    network.chain.signs_chunks = true;
     network.add_posers(10);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
     (network.posers_ask_unoffered, network.posers_lag) = (true, 3);
@@ -537,9 +542,9 @@ fn a_peer_that_serves_a_few_heals_and_stops_does_not_prolong_a_jam() {
 }
 
 #[test]
-fn blocks_whose_chunks_are_not_signed_do_not_jam_thin_uplinks() {
+fn blocks_whose_chunks_are_signed_do_not_jam_thin_uplinks() {
     let mut network = Network::new(33);
-    network.chain.signs_chunks = false;
+    network.chain.signs_chunks = true;
     network.add_posers(10);
     network.posers_ask = true;
     network.assert_lag(30, 7);
@@ -550,10 +555,9 @@ fn blocks_whose_chunks_are_not_signed_do_not_jam_thin_uplinks() {
 fn known_issue_a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed()
 {
     let mut network = Network::new(33);
-    network.chain.signs_chunks = false;
     network.add_posers(10);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
     let lag = network.worst_lag(30);
-    assert!(lag <= 20, "it has become worse: {lag} roots");
+    assert!(lag <= 14, "it has become worse: {lag} roots");
     assert!(lag <= 7, "a follower was {lag} behind");
 }
