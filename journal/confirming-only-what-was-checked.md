@@ -23,3 +23,8 @@ says that a block was not applied, which the node cannot know, and it stopped a 
 **The cost.** A right block that the node applied together with others is not confirmed by that node. To compare each root would undo the gain of merging.
 
 **Blocks that are written unchecked**, because more wait over a heal than fit, needed no change. A test now passes both limits, with and without a wrong block among them.
+
+## Block 0
+
+The first version also left header 0 unconfirmed, which validators submit once they have signed it. That block has no parent, and the state that `init` loaded is all there is to check.
+`TestANodeJoinsAtHeaderZeroOnceTheValidatorsHaveSignedIt` caught it.

@@ -176,12 +176,14 @@ impl<'a> Target<'a> {
         Some(Self { base, has_base: held.position.has_base(), checked: &held.checked, tip })
     }
 
-    /// Whether the block of `header` is in the base's chain, and is known to lead from its parent.
+    /// Whether the block of `header` is in the base's chain, and is known to lead from its parent. Block 0 has none.
     fn has_checked(&self, header: &TrustedHeader, chain: &Chain) -> bool {
         let hash_at = |number| chain.hash_at(number, self.base);
         // The block log is a second witness, after damage or an upgrade from format 10.
         hash_at(header.number) == Some(header.hash())
-            && (self.checked.contains(header.number, hash_at) || chain.is_last_confirmed(header))
+            && (header.number == 0
+                || self.checked.contains(header.number, hash_at)
+                || chain.is_last_confirmed(header))
     }
 
     fn is_parent_of(&self, header: &TrustedHeader) -> bool {

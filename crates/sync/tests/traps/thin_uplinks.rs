@@ -561,3 +561,15 @@ fn known_issue_a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chun
     assert!(lag <= 14, "it has become worse: {lag} roots");
     assert!(lag <= 7, "a follower was {lag} behind");
 }
+
+#[test]
+#[should_panic(expected = "a follower was")]
+fn known_issue_a_gang_that_fetches_old_blocks_does_not_jam_thin_uplinks_if_chunks_are_not_signed() {
+    let mut network = Network::new(33);
+    network.add_posers(10);
+    (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
+    (network.posers_ask_unoffered, network.posers_lag) = (true, 3);
+    let lag = network.worst_lag(30);
+    assert!(lag <= 10, "it has become worse: {lag} roots");
+    assert!(lag <= 7, "a follower was {lag} behind");
+}
