@@ -113,6 +113,10 @@ impl SyncLoop<'_> {
             (Action::Pardon(peer), _) => self.net.pardon(peer),
             (Action::Blame(peer, offence), _) => self.blame(peer, offence),
             (Action::Run(Job::Write(write)), Some(store)) => {
+                if write.is_declaration() {
+                    // A status that names the new root must have the figures of the heal that led there.
+                    *self.shared.report.lock() = self.engine.report();
+                }
                 store.writes.send(write).ok();
             }
             (Action::Run(Job::Checkpoint(checkpoint)), Some(store)) => {

@@ -138,6 +138,11 @@ impl Write {
         self.0.block_bytes()
     }
 
+    /// Whether it ends a heal or a download, whose root can be read as soon as it has run.
+    pub fn is_declaration(&self) -> bool {
+        matches!(self.0, Change::Declare(_))
+    }
+
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
         if let Some(number) = self.0.leads_to() {
