@@ -81,3 +81,4 @@ Two more were fixed from the reading alone, and got their tests afterwards: old 
 | `a_crowd_that_has_every_piece_finishes…` | Before it first landed, the server's death moved from a fixed time to when it has sent 2.5 copies. | The fixed time did not ensure that the crowd had every piece. This does not either, and is later than need be: the moment when the last piece has only one holder is not tested. |
 | `under_two_copies_cross_the_link…` | Before it first landed, its limit went from 1.5 copies to 2. | It guards against getting worse. It does not show the aim of 1.3. |
 | `dials`, from outside | The first burst may have 64 dials. | That is the code's floor, which the document now states. |
+| `thin_uplinks.rs` | Its validator signs no chunks again, except in three tests. | As strict as before, but for the two gangs. They hold only if chunks are signed, and each has an unsigned twin that is expected to fail. |
