@@ -372,6 +372,7 @@ pub(crate) fn assert_repair_can_be_interrupted(case: &str, damaged: &SimFs) {
 
 #[test]
 fn a_repair_that_crashes_or_fails_at_any_call_ends_as_one_that_does_not() {
-    let stores = sweep_seeds().flat_map(damaged_stores).par_bridge();
+    // Making a store uses the pool, and so could deadlock under the lock that `par_bridge` holds.
+    let stores = Vec::from_iter(sweep_seeds().flat_map(damaged_stores)).into_par_iter();
     stores.for_each(|(case, damaged)| assert_repair_can_be_interrupted(&case, &damaged));
 }
