@@ -1,0 +1,145 @@
+//! Going toward a pivot by ranges and healing: when it moves, and which blocks roll the store after it.
+
+use std::ops::Range;
+
+use larkspur_store::NextBlock;
+
+use super::{Context, Syncer, first_block_offered, may_come};
+use crate::phase::pivot::PivotInputs;
+use crate::snap::{Roll, RollInputs};
+use crate::task::{Assignment, Task};
+
+/// Healing starts this long before the download ends.
+const LEAD_SECONDS: f64 = 1.0;
+
+impl Syncer {
+    /// Goes on by ranges and healing, toward a pivot whose number is at least `lowest`.
+    pub(super) fn sync(&mut self, lowest: u64, complete: bool, context: Context<'_>) {
+        let Context { chain, peers, now, .. } = context;
+        let lead_bytes = peers.total_rate() * LEAD_SECONDS;
+        // While the chain stands still, an earlier root may be all that any peer will ever have.
+        let fresh_head = chain.headers().fresh_head(context.unix_ms).map_or(0, |head| head.number);
+        // A chain that has gone back leaves no floor. One at its head would move with every root.
+        let left_tip = Some(self.follower.left_tip()).filter(|tip| *tip <= fresh_head).unwrap_or(0);
+        let is_starting = complete && self.snap.pivot().is_none();
+        let ahead = if is_starting { self.follower.patience().least_pivot(context) } else { 0 };
+        let inputs = PivotInputs {
+            pivot: self.snap.pivot(),
+            lowest: lowest.max(ahead),
+            rolled_to: self.roller.applied_to().max(left_tip),
+            healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
+            passes_lost: self.snap.passes_lost(),
+            may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
+            seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
+            shared: self.shared_download(),
+            headers: chain.headers(),
+            peers,
+            now,
+            unix_ms: context.unix_ms,
+        };
+        let pivot = self.pivot.select(inputs);
+        if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
+            self.write(write, now);
+        }
+        let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
+        if rolling.is_none() {
+            self.roll_late_ranges(context);
+        }
+        let heal_lead = rolling.is_none().then_some(lead_bytes);
+        while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
+            self.write(write, now);
+        }
+        if !complete {
+            self.follower.on_syncing();
+            let tip = self.follower.tip().map(|tip| tip.number);
+            // Blocks from before the window are too many to overtake a heal that is being served.
+            let is_worth_it =
+                |next| next >= chain.headers().oldest_number() || !self.follower.is_served(now);
+            let replayable = tip.filter(|tip| {
+                let next = tip.saturating_add(1);
+                may_come(next, context) && is_worth_it(next)
+            });
+            match (replayable, rolling.or_else(|| self.blocks_to_share(context))) {
+                (None, Some(numbers)) => self.fetcher.want(numbers, chain),
+                // Saved blocks that are older than the window must be kept until there is a pivot to roll to.
+                (None, None) if self.snap.pivot().is_none() => {
+                    let next = self.next_to_roll();
+                    self.fetcher.want(next..next, chain);
+                }
+                (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
+                (tip, _) => self.fetcher.want_after(tip, chain),
+            }
+        }
+    }
+
+    /// The number of the pivot, if a store that rolls forward has only healing left. The blocks after it
+    /// are needed next, and a heal seldom fills the link.
+    fn healing_pivot(&self) -> Option<u64> {
+        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_on())?;
+        Some(pivot.number)
+    }
+
+    /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
+    fn may_advance_pivot(&self, lead_bytes: f64, context: Context<'_>) -> bool {
+        let Some(pivot) = self.snap.pivot().filter(|_| self.roller.is_on()) else { return false };
+        let next = pivot.number.saturating_add(1);
+        // A roll that outlasted the download would keep the join waiting.
+        let roll_bytes = context.peers.total_rate() * self.roller.last_time().as_secs_f64();
+        let is_old = context.chain.headers().is_old(pivot.number);
+        self.roller.has_reached(pivot.number)
+            && self.backlog.is_written(self.last_roll_write)
+            && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
+            && (first_block_offered(next, context) == Some(next)
+                || (self.snap.is_sharing() && context.chain.blocks().contains(next)))
+    }
+
+    /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.
+    fn roll_forward(&mut self, lead_bytes: f64, context: Context<'_>) -> Option<Range<u64>> {
+        let Context { chain, requests, now, .. } = context;
+        let pivot = self.snap.pivot()?.number;
+        // Blocks that arrive meanwhile are applied together, and no more are fetched than can be.
+        if !self.backlog.is_written(self.last_roll_write) {
+            return Some(self.fetcher.wanted());
+        }
+        let is_old_range = |assignment: &Assignment| {
+            matches!(assignment.task, Task::AccountRange(_) | Task::StorageRanges { .. })
+                && assignment.pivot.number < pivot
+        };
+        let newest = chain.headers().newest().map_or(pivot, |newest| newest.number);
+        let (oldest, rolled_to) = (chain.headers().oldest_number(), self.roller.applied_to());
+        let roll = self.roller.advance(RollInputs {
+            together: &|next| {
+                self.pace.rolled_together(newest.saturating_sub(next), self.roll_time)
+            },
+            pivot,
+            blocks: chain.blocks(),
+            oldest_block: oldest.min(first_block_offered(rolled_to, context).unwrap_or(oldest)),
+            is_old: &|number| chain.headers().is_old(number),
+            first_offered: &|number| first_block_offered(number, context),
+            old_ranges_are_coming: &|| {
+                !self.snap.is_sharing()
+                    && (requests.expects(&is_old_range)
+                        || self.backlog.is_writing_from_before(pivot)
+                        || self.snap.debts().has_requests_before(pivot))
+            },
+            blocks_are_coming: &|| {
+                self.fetcher.chunks_are_coming(now)
+                    || requests.expects(&|it| matches!(it.task, Task::Blocks(_)))
+            },
+            heal_waits: self.snap.is_download_ending(lead_bytes),
+            has_base: self.held.position.base().is_some(),
+            now,
+        });
+        match roll {
+            Roll::Done => None,
+            Roll::Fetch(numbers) => Some(numbers),
+            Roll::Apply { blocks, next_block } => {
+                self.last_roll_write = self.backlog.next_write();
+                let next = NextBlock { number: next_block, epoch: chain.least_epoch(next_block) };
+                let write = self.snap.roll_forward(blocks, next, &self.backlog);
+                self.write(write, now);
+                Some(next_block..pivot.saturating_add(1))
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Deciding what the store does next: apply blocks, declare a root, undo a heal, or sync.
+
+use alloy_primitives::Bytes;
+use larkspur_chain::TrustedHeader;
+
+use super::{Context, Mode, Syncer, may_come};
+use crate::chain::Chain;
+use crate::jobs::Change;
+use crate::phase::submissions::Target;
+use crate::snap::NewWrite;
+use crate::task::Pivot;
+
+impl Syncer {
+    /// Takes the store one step further, if it can go without a peer's reply.
+    pub(crate) fn advance(&mut self, context: Context<'_>) {
+        let Context { chain, now, .. } = context;
+        let head = match &self.mode {
+            // New blocks are fetched and passed on while the writer is busy.
+            Mode::Committing { was_complete: true } => {
+                return self.fetcher.want_after(self.follower.tip().map(|tip| tip.number), chain);
+            }
+            Mode::Committing { .. } | Mode::TakingBack => return,
+            Mode::Complete(head) => Some(head.clone()),
+            Mode::Partial => None,
+        };
+        self.follower.review_tip(head.as_ref(), context);
+        let (tip, complete) = (self.follower.tip().map(|tip| tip.number), head.is_some());
+        // A store that has left its tip may have to heal back to it, if a root source returns there.
+        let lowest = tip.map_or(0, |tip| tip.saturating_add(complete.into())).max(chain.floor());
+        let reached = self.reached(lowest, chain);
+        if complete {
+            let next = tip.map_or(u64::MAX, |tip| tip.saturating_add(1));
+            self.fetcher.want(next..if may_come(next, context) { u64::MAX } else { next }, chain);
+        } else if let Some(header) = reached {
+            return self.declare(header, context);
+        }
+        let blocks = self.next_blocks(context);
+        if let Some((change, last)) = &blocks {
+            self.follower.on_blocks(last.number, change.block_bytes(), context);
+        }
+        match blocks {
+            Some((change, last)) if complete => {
+                if self.freshness.admits(&last, context.unix_ms) {
+                    self.snap.on_following();
+                }
+                self.commit(change, now);
+            }
+            Some((change @ Change::Confirmed(..), _)) => {
+                self.write(NewWrite { change, bytes: 0, pivot: None }, now)
+            }
+            Some((change, _)) => self.apply_over_heal(change, now),
+            None if self.must_undo_heal(context) => {
+                self.follower.on_undoing();
+                self.apply_over_heal(Change::UndoHeal, now);
+            }
+            None if complete && !self.must_heal(context) => match reached {
+                Some(header) if self.follower.has_waited(now) => self.declare(header, context),
+                _ => self.snap.cancel(),
+            },
+            None => match reached {
+                Some(header) => self.declare(header, context),
+                None => self.sync(lowest.max(self.past_rival(chain)), complete, context),
+            },
+        }
+    }
+
+    /// Whether a complete store that has no block to apply should heal now.
+    fn must_heal(&mut self, context: Context<'_>) -> bool {
+        let is_read = self.readiness.is_ready()
+            && self.base().is_some_and(|base| self.freshness.admits(base, context.unix_ms));
+        self.follower.must_heal(context) && !(is_read && self.follower.puts_off_healing())
+    }
+
+    /// Whether a heal that has stalled keeps out a block that would give a fresh root.
+    fn must_undo_heal(&self, Context { chain, now, unix_ms, .. }: Context<'_>) -> bool {
+        let Some(held) = self.held.newest.as_ref().filter(|_| !self.is_complete()) else {
+            return false;
+        };
+        let keeps_fresh = |(next, _): &(TrustedHeader, Bytes)| {
+            next.parent == held.hash() && self.freshness.admits(next, unix_ms)
+        };
+        self.follower.is_heal_stalled(now)
+            && self.follower.may_build_on(held)
+            && held.number >= chain.floor()
+            && chain.blocks().run(held.number.saturating_add(1), 1, 0).iter().any(keeps_fresh)
+    }
+
+    /// The number after the base's, if the store can still go on from there and the header that is known for that
+    /// number has another root. Otherwise zero. An unfinished heal is no reason to change to that rival.
+    fn past_rival(&self, chain: &Chain) -> u64 {
+        let is_base =
+            |tip: &&TrustedHeader| self.held.position.has_base() && self.base() == Some(tip);
+        let Some(base) = self.follower.tip().filter(is_base) else { return 0 };
+        let has_rival = chain.headers().get(base.number).is_some_and(|it| it.root != base.root);
+        if has_rival { base.number.saturating_add(1) } else { 0 }
+    }
+
+    /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
+    /// may be the base, even if it is older than the window.
+    fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
+        let root = self.snap.settled_root(&self.backlog)?;
+        // Blocks can leave a root as it was. Under an earlier header they would be fetched again.
+        let has_tip = self.follower.tip().is_some();
+        let lowest = if has_tip { lowest } else { lowest.max(self.roller.applied_to()) };
+        let base = self.base().filter(|base| chain.may_read(base));
+        // The block of a later tip has not been checked, and may only claim the root that a heal has brought.
+        let tip = base.filter(|base| self.follower.tip() == Some(base));
+        let known = chain.headers().with_root(root);
+        let known = known
+            .map(|it| base.filter(|base| chain.headers().is_mere_twin(it, base)).unwrap_or(it));
+        let mut headers = known.into_iter().chain(tip).chain(self.expired_pivot(chain));
+        let header = headers.find(|header| {
+            header.root == root && header.number >= lowest && !chain.is_abandoned(header)
+        })?;
+        // A heal's first writes may change nothing. To declare the base again would only end that heal.
+        let is_leaving = self.follower.tip() == Some(header)
+            && self.snap.pivot().is_some_and(|pivot| pivot != Pivot::of(header));
+        if is_leaving { None } else { Some(header.clone()) }
+    }
+
+    /// The write of the next blocks, from a validator or from peers, and the header of the last.
+    fn next_blocks(&mut self, context: Context<'_>) -> Option<(Change, TrustedHeader)> {
+        let Context { chain, peers, now, .. } = context;
+        // A restarted node has no unbroken window to keep up, and nobody has been offered its roots.
+        let is_unwanted = |header: &TrustedHeader| {
+            !self.readiness.is_ready() && !self.freshness.admits(header, context.unix_ms)
+        };
+        let newest = chain.headers().newest().map_or(0, |newest| newest.number);
+        // Roots are given up only if the next one would not stay fresh through its own write and one more.
+        let later = self.pace.each() * 2 + self.root_interval / 2;
+        let later_ms = context.unix_ms + later.as_millis() as u64;
+        let next =
+            self.follower.tip().and_then(|tip| chain.headers().get(tip.number.checked_add(1)?));
+        let mut first_held = chain.headers().oldest_number();
+        if !next.is_some_and(|next| self.freshness.admits(next, later_ms)) {
+            let single_blocks = self.pace.single_blocks(self.root_interval);
+            first_held = first_held.max(newest.saturating_sub(single_blocks));
+        }
+        let may_skip = |header: &TrustedHeader| header.number < first_held || is_unwanted(header);
+        let (tip, fetched) =
+            (self.follower.tip(), self.follower.next_blocks(chain.blocks(), may_skip));
+        let is_coming = || {
+            let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
+            fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
+        };
+        let target = Target::of(&self.held, tip, chain);
+        let is_served = self.follower.is_served(now);
+        if let Some(submitted) = self.submissions.next(target, chain, is_coming, is_served, now) {
+            return Some(submitted);
+        }
+        let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
+        let blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
+        let (last, _) = blocks.last()?.clone();
+        let gives_up_roots = self.readiness.is_ready() && self.follower.has_caught_up();
+        Some((Change::Blocks { blocks, gives_up_roots }, last))
+    }
+}
