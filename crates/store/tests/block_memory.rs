@@ -33,6 +33,6 @@ fn a_block_of_many_changes_takes_no_more_memory_than_a_write_may() {
     let header = TrustedHeader::vouched(header, header.hash());
     store.apply(&[(header.clone(), encoded)], Sender::Peer).unwrap();
     assert_eq!(store.head(), Some(header));
-    let is_within = peak_bytes().saturating_sub(before) <= 4 * write_bytes;
-    assert!(is_within, "the block has taken more memory than a write may");
+    let taken = peak_bytes().saturating_sub(before);
+    assert!(taken <= 4 * write_bytes, "the block has taken {taken} bytes, more than a write may");
 }

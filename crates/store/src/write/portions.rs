@@ -22,7 +22,9 @@ use crate::{Gaps, Options};
 pub(crate) struct Portions<'a, B> {
     blocks: &'a [B],
     /// The index of each change's block, and its index in that. By key, and then oldest first.
-    changes: Vec<(u32, u32)>,
+    /// A single block is in that order already, and has no such list.
+    order: Option<Vec<(u32, u32)>>,
+    count: usize,
     next_change: usize,
     /// The first slot that is left of the next account, if that has been begun.
     next_slot: Option<B256>,
@@ -37,22 +39,15 @@ pub(crate) struct Portions<'a, B> {
 
 impl<'a, B: BlockChanges> Portions<'a, B> {
     pub(crate) fn new(blocks: &'a [B], options: &Options) -> Self {
-        let mut changes = Vec::with_capacity(blocks.iter().map(B::account_count).sum());
-        for (index, block) in (0..).zip(blocks) {
-            changes.extend((0..block.account_count() as u32).map(|at| (index, at)));
-        }
-        // Each block's ascend already, and this sort merges such runs.
-        changes.sort_by(|a, b| {
-            let (a, b) = (key(blocks, *a), key(blocks, *b));
-            head(a).cmp(&head(b)).then_with(|| a.cmp(b))
-        });
+        let count = blocks.iter().map(B::account_count).sum();
         let codes = blocks.iter().flat_map(|block| block.codes().iter().cloned());
         let mut codes = Proven::from_codes(codes.collect()).codes().to_vec();
         codes.sort_unstable_by_key(|(hash, _)| *hash);
         codes.dedup_by_key(|(hash, _)| *hash);
         Self {
             blocks,
-            changes,
+            order: (blocks.len() > 1).then(|| order(blocks, count)),
+            count,
             next_change: 0,
             next_slot: None,
             is_handed_out: vec![false; codes.len()],
@@ -64,24 +59,37 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
     }
 
     pub(crate) fn is_done(&self) -> bool {
-        self.next_change == self.changes.len() && self.next_code == self.codes.len()
+        self.next_change == self.count && self.next_code == self.codes.len()
     }
 
     /// How many changes of accounts there are in all.
     pub(super) fn count(&self) -> usize {
-        self.changes.len()
+        self.count
     }
 
     /// The account of the change at this index. The accounts ascend.
     pub(super) fn key(&self, at: usize) -> &B256 {
-        key(self.blocks, self.changes[at])
+        key(self.blocks, self.place(at))
+    }
+
+    fn place(&self, at: usize) -> (u32, u32) {
+        self.order.as_ref().map_or((0, at as u32), |order| order[at])
+    }
+
+    /// The changes of one account, of which this is the first.
+    fn of_account(&self, first: usize) -> Range<usize> {
+        let account = self.key(first);
+        first..(first + 1..self.count).find(|at| self.key(*at) != account).unwrap_or(self.count)
     }
 
     /// What the changes `at` these indexes come to for each of their accounts.
     pub(super) fn merged(&self, at: Range<usize>) -> impl Iterator<Item = (B256, AccountEdit<'a>)> {
-        let blocks = self.blocks;
-        let accounts = self.changes[at].chunk_by(move |a, b| key(blocks, *a) == key(blocks, *b));
-        accounts.map(move |changes| (*key(blocks, changes[0]), merge(blocks, changes)))
+        let mut next = at.start;
+        std::iter::from_fn(move || {
+            let changes = (next < at.end).then(|| self.of_account(next))?;
+            next = changes.end;
+            Some((*self.key(changes.start), merge(self, changes)))
+        })
     }
 
     pub(super) fn has_code(&self, hash: &B256) -> bool {
@@ -93,10 +101,10 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
     pub(crate) fn take(&mut self, gaps: &Gaps, debts: Option<&Debts>) -> Batch {
         let mut batch = Batch::default();
         self.room = self.most_items;
-        while self.room > 0 && self.next_change < self.changes.len() {
+        while self.room > 0 && self.next_change < self.count {
             self.add_next(gaps, debts, &mut batch);
         }
-        while self.next_change == self.changes.len() && self.next_code < self.codes.len() {
+        while self.next_change == self.count && self.next_code < self.codes.len() {
             if !self.is_handed_out[self.next_code] {
                 if self.room == 0 {
                     break;
@@ -137,17 +145,15 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
 
     /// Adds the next account, with as many slots as there is room for.
     fn add_next(&mut self, gaps: &Gaps, debts: Option<&Debts>, batch: &mut Batch) {
-        let blocks = self.blocks;
-        let rest = &self.changes[self.next_change..];
-        let account = key(blocks, rest[0]);
-        let count = rest.iter().take_while(|it| key(blocks, **it) == account).count();
+        let changes = self.of_account(self.next_change);
+        let account = key(self.blocks, self.place(changes.start));
         if !gaps.contains(account) {
-            let change = merge(blocks, &rest[..count]);
+            let change = merge(self, changes.clone());
             let debt = debts.and_then(|debts| debts.get(account));
             self.add_account(*account, &change, debt.map(|debt| &debt.gaps), batch);
         }
         if self.next_slot.is_none() {
-            self.next_change += count;
+            self.next_change = changes.end;
         }
     }
 
@@ -209,12 +215,15 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
 }
 
 /// One change that does what these, oldest first, do to their account.
-fn merge<'a, B: BlockChanges>(blocks: &'a [B], changes: &[(u32, u32)]) -> AccountEdit<'a> {
-    let change = |&(block, at): &(u32, u32)| blocks[block as usize].account(at as usize);
-    if let [only] = changes {
-        return change(only);
+fn merge<'a, B: BlockChanges>(all: &Portions<'a, B>, changes: Range<usize>) -> AccountEdit<'a> {
+    let change = |at| {
+        let (block, at) = all.place(at);
+        all.blocks[block as usize].account(at as usize)
+    };
+    if changes.len() == 1 {
+        return change(changes.start);
     }
-    let changes = Vec::from_iter(changes.iter().map(change));
+    let changes = Vec::from_iter(changes.map(change));
     let update = changes[1..].iter().fold(changes[0].update, |all, next| all.then(next.update));
     let wipe =
         changes.iter().rposition(|change| change.wipe || change.update == AccountUpdate::Delete);
@@ -224,6 +233,20 @@ fn merge<'a, B: BlockChanges>(blocks: &'a [B], changes: &[(u32, u32)]) -> Accoun
     slots.dedup_by_key(|(key, _)| *key);
     let slots = slots.into_iter().map(|(key, value)| (*key, value)).collect();
     AccountEdit { update, wipe: wipe.is_some(), slots: Cow::Owned(slots) }
+}
+
+/// Where each of the `count` changes of `blocks` is, by key and then oldest first.
+fn order<B: BlockChanges>(blocks: &[B], count: usize) -> Vec<(u32, u32)> {
+    let mut changes = Vec::with_capacity(count);
+    for (index, block) in (0..).zip(blocks) {
+        changes.extend((0..block.account_count() as u32).map(|at| (index, at)));
+    }
+    // Each block's ascend already, and this sort merges such runs.
+    changes.sort_by(|a, b| {
+        let (a, b) = (key(blocks, *a), key(blocks, *b));
+        head(a).cmp(&head(b)).then_with(|| a.cmp(b))
+    });
+    changes
 }
 
 fn key<B: BlockChanges>(blocks: &[B], (block, at): (u32, u32)) -> &B256 {
