@@ -9,7 +9,7 @@ ALL := --release --locked --workspace
 BUILD_COMMIT ?= $(shell git describe --always --dirty --abbrev=10 --exclude '*' 2>/dev/null || echo unknown)
 export BUILD_COMMIT := $(BUILD_COMMIT)
 
-.PHONY: build demo test test-tutorial test-ops package test-package image test-image interop outside bench-geth bench-follow lint doc reference fuzz setup setup-go setup-js
+.PHONY: build demo test test-tutorial test-ops package test-package image test-image interop outside bench-geth bench-follow bench-reads lint doc reference fuzz setup setup-go setup-js
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -85,6 +85,10 @@ bench-geth: build setup-go
 ## bench-follow: what it costs to follow go-ethereum; flags go in BENCH
 bench-follow: build setup-go
 	cd testing/interop && go run ./follow $(BENCH)
+
+## bench-reads: calls a second of go-ethereum and of Larkspur, on one core; flags go in BENCH
+bench-reads: build setup-go setup-js
+	cd testing/interop && go run ./reads $(BENCH)
 
 ## reference: docs/running/commands.md, after a change to the command line
 reference: build

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
 
@@ -44,6 +44,11 @@ pub trait Backend: Send + Sync {
     /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
     /// store may also hold roots of a branch that the chain has abandoned.
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
+
+    /// The number of a recent header that it has heard of, whether or not it has that block yet.
+    fn number_of(&self, _hash: B256) -> Option<u64> {
+        None
+    }
 
     /// Applies a block from a validator durably, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError>;

@@ -9,6 +9,7 @@ mod datadir;
 pub mod driver;
 pub mod dump;
 pub mod http;
+mod machine;
 mod monitor;
 mod quantity;
 mod reason;

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::{HeaderMap, StatusCode, Uri, header};
@@ -45,6 +47,21 @@ pub enum CallError {
     /// The reply to this method was not read to its end.
     #[error("answers {0} with more than {MAX_REPLY_BYTES} bytes")]
     TooLarge(&'static str),
+}
+
+#[derive(Deserialize)]
+struct Reply<'a> {
+    #[serde(borrow, default, deserialize_with = "present")]
+    result: Option<&'a RawValue>,
+    #[serde(default)]
+    error: Value,
+}
+
+/// Reads a field for which `null` is not the same as being left out.
+pub(crate) fn present<'de, D: Deserializer<'de>>(
+    json: D,
+) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(json).map(Some)
 }
 
 /// A blocking client of one endpoint. Clones share their connections.
@@ -106,17 +123,14 @@ impl RpcClient {
             error => CallError::Unreachable(error),
         })?;
         let malformed = |why| CallError::Malformed(method, why);
-        let mut reply: Value = serde_json::from_slice(&body).map_err(malformed)?;
-        let error = &reply["error"];
+        let Reply { result, error } = serde_json::from_slice(&body).map_err(malformed)?;
         if !error.is_null() {
             let message = error["message"].as_str().map_or_else(|| error.to_string(), Into::into);
             return Err(CallError::Refused { method, code: error["code"].as_i64(), message });
         }
         // A missing result is not `null`, which would say that what was asked for does not exist.
-        let Some(result) = reply.get_mut("result") else {
-            return Err(malformed(serde_json::Error::missing_field("result")));
-        };
-        T::deserialize(result.take()).map_err(malformed)
+        let result = result.ok_or_else(|| malformed(serde_json::Error::missing_field("result")))?;
+        serde_json::from_str(result.get()).map_err(malformed)
     }
 
     /// The body of the reply to `call`. While the endpoint wants no more calls, its refusal is repeated instead.

@@ -15,8 +15,10 @@ use larkspur_evm::Fork;
 use larkspur_net::NodeUrl;
 use larkspur_sync::RollForward;
 use serde::de::{DeserializeOwned, IntoDeserializer};
+use tracing::warn;
 use ureq::http::Uri;
 
+use crate::machine::{self, Descriptors};
 use crate::{Advertised, units};
 
 /// How a node behaves. [`Settings::default`] has the same defaults as the command line.
@@ -83,8 +85,10 @@ pub struct Settings {
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
     pub serving_rate: Option<u64>,
 
-    /// The memory for blocks, caches and queues; the store's index comes on top
-    #[arg(long = "memory", value_name = "SIZE", default_value = "1GiB")]
+    /// The memory for blocks, caches and queues; the store's index comes on top [default: half of
+    /// the machine's or the container's, from 256MiB to 1GiB]
+    #[arg(long = "memory", value_name = "SIZE", hide_default_value = true)]
+    #[arg(default_value = format!("{}MiB", default_memory_bytes(machine::memory_bytes()) >> 20))]
     #[arg(value_parser = |text: &str| units::parse_size(text, MIN_MEMORY_BYTES))]
     pub memory_bytes: u64,
 
@@ -126,6 +130,43 @@ const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 /// Below this, the queues could not hold one full reply from each of 50 peers.
 pub(crate) const MIN_MEMORY_BYTES: u64 = 256 << 20;
 
+/// More than this gains little, except on the fastest links.
+const MAX_DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
+
+/// The other half is for the store's index, for calls and for the page cache.
+fn default_memory_bytes(limit_bytes: Option<u64>) -> u64 {
+    (limit_bytes.unwrap_or(u64::MAX) / 2).clamp(MIN_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES)
+}
+
+impl Settings {
+    /// `--max-peers`, as far as there are descriptors for them.
+    pub(crate) fn peer_slots(&self) -> usize {
+        Descriptors::of_process().peers.min(self.max_peers.into())
+    }
+
+    /// Logs where the machine or the container is too small.
+    pub(crate) fn warn_of_limits(&self) {
+        if let Some(limit) = machine::memory_bytes().filter(|limit| *limit <= self.memory_bytes) {
+            warn!(
+                "this machine or container has {} MiB of memory, and --memory is {} MiB, with the store's index on \
+                 top. The node may be killed for want of memory: give it twice its --memory, which is 256 MiB at the least",
+                limit >> 20,
+                self.memory_bytes >> 20
+            );
+        }
+        let descriptors = Descriptors::of_process();
+        if descriptors.are_few() || self.peer_slots() < self.max_peers.into() {
+            warn!(
+                "the limit of {} open files leaves room for only {} peers and {} HTTP connections; raise it with \
+                 `ulimit -n` or LimitNOFILE",
+                descriptors.limit,
+                self.peer_slots(),
+                descriptors.clients
+            );
+        }
+    }
+}
+
 /// Reads a URL that may hold a key. clap's own complaint would quote it.
 #[derive(Clone)]
 pub struct SecretUrl;
@@ -155,5 +196,12 @@ fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Er
 impl Default for Settings {
     fn default() -> Self {
         Self::parse_from(["larkspur"])
+    }
+}
+
+#[test]
+fn the_default_memory_is_half_of_a_small_containers() {
+    for (limit_mib, default_mib) in [(128, 256), (1_024, 512), (65_536, 1_024)] {
+        assert_eq!(default_memory_bytes(Some(limit_mib << 20)), default_mib << 20);
     }
 }

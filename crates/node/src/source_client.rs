@@ -1,7 +1,7 @@
 //! Calls to the root source.
 //!
 //! Its URL may hold a key, which its refusals may quote in any form. So no error here repeats a
-//! word of what the source sent, nor any part of the URL.
+//! word of what the source sent, nor any part of the URL. Only [`OBJECTIONS`] are told, in our own copy.
 
 use std::time::Duration;
 
@@ -13,6 +13,37 @@ use serde_json::{Value, json};
 
 use crate::{CallError, RpcClient};
 
+/// The refusals of a transaction or of a search for logs that clients know by their words, and act on.
+const OBJECTIONS: [&str; 24] = [
+    "already known",
+    "nonce too low",
+    "nonce too high",
+    "replacement transaction underpriced",
+    "transaction underpriced",
+    "gas price below minimum",
+    "insufficient funds",
+    "intrinsic gas too low",
+    "floor data gas",
+    "exceeds block gas limit",
+    "gas limit too high",
+    "max fee per gas less than block base fee",
+    "max priority fee per gas higher than max fee per gas",
+    "exceeds the configured cap",
+    "only replay-protected",
+    "invalid sender",
+    "transaction type not supported",
+    "oversized data",
+    "max initcode size exceeded",
+    "txpool is full",
+    "unknown block",
+    "block range",
+    "query returned more than",
+    "pruned history",
+];
+
+/// The methods whose refusals are searched for those.
+const MAY_BE_OBJECTED_TO: [&str; 2] = ["eth_sendRawTransaction", "eth_getLogs"];
+
 /// Why the source gave nothing. Each message continues a sentence whose subject is the source.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SourceError {
@@ -20,6 +51,8 @@ pub(crate) enum SourceError {
     Unreachable(String),
     #[error("refuses {0}{code}", code = .1.map(|it| format!(" with error {it}")).unwrap_or_default())]
     Refused(&'static str, Option<i64>),
+    #[error("objects: {words}")]
+    Objects { code: i32, words: &'static str },
     #[error("answers {0} in an unexpected way")]
     Malformed(&'static str),
     #[error("answers {0} with more than a node passes on")]
@@ -77,7 +110,7 @@ impl SourceClient {
     ) -> Result<T, SourceError> {
         self.client.call(method, params).map_err(|error| match error {
             CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
-            CallError::Refused { method, code, .. } => SourceError::Refused(method, code),
+            CallError::Refused { method, code, message } => refusal(method, code, &message),
             CallError::Malformed(method, _) => SourceError::Malformed(method),
             CallError::TooLarge(method) => SourceError::TooLarge(method),
         })
@@ -121,4 +154,15 @@ impl SourceClient {
             _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
         }
     }
+}
+
+fn refusal(method: &'static str, code: Option<i64>, message: &str) -> SourceError {
+    let message = message.to_lowercase();
+    if MAY_BE_OBJECTED_TO.contains(&method)
+        && let Some(words) = OBJECTIONS.into_iter().find(|words| message.contains(words))
+        && let Some(code) = code.and_then(|code| code.try_into().ok())
+    {
+        return SourceError::Objects { code, words };
+    }
+    SourceError::Refused(method, code)
 }

@@ -1,6 +1,8 @@
 //! The HTTP interface over a real store, for a node whose state each test chooses.
 
 mod common;
+#[path = "http/indexers.rs"]
+mod indexers;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -26,6 +28,8 @@ struct Puppet {
     /// Reads of the state wait while a test holds this, as they would for a stalled disk.
     disk: Mutex<()>,
     engine_silence: Mutex<Duration>,
+    /// What the next read alone takes for the newest root.
+    stale_once: Mutex<Option<(TrustedHeader, View)>>,
 }
 
 impl Backend for Puppet {
@@ -44,7 +48,9 @@ impl Backend for Puppet {
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
         drop(self.disk.lock());
         match self.reason.lock().clone() {
-            Reason::Following => Ok(self.reader.latest().unwrap()),
+            Reason::Following => {
+                Ok(self.stale_once.lock().take().or(self.reader.latest()).unwrap())
+            }
             reason => Err(reason),
         }
     }
@@ -68,6 +74,8 @@ struct Served {
 
 impl Served {
     fn new() -> Self {
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
         let dir = tempfile::tempdir().unwrap();
         let mut store = common::genesis(&dir.path().join("state"));
         common::advance(&mut store);
@@ -77,6 +85,7 @@ impl Served {
             reason: Reason::Following.into(),
             disk: Mutex::new(()),
             engine_silence: Mutex::default(),
+            stale_once: Mutex::default(),
         });
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
@@ -112,8 +121,6 @@ impl Served {
 
     /// Opens `count` connections from another address of this machine, and sends `text` on each.
     fn connect_many(&self, count: usize, from: &str, text: &str) -> Vec<TcpStream> {
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
         let connect = |_| {
             let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
             socket.bind(&SocketAddr::new(from.parse().unwrap(), 0).into()).unwrap();
@@ -176,8 +183,12 @@ fn call(method: &str, params: Value) -> Value {
 }
 
 /// Each read of the state, at `block`.
-fn reads(block: &Value) -> [(&'static str, Value); 6] {
+fn reads(block: &Value) -> [(&'static str, Value); 10] {
     [
+        ("eth_getStorageValues", json!([{ CONTRACT.to_string(): ["0x1"] }, block])),
+        ("debug_accountRange", json!([block, "0x", 1, true, true, true])),
+        ("debug_storageRangeAt", json!([block, null, CONTRACT, "0x", 1])),
+        ("larkspur_getChanges", json!([block])),
         ("eth_getAccount", json!([USER, block])),
         ("eth_getBalance", json!([USER, block])),
         ("eth_getTransactionCount", json!([USER, block])),
@@ -204,6 +215,9 @@ fn reads_return_the_values_of_the_state() {
         ("eth_getBlockByHash", json!([B256::ZERO, true]), Value::Null),
         ("eth_getTransactionByHash", json!([B256::ZERO]), Value::Null),
         ("eth_getTransactionReceipt", json!([B256::ZERO]), Value::Null),
+        ("eth_getLogs", json!([{ "fromBlock": "earliest" }]), json!([])),
+        ("eth_getBlockReceipts", json!(["latest"]), json!([])),
+        ("eth_getBlockTransactionCountByNumber", json!(["latest"]), json!("0x0")),
         ("eth_chainId", Value::Null, json!("0x7")),
         ("net_version", json!([]), json!("7")),
         ("eth_syncing", json!([]), json!(false)),
@@ -228,8 +242,16 @@ fn an_older_block_is_read_by_its_number_or_its_hash() {
 fn a_block_that_is_not_held_is_an_error_and_never_a_default() {
     let node = Served::new();
     for block in [json!("earliest"), json!("0x3"), json!(B256::ZERO)] {
-        for (method, params) in reads(&block) {
-            node.fails(method, params, -32001, "holds blocks 1 to 2");
+        // As one request they wait only once for a block that may be arriving.
+        let answers = node
+            .post(&json!(reads(&block).map(|(method, params)| call(method, params))).to_string());
+        assert_eq!(answers.as_array().unwrap().len(), reads(&block).len());
+        for answer in answers.as_array().unwrap() {
+            assert!(
+                answer["error"]["code"] == -32001
+                    && answer.to_string().contains("holds blocks 1 to 2"),
+                "{answer}"
+            );
         }
     }
 }
@@ -244,6 +266,8 @@ fn every_endpoint_refuses_while_the_node_says_that_it_is_not_synced() {
         node.fails(method, params, -32002, "no fresh root");
     }
     node.fails("eth_blockNumber", json!([]), -32002, "syncing");
+    node.fails("eth_getLogs", json!([{}]), -32002, "syncing");
+    node.fails("eth_getBlockReceipts", json!(["latest"]), -32002, "syncing");
     assert_eq!(node.result("eth_syncing", json!([]))["currentBlock"], "0x0");
     assert_eq!(node.get("/ready").0, 503);
     let status = node.get("/status").1;
@@ -312,7 +336,7 @@ fn a_malformed_call_is_told_what_is_wrong() {
         ("eth_getBalance", json!([]), "address"),
         ("eth_getBalance", json!(["0x12"]), "40 hex digits"),
         ("eth_getBalance", json!({ "address": USER }), "list"),
-        ("eth_getBalance", json!([USER, 1, 2, 3, 4]), "at most 4"),
+        ("eth_getBalance", json!([USER, 1, 2, 3, 4, 5, 6]), "at most 6"),
         ("eth_getBalance", json!([USER, 2]), "block"),
         ("eth_getBalance", json!([USER, "0x+2"]), "block"),
         ("eth_getBalance", json!([USER, "0x10000000000000000"]), "block"),
@@ -335,7 +359,7 @@ fn a_malformed_call_is_told_what_is_wrong() {
     ] {
         node.fails(method, params, -32602, words);
     }
-    node.fails("eth_getLogs", json!([]), -32601, "Method not found");
+    node.fails("debug_traceCall", json!([]), -32601, "Method not found");
     node.fails("eth_sendRawTransaction", json!(["0x00"]), -32601, "anvil --fork-url");
     node.fails("eth_subscribe", json!(["newHeads"]), -32601, "WebSocket");
     assert_eq!(node.post("{ not json")["error"]["code"], -32700);
@@ -363,6 +387,25 @@ fn no_call_that_json_rpc_allows_goes_unanswered() {
     );
     let call = with_id("18446744073709551615");
     assert_eq!(node.post(&format!("{}{call}", " ".repeat(200)))["result"], json!([]));
+}
+
+#[test]
+fn a_call_that_is_invalid_or_wants_no_answer_does_not_disturb_its_batch() {
+    let node = Served::new();
+    let notification = json!({ "jsonrpc": "2.0", "method": "eth_chainId" });
+    let batch = json!([1, { "id": "a" }, notification, call("eth_call", json!([{}])), call("eth_chainId", json!([]))]);
+    let answers = node.post(&batch.to_string());
+    let gist = |it: &Value| json!([it["id"], it["result"], it["error"]["code"]]);
+    assert_eq!(
+        Value::from_iter(answers.as_array().unwrap().iter().map(gist)),
+        json!([[null, null, -32600], ["a", null, -32600], [1, "0x", null], [1, "0x7", null]])
+    );
+    assert_eq!(node.post(&notification.to_string()), Value::Null);
+    assert_eq!(node.post("[]")["error"]["code"], -32600);
+    assert_eq!(
+        node.send(&POST.replace("application/json", "text/plain\ncontent-length: 2"), "{}").0,
+        415
+    );
 }
 
 #[test]

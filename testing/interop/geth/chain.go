@@ -16,10 +16,12 @@ import (
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // Chain is a full go-ethereum node on loopback, with p2p and JSON-RPC on, whose blocks are made
@@ -40,6 +42,8 @@ type Options struct {
 	Genesis func(*core.Genesis)
 	// Peers replaces the default, which only listens on loopback.
 	Peers *p2p.Config
+	// DefaultCaches gives it the memory that geth takes by default. Without it, many fit on one machine.
+	DefaultCaches bool
 }
 
 // AmsterdamAt is for Options.Genesis. Blocks from that Unix time on have access lists.
@@ -63,24 +67,28 @@ func StartChain(dir string, options Options) (*Chain, error) {
 	if options.Genesis != nil {
 		options.Genesis(chain.Genesis)
 	}
-	if err := chain.start(); err != nil {
+	if err := chain.start(options); err != nil {
 		stack.Close()
 		return nil, err
 	}
 	return chain, nil
 }
 
-func (c *Chain) start() (err error) {
+func (c *Chain) start(options Options) (err error) {
 	config := ethconfig.Defaults
 	config.Genesis = c.Genesis
 	config.SyncMode = ethconfig.FullSync
 	config.EthDiscoveryURLs, config.SnapDiscoveryURLs = nil, nil // no lookups in the DNS
 	config.Preimages = true                                      // without them a state dump leaves storage out
-	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = 64, 32, 32
+	if !options.DefaultCaches {
+		config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = 64, 32, 32
+	}
 	config.Miner.GasCeil = c.Genesis.GasLimit
 	if c.Eth, err = eth.New(c.stack, &config); err != nil {
 		return err
 	}
+	logs := filters.NewFilterAPI(filters.NewFilterSystem(c.Eth.APIBackend, filters.Config{}))
+	c.stack.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: logs}})
 	c.stack.RegisterAPIs(tracers.APIs(c.Eth.APIBackend))
 	// The beacon is never started. Without a period, its API would make a block for each transaction.
 	if c.beacon, err = catalyst.NewSimulatedBeacon(1, common.Address{0xfe}, c.Eth); err != nil {
@@ -147,6 +155,17 @@ func (c *Chain) Deploy(initCode []byte) (common.Address, error) {
 	nonce := c.Nonce()
 	_, err := c.mine([]*types.Transaction{c.traffic.sign(c.Genesis.Config, nonce, nil, 0, initCode)})
 	return crypto.CreateAddress(c.Sender(), nonce), err
+}
+
+// Sign makes the sender's next transaction, and does not send it.
+func (c *Chain) Sign(to common.Address, data []byte) *types.Transaction {
+	return c.traffic.sign(c.Genesis.Config, c.Nonce(), &to, 0, data)
+}
+
+// MinePooled makes a block of whatever the pool has.
+func (c *Chain) MinePooled() (*types.Header, error) {
+	c.beacon.Commit()
+	return c.Head(), c.Eth.TxPool().Sync()
 }
 
 func (c *Chain) mine(txs []*types.Transaction) (*types.Header, error) {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
@@ -116,6 +116,10 @@ impl Backend for Node {
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
         let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
         self.shared.chain.ancestors(head, held)
+    }
+
+    fn number_of(&self, hash: B256) -> Option<u64> {
+        self.shared.chain.number_of(hash)
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError> {

@@ -111,7 +111,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
     // A root source gives us an eth Status too.
     let speaks_eth = network.eth.is_some() || settings.root_source.is_some();
     larkspur_net::Config {
-        max_peers: settings.max_peers.into(),
+        max_peers: settings.peer_slots(),
         map_port: settings.map_port,
         bootnodes: network.bootnodes.clone(),
         static_peers: [&network.static_peers[..], &settings.peers].concat(),

@@ -135,6 +135,7 @@ impl Node {
     ) -> Result<Self, StartError> {
         abort_on_panic::install();
         Self::check(&network, &settings)?;
+        settings.warn_of_limits();
         let has_root_source = settings.root_source.is_some();
         let (trust, history) =
             Trust::open(Arc::new(OsFileSystem), datadir.validators(), network, has_root_source);

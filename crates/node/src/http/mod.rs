@@ -35,6 +35,7 @@ pub use self::probes::Probes;
 use self::rpc::Rpc;
 pub(crate) use self::rpc::is_evm_thread;
 pub use self::site::Site;
+use crate::machine::Descriptors;
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call.
 const THREADS: usize = 2;
@@ -97,7 +98,15 @@ impl Server {
     /// Serves only `probes`, with threads and connections of their own, so that no load of calls
     /// delays them. They change nothing, and so are answered under any host name.
     pub fn start_probes(listener: TcpListener, probes: &Probes) -> io::Result<Self> {
-        Self::serve(listener, Listener::new(probes.clone().routes(), 0, PROBE_BUFFERED_BYTES))
+        Self::serve(
+            listener,
+            Listener::new(
+                probes.clone().routes(),
+                0,
+                PROBE_BUFFERED_BYTES,
+                Descriptors::of_process().probes,
+            ),
+        )
     }
 
     fn serve_rpc(
@@ -108,7 +117,12 @@ impl Server {
     ) -> io::Result<Self> {
         let timeout = TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT);
         let router = access.guard(routes.layer(timeout));
-        let service = Listener::new(router, rpc::MAX_REQUEST_BYTES, buffered_bytes as usize);
+        let service = Listener::new(
+            router,
+            rpc::MAX_REQUEST_BYTES,
+            buffered_bytes as usize,
+            Descriptors::of_process().clients,
+        );
         Self::serve(listener, service)
     }
 

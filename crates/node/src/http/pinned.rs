@@ -92,12 +92,7 @@ impl StateSource for Pinned {
 
     fn open(&self, block: BlockId) -> Result<(TrustedHeader, View), Error> {
         if !block.names(&self.header) {
-            let number = self.header.number;
-            return Err(Error::NotHeld {
-                block: block.to_string(),
-                oldest: number,
-                newest: number,
-            });
+            return Err(Error::not_held(block, &self.header, &[]));
         }
         Ok((self.header.clone(), self.state.clone()))
     }

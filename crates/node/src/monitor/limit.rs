@@ -124,10 +124,11 @@ impl Gauge {
         let mut swings = Vec::from(self.swings.clone());
         swings.sort_by(f64::total_cmp);
         let received: f64 = self.rates.values().sum();
-        Some(if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
-            Limit::Disk
-        } else if self.rate(|sample| sample.busy_seconds) > SATURATED {
+        // Requests also wait for a writer that gets no processor time.
+        Some(if self.rate(|sample| sample.busy_seconds) > SATURATED {
             Limit::Cpu
+        } else if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
+            Limit::Disk
         } else if self.cap.is_some_and(|cap| received > cap as f64 * SATURATED) {
             Limit::Cap
         } else if swings.get(swings.len() / 2).is_some_and(|median| *median < SHOWS_THROUGH) {
@@ -223,6 +224,11 @@ mod tests {
         assert_eq!(limit(Some(200), STEADY, |_| {}), Limit::Cap);
         assert_eq!(limit(None, STEADY, |s| s.busy_seconds = s.seconds), Limit::Cpu);
         assert_eq!(limit(None, STEADY, |s| s.status.disk_wait_seconds = s.seconds), Limit::Disk);
+        let starved = |sample: &mut Sample| {
+            sample.busy_seconds = sample.seconds;
+            sample.status.disk_wait_seconds = sample.seconds;
+        };
+        assert_eq!(limit(None, STEADY, starved), Limit::Cpu);
     }
 
     #[test]

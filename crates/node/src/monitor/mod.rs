@@ -9,7 +9,6 @@ mod history;
 mod limit;
 mod report;
 
-use std::num::NonZero;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -58,7 +57,7 @@ impl Monitor {
         };
         let monitor = Arc::new(Self { node, started: Instant::now(), watch: Mutex::new(watch) });
 
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let cores = crate::machine::cores();
         repeat("monitor", Arc::downgrade(&monitor), move |monitor| monitor.sample(cores))?;
         let (datadir, mut saved) = (datadir.clone(), monitor.watch.lock().forecast.pace());
         repeat("monitor-disk", Arc::downgrade(&monitor), move |monitor| {
@@ -99,7 +98,7 @@ impl Monitor {
         self.watch.lock().history.points().to_vec()
     }
 
-    fn sample(&self, cores: usize) {
+    fn sample(&self, cores: f64) {
         let status = self.node.status();
         let seconds = self.started.elapsed().as_secs_f64();
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
@@ -115,7 +114,7 @@ impl Monitor {
             healed: status.progress.heal_bytes,
             served: status.served_bytes,
         });
-        gauge.observe(Sample { seconds, busy_seconds: cpu.as_secs_f64() / cores as f64, status });
+        gauge.observe(Sample { seconds, busy_seconds: cpu.as_secs_f64() / cores, status });
         let quota_bytes = gauge.peer_quota();
         drop(watch);
         self.node.set_peer_quota(quota_bytes);

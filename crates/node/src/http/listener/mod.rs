@@ -21,7 +21,6 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use jsonrpsee::server::http::response::too_large;
 use larkspur_wire::Host;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -30,9 +29,10 @@ use tower::ServiceExt;
 use tracing::warn;
 
 use self::socket::{Socket, Tracker};
-use self::table::{MAX_CONNECTIONS, State, Table};
+use self::table::{State, Table, max_message_bytes};
 use self::turns::Turn;
 pub(super) use self::turns::Turns;
+use super::rpc::too_large;
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
 /// allow less.
@@ -46,13 +46,25 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// takes many times its size until it has been written out.
 const SOURCE_TURNS_DIVISOR: usize = 2;
 
+/// The same for lists of logs or receipts, which a client can make as long as an answer may be.
+const LARGE_TURNS_DIVISOR: usize = 8;
+
+/// How much the root source is expected to send.
+#[derive(Clone, Copy)]
+pub(super) enum AnswerSize {
+    Small,
+    Large,
+}
+
 /// What all connections share.
 pub(super) struct Listener {
     router: Router,
     max_body_bytes: u32,
     max_buffered_bytes: usize,
+    descriptors: usize,
     turns: Arc<Turns>,
     source_turns: Arc<Turns>,
+    large_turns: Arc<Turns>,
 }
 
 /// The client of a request, given to the router as an extension. Through it a WebSocket's calls
@@ -60,13 +72,12 @@ pub(super) struct Listener {
 #[derive(Clone)]
 pub(super) struct Caller {
     pub client: Host,
-    /// The largest message that a WebSocket may receive. The table cannot see a message while it
-    /// arrives, so WebSockets have a second budget of the same size, split equally among all
-    /// connections.
+    /// The largest message that a WebSocket may receive.
     pub max_message_bytes: usize,
     tracker: Tracker,
     turns: Arc<Turns>,
     source_turns: Arc<Turns>,
+    large_turns: Arc<Turns>,
     /// The turn of the request that is being answered.
     turn: Arc<Mutex<Option<Turn>>>,
 }
@@ -84,8 +95,21 @@ impl Caller {
     }
 
     /// Waits for this client's turn to ask the root source.
-    pub(super) async fn take_source_turn(&self) -> Turn {
-        self.source_turns.take(self.client).await
+    pub(super) async fn take_source_turn(&self, size: AnswerSize) -> Turn {
+        match size {
+            AnswerSize::Small => self.source_turns.take(self.client).await,
+            AnswerSize::Large => self.large_turns.take(self.client).await,
+        }
+    }
+
+    /// Reports that `bytes` which a WebSocket has received are not kept.
+    pub(super) fn discard(&self, bytes: usize) {
+        self.tracker.discard(bytes);
+    }
+
+    /// Reports that a WebSocket has dealt with a message, and what its subscriptions now take.
+    pub(super) fn end_message(&self, subscription_bytes: usize) {
+        self.tracker.end_message(subscription_bytes);
     }
 
     /// Reports that the answer which is being built has grown.
@@ -104,19 +128,26 @@ impl Caller {
 }
 
 impl Listener {
-    pub(super) fn new(router: Router, max_body_bytes: u32, max_buffered_bytes: usize) -> Self {
+    pub(super) fn new(
+        router: Router,
+        max_body_bytes: u32,
+        max_buffered_bytes: usize,
+        descriptors: usize,
+    ) -> Self {
         Self {
             router,
             max_body_bytes,
             max_buffered_bytes,
             turns: Arc::new(Turns::new(max_buffered_bytes)),
             source_turns: Arc::new(Turns::new(max_buffered_bytes / SOURCE_TURNS_DIVISOR)),
+            large_turns: Arc::new(Turns::new(max_buffered_bytes / LARGE_TURNS_DIVISOR)),
+            descriptors,
         }
     }
 
     /// Serves the connections of `tcp` for ever.
     pub(super) async fn run(self, tcp: TcpListener) {
-        let table = Arc::new(Mutex::new(Table::new(self.max_buffered_bytes)));
+        let table = Arc::new(Mutex::new(Table::new(self.max_buffered_bytes, self.descriptors)));
         let this = Arc::new(self);
         let mut checks = tokio::time::interval(CHECK_INTERVAL);
         loop {
@@ -127,6 +158,8 @@ impl Listener {
                         let client = Host::of(from.ip());
                         let (socket, closed) = Socket::open(table.clone(), client, stream);
                         tokio::spawn(this.clone().serve(client, socket, closed));
+                        // A connection that has made room keeps its descriptor until its task has run.
+                        tokio::task::yield_now().await;
                     }
                     Err(error) => {
                         warn!(%error, "cannot accept an HTTP connection");
@@ -167,10 +200,11 @@ impl Listener {
         let (mut head, body) = request.into_parts();
         let caller = Caller {
             client,
-            max_message_bytes: self.max_buffered_bytes / MAX_CONNECTIONS,
+            max_message_bytes: max_message_bytes(self.max_buffered_bytes),
             tracker: tracker.clone(),
             turns: self.turns.clone(),
             source_turns: self.source_turns.clone(),
+            large_turns: self.large_turns.clone(),
             turn: Arc::default(),
         };
         head.extensions.insert(caller.clone());

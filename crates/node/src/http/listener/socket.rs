@@ -50,6 +50,14 @@ impl Tracker {
         self.table.lock().grow(self.id, bytes);
     }
 
+    pub(super) fn discard(&self, bytes: usize) {
+        self.table.lock().discard(self.id, bytes);
+    }
+
+    pub(super) fn end_message(&self, subscription_bytes: usize) {
+        self.table.lock().end_message(self.id, subscription_bytes);
+    }
+
     /// Moves on to the state `to`, in which nothing is buffered, if the state is `from`.
     fn advance(&self, from: State, to: State) {
         let mut table = self.table.lock();
@@ -110,7 +118,8 @@ impl AsyncRead for Socket {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 read => {
                     self.tracker.advance(State::Idle, State::Receiving);
-                    return Poll::Ready(read.map(drop));
+                    self.tracker.table.lock().receive(self.tracker.id, read?);
+                    return Poll::Ready(Ok(()));
                 }
             }
         }

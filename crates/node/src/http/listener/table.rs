@@ -13,8 +13,17 @@ use larkspur_wire::Host;
 
 use crate::allocator::NoSpareMemory;
 
-/// Many times what a pool of RPC clients keeps open.
-pub(super) const MAX_CONNECTIONS: usize = 512;
+/// Many times what a pool of RPC clients keeps open. WebSockets come on top.
+const MAX_CONNECTIONS: usize = 512;
+
+/// WebSockets have a second budget of the size of that for bodies. Each counts as this much, which is what an
+/// idle one takes, and as its largest message and its subscriptions.
+const WEBSOCKET_BYTES: usize = 8 << 10;
+
+/// The largest message that a WebSocket may receive.
+pub(super) fn max_message_bytes(max_buffered_bytes: usize) -> usize {
+    max_buffered_bytes / MAX_CONNECTIONS
+}
 
 /// How long a client may take to send a small request, or to read a small response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,9 +64,39 @@ struct Entry<S> {
     state: State,
     since: Instant,
     buffered_bytes: usize,
+    /// What a WebSocket has received since its last message, and the most that this has been. Its buffer never shrinks.
+    arriving_bytes: usize,
+    largest_message_bytes: usize,
+    subscription_bytes: usize,
+}
+
+/// What connections take of each thing that is bounded.
+#[derive(Clone, Copy, Default)]
+struct Use {
+    http_connections: usize,
+    buffered_bytes: usize,
+    websocket_bytes: usize,
+}
+
+impl Use {
+    fn replace(&mut self, old: Self, new: Self) {
+        self.http_connections = self.http_connections + new.http_connections - old.http_connections;
+        self.buffered_bytes = self.buffered_bytes + new.buffered_bytes - old.buffered_bytes;
+        self.websocket_bytes = self.websocket_bytes + new.websocket_bytes - old.websocket_bytes;
+    }
 }
 
 impl<S> Entry<S> {
+    fn used(&self) -> Use {
+        let buffered_bytes = self.buffered_bytes;
+        if self.state != State::Upgraded {
+            return Use { http_connections: 1, buffered_bytes, websocket_bytes: 0 };
+        }
+        let websocket_bytes =
+            WEBSOCKET_BYTES + self.largest_message_bytes + self.subscription_bytes;
+        Use { http_connections: 0, buffered_bytes, websocket_bytes }
+    }
+
     fn deadline(&self) -> Option<Instant> {
         let extra = Duration::from_secs(self.buffered_bytes as u64 / SLOWEST_BYTES_PER_SECOND);
         match self.state {
@@ -80,17 +119,29 @@ pub(super) struct Table<S> {
     next_id: ConnectionId,
     /// For request and response bodies in memory, over all connections.
     max_buffered_bytes: usize,
+    /// For connections of both kinds.
+    descriptors: usize,
+    used: Use,
     no_spare_memory: Option<NoSpareMemory>,
 }
 
 impl<S> Table<S> {
-    pub(super) fn new(max_buffered_bytes: usize) -> Self {
-        Self { entries: BTreeMap::new(), next_id: 0, max_buffered_bytes, no_spare_memory: None }
+    pub(super) fn new(max_buffered_bytes: usize, descriptors: usize) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            next_id: 0,
+            max_buffered_bytes,
+            descriptors,
+            used: Use::default(),
+            no_spare_memory: None,
+        }
     }
 
     /// Adds a connection, and closes another if there is no room for it.
     pub(super) fn open(&mut self, now: Instant, client: Host, socket: S) -> ConnectionId {
-        if self.entries.len() >= MAX_CONNECTIONS {
+        if self.used.http_connections >= MAX_CONNECTIONS {
+            self.evict(|entry| entry.used().http_connections);
+        } else if self.entries.len() >= self.descriptors {
             self.evict(|_| 1);
         }
         self.next_id += 1;
@@ -100,13 +151,19 @@ impl<S> Table<S> {
             state: State::Receiving,
             since: now,
             buffered_bytes: 0,
+            arriving_bytes: 0,
+            largest_message_bytes: 0,
+            subscription_bytes: 0,
         };
+        self.used.replace(Use::default(), entry.used());
         self.entries.insert(self.next_id, entry);
         self.next_id
     }
 
     pub(super) fn close(&mut self, id: ConnectionId) {
-        self.entries.remove(&id);
+        if let Some(entry) = self.entries.remove(&id) {
+            self.used.replace(entry.used(), Use::default());
+        }
     }
 
     /// `None` if the connection has been closed.
@@ -117,39 +174,69 @@ impl<S> Table<S> {
     /// Notes a connection's state and the size of the body that is in memory for it. Its deadline
     /// starts again only if the state is a new one.
     pub(super) fn set(&mut self, now: Instant, id: ConnectionId, state: State, bytes: usize) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
-        if entry.state != state {
-            entry.state = state;
-            entry.since = now;
-        }
-        let has_grown = bytes > entry.buffered_bytes;
-        entry.buffered_bytes = bytes;
-        if has_grown && self.no_spare_memory.is_none() && self.buffered_bytes() > LARGE_BODIES_BYTES
-        {
-            self.no_spare_memory = Some(NoSpareMemory::begin());
-        }
-        while has_grown && self.buffered_bytes() > self.max_buffered_bytes {
-            self.evict(|entry| entry.buffered_bytes);
-        }
+        self.change(id, |entry| {
+            if entry.state != state {
+                entry.state = state;
+                entry.since = now;
+            }
+            entry.buffered_bytes = bytes;
+        });
     }
 
     /// Notes that `bytes` more are in memory for a connection.
     pub(super) fn grow(&mut self, id: ConnectionId, bytes: usize) {
-        if let Some(entry) = self.entries.get(&id) {
-            self.set(entry.since, id, entry.state, entry.buffered_bytes + bytes);
+        self.change(id, |entry| entry.buffered_bytes += bytes);
+    }
+
+    /// Notes that `bytes` have been read from a connection.
+    pub(super) fn receive(&mut self, id: ConnectionId, bytes: usize) {
+        self.change(id, |entry| {
+            if entry.state == State::Upgraded {
+                entry.arriving_bytes += bytes;
+                entry.largest_message_bytes = entry.largest_message_bytes.max(entry.arriving_bytes);
+            }
+        });
+    }
+
+    /// Notes that `bytes` of those were a ping or a pong, which is not kept.
+    pub(super) fn discard(&mut self, id: ConnectionId, bytes: usize) {
+        self.change(id, |entry| entry.arriving_bytes = entry.arriving_bytes.saturating_sub(bytes));
+    }
+
+    pub(super) fn end_message(&mut self, id: ConnectionId, subscription_bytes: usize) {
+        self.change(id, |entry| {
+            entry.arriving_bytes = 0;
+            entry.subscription_bytes = subscription_bytes;
+        });
+    }
+
+    /// Changes a connection, and closes others, or that one, until all are within the budgets.
+    fn change(&mut self, id: ConnectionId, change: impl FnOnce(&mut Entry<S>)) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let before = entry.used();
+        change(entry);
+        self.used.replace(before, entry.used());
+        if self.no_spare_memory.is_none() && self.used.buffered_bytes > LARGE_BODIES_BYTES {
+            self.no_spare_memory = Some(NoSpareMemory::begin());
+        }
+        while self.used.buffered_bytes > self.max_buffered_bytes {
+            self.evict(|entry| entry.buffered_bytes);
+        }
+        while self.used.websocket_bytes > self.max_buffered_bytes {
+            self.evict(|entry| entry.used().websocket_bytes);
         }
     }
 
     /// Closes the connections that have waited too long for their clients.
     pub(super) fn expire(&mut self, now: Instant) {
-        self.entries.retain(|_, entry| entry.deadline().is_none_or(|deadline| now < deadline));
-        if self.buffered_bytes() <= LARGE_BODIES_BYTES {
+        let is_late =
+            |_: &_, entry: &mut Entry<S>| entry.deadline().is_some_and(|deadline| now >= deadline);
+        for (_, entry) in self.entries.extract_if(.., is_late) {
+            self.used.replace(entry.used(), Use::default());
+        }
+        if self.used.buffered_bytes <= LARGE_BODIES_BYTES {
             self.no_spare_memory = None;
         }
-    }
-
-    fn buffered_bytes(&self) -> usize {
-        self.entries.values().map(|entry| entry.buffered_bytes).sum()
     }
 
     /// Closes one connection of the group that has the greatest total `cost`.
@@ -191,7 +278,7 @@ mod tests {
     #[test]
     fn a_flood_of_connections_closes_only_its_own_kind_from_its_own_address() {
         for (flood, other) in [(State::Idle, State::Upgraded), (State::Upgraded, State::Idle)] {
-            let table = &mut Table::new(MAX_BUFFERED_BYTES);
+            let table = &mut Table::new(MAX_BUFFERED_BYTES, MAX_CONNECTIONS);
             let kept = [(honest(), flood), (greedy(), other), (greedy(), State::Answering)]
                 .map(|(client, state)| open(table, client, state, 0));
             (0..2 * MAX_CONNECTIONS).for_each(|_| _ = open(table, greedy(), flood, 0));
@@ -201,22 +288,42 @@ mod tests {
     }
 
     #[test]
+    fn ten_thousand_websockets_fit_and_one_clients_large_messages_close_only_its_own() {
+        let table = &mut Table::new(MAX_BUFFERED_BYTES, usize::MAX);
+        let kept = Vec::from_iter(
+            (0..10_000_u32)
+                .map(|n| open(table, Host::of(n.to_be_bytes().into()), State::Upgraded, 0)),
+        );
+        for _ in 0..600 {
+            let id = open(table, greedy(), State::Upgraded, 0);
+            table.receive(id, 200_000);
+            open(table, greedy(), State::Idle, 0);
+        }
+        assert!(
+            table.used.websocket_bytes <= MAX_BUFFERED_BYTES
+                && table.used.http_connections <= MAX_CONNECTIONS
+        );
+        assert!(table.entries.len() < 10_000 + MAX_CONNECTIONS + 300);
+        assert!(kept.iter().all(|&id| table.state(id).is_some()));
+    }
+
+    #[test]
     fn unfinished_bodies_and_unread_responses_share_one_budget() {
-        let table = &mut Table::new(MAX_BUFFERED_BYTES);
+        let table = &mut Table::new(MAX_BUFFERED_BYTES, usize::MAX);
         let kept = [
             open(table, honest(), State::Sending, 16 << 20),
             open(table, greedy(), State::Idle, 0),
         ];
         for state in [State::Receiving, State::Sending].repeat(50) {
             open(table, greedy(), state, 8 << 20);
-            assert!(table.buffered_bytes() <= MAX_BUFFERED_BYTES);
+            assert!(table.used.buffered_bytes <= MAX_BUFFERED_BYTES);
         }
         assert!(kept.iter().all(|&id| table.state(id).is_some()));
     }
 
     #[test]
     fn a_trickle_of_bytes_does_not_move_the_deadline_but_a_steady_upload_does() {
-        let (mut table, start) = (Table::new(MAX_BUFFERED_BYTES), Instant::now());
+        let (mut table, start) = (Table::new(MAX_BUFFERED_BYTES, usize::MAX), Instant::now());
         let [trickle, steady] = [(); 2].map(|()| table.open(start, honest(), ()));
         for second in 1..=60 {
             let now = start + Duration::from_secs(second as u64);
@@ -230,7 +337,7 @@ mod tests {
 
     #[test]
     fn idle_connections_and_unread_responses_expire_and_websockets_do_not() {
-        let table = &mut Table::new(MAX_BUFFERED_BYTES);
+        let table = &mut Table::new(MAX_BUFFERED_BYTES, usize::MAX);
         let ids =
             [State::Sending, State::Idle, State::Upgraded].map(|it| open(table, honest(), it, 0));
         let mut open_after = |time| {

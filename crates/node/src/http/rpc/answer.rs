@@ -5,42 +5,77 @@
 
 use std::thread;
 
+use serde::Serialize;
 use serde_json::Value;
 use tokio::sync::oneshot;
 
 use super::error::Error;
+use super::params::BlockId;
 use crate::allocator::release_spare_memory;
-use crate::http::listener::Caller;
+use crate::http::listener::{AnswerSize, Caller};
 use crate::source_client::SourceError;
 
-/// A blocking call to the root source.
-pub(super) type Question = Box<dyn FnOnce() -> Result<Value, SourceError> + Send>;
+/// Blocking calls to the root source.
+pub(super) struct Question<T = String> {
+    size: AnswerSize,
+    ask: Box<dyn FnOnce() -> Result<T, Error> + Send>,
+}
+
+impl<T> Question<T> {
+    pub(super) fn new(
+        size: AnswerSize,
+        ask: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Self {
+        Self { size, ask: Box::new(ask) }
+    }
+}
 
 pub(super) enum Answer {
-    Known(Value),
+    /// The result, in JSON.
+    Known(String),
+    /// `null`, because this block has not come after the `newest`.
+    NotYet {
+        block: BlockId,
+        newest: u64,
+    },
     PassedOn(Question),
+}
+
+impl Answer {
+    /// What the root source says of one block or transaction.
+    pub(super) fn passed_on(
+        ask: impl FnOnce() -> Result<Value, SourceError> + Send + 'static,
+    ) -> Self {
+        Self::PassedOn(Question::new(AnswerSize::Small, || Ok(to_json(&ask()?))))
+    }
 }
 
 impl From<Value> for Answer {
     fn from(value: Value) -> Self {
-        Self::Known(value)
+        Self::Known(to_json(&value))
     }
 }
 
-/// Asks `question` on a thread of its own. The turns for the source bound the number of those.
-pub(super) async fn pass_on(question: Question, caller: &Caller) -> Result<Value, Error> {
+pub(super) fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("all keys are strings")
+}
+
+/// Ends `caller`'s turn, and asks `question` on a thread of its own. The turns for the source bound the number of those.
+pub(super) async fn pass_on<T: Send + 'static>(
+    question: Question<T>,
+    caller: &Caller,
+) -> Result<T, Error> {
     caller.end_turn();
-    let (source_turn, (sender, answer)) = (caller.take_source_turn().await, oneshot::channel());
+    let source_turn = caller.take_source_turn(question.size).await;
     if !caller.is_connected() {
         return Err(Error::Interrupted);
     }
+    let (sender, answer) = oneshot::channel();
     let ask = move || {
         // The turn goes with the answer, which takes memory until it has been written out.
-        sender.send((question(), source_turn)).ok();
+        sender.send(((question.ask)(), source_turn)).ok();
         release_spare_memory();
     };
     thread::Builder::new().name("passed-on".into()).spawn(ask).map_err(|_| Error::Interrupted)?;
-    let (answer, _source_turn) = answer.await.map_err(|_| Error::Interrupted)?;
-    caller.take_turn().await;
-    Ok(answer?)
+    answer.await.map_err(|_| Error::Interrupted)?.0
 }

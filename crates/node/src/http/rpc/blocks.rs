@@ -47,16 +47,12 @@ pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<A
 /// A block, or `null` for a number that has not come yet and for a hash that is not known.
 fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<Answer, Error> {
     let full_transactions = params.flag("the second parameter")?;
-    let header = match (source.open(id), id, source.root_source()) {
-        (Err(Error::NotHeld { newest, .. }), BlockId::Number(number), _) if number > newest => {
-            return Ok(Value::Null.into());
+    let header = match find(source, id)? {
+        Found::Held(header) => header,
+        Found::Nowhere(null) => return Ok(null),
+        Found::AtSource(block) => {
+            return Ok(Answer::passed_on(move || block.fetch(full_transactions)));
         }
-        (Err(Error::NotHeld { oldest, .. }), _, Some(root_source)) => {
-            let ask = move || from_root_source(&root_source, id, full_transactions, oldest);
-            return Ok(Answer::PassedOn(Box::new(ask)));
-        }
-        (Err(Error::NotHeld { .. }), BlockId::Hash(_), None) => return Ok(Value::Null.into()),
-        (opened, ..) => opened?.0,
     };
     let mut block = block_json(&header)?;
     if full_transactions && !transaction_hashes(&block).is_empty() {
@@ -64,7 +60,7 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
         if !are_transactions_of(saved, &block) {
             let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
             let ask = move || with_transactions(&root_source, header.hash(), block);
-            return Ok(Answer::PassedOn(Box::new(ask)));
+            return Ok(Answer::passed_on(ask));
         }
         block.insert("transactions".into(), saved.into());
     }
@@ -78,24 +74,56 @@ fn are_transactions_of(saved: &[Value], block: &Map<String, Value>) -> bool {
     saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(block)) && saved.iter().all(names_it)
 }
 
+/// Where a block is to be had.
+pub(super) enum Found {
+    Held(TrustedHeader),
+    AtSource(Box<UnheldBlock>),
+    /// It has not come, or is unknown. This is the answer to anything that is asked of it.
+    Nowhere(Answer),
+}
+
+pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error> {
+    let (oldest_held, newest) = match source.open(id) {
+        Err(Error::NotHeld { oldest, newest, .. }) => (oldest, newest),
+        opened => return Ok(Found::Held(opened?.0)),
+    };
+    let null = Found::Nowhere(Answer::NotYet { block: id, newest });
+    match (id, source.root_source()) {
+        (BlockId::Number(number), _) if number > newest => Ok(null),
+        (BlockId::Hash(_), None) => Ok(null),
+        (BlockId::Hash(_), _) if source.is_arriving(id, newest) => Ok(null),
+        (_, Some(root_source)) => {
+            Ok(Found::AtSource(Box::new(UnheldBlock { root_source, id, oldest_held })))
+        }
+        (_, None) => Err(Error::NotHeld { block: id, oldest: oldest_held, newest }),
+    }
+}
+
 /// A block that is not held. A receipt that was passed on can name any block of the chain, and null
 /// would say that there is no such block.
-fn from_root_source(
-    root_source: &SourceClient,
+pub(super) struct UnheldBlock {
+    pub root_source: SourceClient,
     id: BlockId,
-    full_transactions: bool,
     oldest_held: u64,
-) -> Result<Value, SourceError> {
-    let name = match id {
-        BlockId::Latest => "latest",
-        BlockId::Safe => "safe",
-        BlockId::Finalized => "finalized",
-        BlockId::Number(number) => return old_block(root_source, number, full_transactions),
-        BlockId::Hash(hash) => {
-            return old_block_by_hash(root_source, hash, full_transactions, oldest_held);
-        }
-    };
-    root_source.call(BY_NUMBER, json!([name, full_transactions]))
+}
+
+impl UnheldBlock {
+    pub(super) fn fetch(&self, full_transactions: bool) -> Result<Value, SourceError> {
+        let Self { root_source, id, oldest_held } = self;
+        let name = match *id {
+            BlockId::Latest => "latest",
+            BlockId::Safe => "safe",
+            BlockId::Finalized => "finalized",
+            BlockId::Number(number) => return old_block(root_source, number, full_transactions),
+            BlockId::Exact(_, hash) => {
+                return root_source.call(BY_HASH, json!([hash, full_transactions]));
+            }
+            BlockId::Hash(hash) => {
+                return old_block_by_hash(root_source, hash, full_transactions, *oldest_held);
+            }
+        };
+        root_source.call(BY_NUMBER, json!([name, full_transactions]))
+    }
 }
 
 /// A block that the chain has reached. A source that lags or has pruned it gives null.
@@ -159,6 +187,10 @@ fn with_transactions(
 pub(super) fn lists(header: &TrustedHeader, hash: B256) -> Result<bool, Error> {
     let is_it = |listed: &Value| B256::deserialize(listed).is_ok_and(|listed| listed == hash);
     Ok(transaction_hashes(&block_json(header)?).iter().any(is_it))
+}
+
+pub(super) fn transaction_count(header: &TrustedHeader) -> Result<usize, Error> {
+    Ok(transaction_hashes(&block_json(header)?).len())
 }
 
 fn transaction_hashes(block: &Map<String, Value>) -> &[Value] {

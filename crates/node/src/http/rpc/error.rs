@@ -1,11 +1,14 @@
 //! Why a call has no answer. A read that fails says so: it never yields a default value.
 
-use jsonrpsee::types::ErrorObjectOwned;
-use jsonrpsee::types::error::{
+use jsonrpsee_types::error::{
     INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE, OVERSIZED_RESPONSE_CODE,
 };
+use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
+use larkspur_chain::TrustedHeader;
 use larkspur_evm::Failure;
 
+use super::params::BlockId;
+use crate::backend::unbroken_from;
 use crate::source_client::SourceError;
 use crate::{Reason, SubmitError};
 
@@ -13,10 +16,16 @@ use crate::{Reason, SubmitError};
 pub(in crate::http) enum Error {
     #[error("{0}")]
     Params(String),
+    #[error("{}", .0.message())]
+    Protocol(ErrorCode),
+    #[error("the root source has no {0} block yet")]
+    NoTag(&'static str),
+    #[error("the transaction may have been sent, so send the same one again: the root source {0}")]
+    MaybeSent(SourceError),
     #[error("the node is syncing: {0}")]
     Syncing(Reason),
     #[error("block {block} is not held: this node holds blocks {oldest} to {newest}")]
-    NotHeld { block: String, oldest: u64, newest: u64 },
+    NotHeld { block: BlockId, oldest: u64, newest: u64 },
     // Clients know go-ethereum's words and code for this, and then install the filter again.
     #[error("filter not found")]
     NoFilter,
@@ -63,18 +72,29 @@ pub(in crate::http) enum Error {
 }
 
 impl Error {
+    /// `block` is neither `head` nor among its `ancestors`.
+    pub(in crate::http) fn not_held(
+        block: BlockId,
+        head: &TrustedHeader,
+        ancestors: &[TrustedHeader],
+    ) -> Self {
+        Self::NotHeld { block, oldest: unbroken_from(head, ancestors), newest: head.number }
+    }
+
     /// Its name in metrics.
     pub(super) fn label(&self) -> &'static str {
         match self {
-            Self::Params(_) | Self::NoFilter => "bad_params",
+            Self::Params(_) | Self::Protocol(_) | Self::NoFilter => "bad_params",
             Self::Syncing(_) => "syncing",
             Self::NotHeld { .. }
             | Self::NoTransactions(_)
+            | Self::NoTag(_)
             | Self::UnknownTransaction
             | Self::UnknownBlockHash(_)
             | Self::UnknownFees => "not_held",
             Self::Call(_) => "call_failed",
-            Self::EvmPanicked(_) => "failed",
+            Self::RootSource(SourceError::Objects { .. }) => "refused",
+            Self::EvmPanicked(_) | Self::MaybeSent(_) => "failed",
             Self::UnknownFork(_) => "unsupported",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
@@ -101,11 +121,16 @@ impl From<Error> for ErrorObjectOwned {
             Error::Call(Failure::Reverted(data)) => {
                 return Self::owned(3, error.to_string(), Some(data));
             }
+            Error::RootSource(SourceError::Objects { code, words }) => {
+                return Self::owned(*code, *words, None::<()>);
+            }
+            Error::Protocol(code) => code.code(),
             Error::Params(_) | Error::Call(Failure::Params(_)) => INVALID_PARAMS_CODE,
             Error::NoFilter | Error::Call(_) => -32000,
             Error::UnknownFork(_) => -32004,
             Error::NotHeld { .. }
             | Error::NoTransactions(_)
+            | Error::NoTag(_)
             | Error::UnknownTransaction
             | Error::UnknownBlockHash(_)
             | Error::UnknownFees => -32001,
@@ -113,7 +138,8 @@ impl From<Error> for ErrorObjectOwned {
             Error::Syncing(_) => -32002,
             Error::Submit(SubmitError::Refused(_)) => -32003,
             // That list has no code for this.
-            Error::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => -32020,
+            Error::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_))
+            | Error::MaybeSent(_) => -32020,
             Error::Store(_) | Error::RootSource(_) | Error::EvmPanicked(_) | Error::Interrupted => {
                 INTERNAL_ERROR_CODE
             }

@@ -65,7 +65,7 @@ fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Result<
         }
         return Ok(json!(fee).into());
     };
-    Ok(Answer::PassedOn(Box::new(move || Ok(json!(root_source.call::<U256>(method, json!([]))?)))))
+    Ok(Answer::passed_on(move || Ok(json!(root_source.call::<U256>(method, json!([]))?))))
 }
 
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
@@ -90,7 +90,7 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
             let ask = move || {
                 Ok(root_source.call::<Map<String, Value>>("eth_feeHistory", params)?.into())
             };
-            return Ok(Answer::PassedOn(Box::new(ask)));
+            return Ok(Answer::passed_on(ask));
         }
         if header.is_from_root_source() {
             return Err(Error::UnknownFees);

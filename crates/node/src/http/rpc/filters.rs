@@ -15,18 +15,17 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::error::Error;
-use super::heads::HeadCursor;
+use super::heads::{HeadCursor, Heads};
 use super::params::Params;
-use super::source::StateSource;
 
-/// Two for each connection that there can be. They are so small that none needs to expire.
+/// Two for each HTTP connection that there can be. They are so small that none needs to expire.
 const MAX_FILTERS: usize = 1_024;
 
 const ID_RULE: &str = "the filter's id must be as eth_newBlockFilter gave it";
 
 /// The filters of one server.
 pub(super) struct Filters {
-    source: Arc<dyn StateSource>,
+    heads: Arc<Heads>,
     installed: Mutex<HashMap<U128, Filter>>,
 }
 
@@ -37,12 +36,12 @@ struct Filter {
 }
 
 impl Filters {
-    pub(super) fn new(source: Arc<dyn StateSource>) -> Self {
-        Self { source, installed: Mutex::default() }
+    pub(super) fn new(heads: Arc<Heads>) -> Self {
+        Self { heads, installed: Mutex::default() }
     }
 
     pub(super) fn install(&self, params: &mut Params) -> Result<Value, Error> {
-        let cursor = HeadCursor::at_latest(&*self.source);
+        let cursor = self.heads.cursor();
         // An id must not be guessed, nor mean another filter after a restart or at another node
         // behind the same load balancer.
         let id = U128::from(rand::random::<u128>());
@@ -60,7 +59,7 @@ impl Filters {
         let mut installed = self.installed.lock();
         let filter = installed.get_mut(&id).ok_or(Error::NoFilter)?;
         filter.polled = Instant::now();
-        let heads = filter.cursor.advance(&*self.source)?;
+        let heads = self.heads.advance(&mut filter.cursor)?;
         Ok(json!(heads.iter().map(TrustedHeader::hash).collect::<Vec<_>>()))
     }
 

@@ -1,7 +1,14 @@
-//! The heads that have become readable since a client last asked, for subscriptions and filters.
+//! The heads that have become readable, for subscriptions, filters and reads that wait for a block.
+//!
+//! One task looks for a new head, however many wait for it, and none does while nobody waits.
+
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
 use super::error::Error;
 use super::params::BlockId;
@@ -10,27 +17,38 @@ use super::source::StateSource;
 /// How many blocks a cursor remembers: a default window. It bounds the memory of all filters.
 const REMEMBERED_BLOCKS: usize = 128;
 
+/// How often that task looks: little beside the time that a block takes to apply.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct Heads {
+    source: Arc<dyn StateSource>,
+    /// The last that was made, which all who ask at the same head share.
+    readable: Mutex<Option<Arc<Readable>>>,
+    /// The newest block, unless the node is syncing.
+    latest: watch::Sender<Option<B256>>,
+    is_watched: Notify,
+    polling: Once,
+}
+
+/// The blocks that can be read at one head, oldest first, and the cursor of a client that knows them all.
+struct Readable {
+    blocks: Vec<TrustedHeader>,
+    cursor: HeadCursor,
+}
+
 /// What a client knows of the chain.
-#[derive(Default)]
+#[derive(Clone)]
 pub(super) struct HeadCursor {
     /// The head when it last asked. There is none if the node has been syncing ever since.
-    head: Option<B256>,
+    pub head: Option<TrustedHeader>,
     /// The newest of the blocks that were held then.
-    known: Vec<B256>,
+    known: Arc<[B256]>,
     /// The number below which held blocks were left out of those.
     known_from: u64,
 }
 
 impl HeadCursor {
-    /// Starts after the blocks that are held now.
-    pub(super) fn at_latest(source: &dyn StateSource) -> Self {
-        match source.open(BlockId::Latest) {
-            Ok((head, _)) => Self::after(Some(head.hash()), &readable(source, head)),
-            Err(_) => Self::after(None, &source.reader().map(|it| it.held()).unwrap_or_default()),
-        }
-    }
-
-    fn after(head: Option<B256>, blocks: &[TrustedHeader]) -> Self {
+    fn after(head: Option<TrustedHeader>, blocks: &[TrustedHeader]) -> Self {
         let (forgotten, known) = blocks.split_at(blocks.len().saturating_sub(REMEMBERED_BLOCKS));
         Self {
             head,
@@ -39,30 +57,82 @@ impl HeadCursor {
         }
     }
 
-    /// Moves to the newest head, and returns the readable blocks after the last one that the client
-    /// knows, oldest first. A head that has moved is always given, even if it has gone back.
-    pub(super) fn advance(
-        &mut self,
-        source: &dyn StateSource,
-    ) -> Result<Vec<TrustedHeader>, Error> {
-        let (head, _) = source.open(BlockId::Latest)?;
-        let hash = head.hash();
-        if self.head == Some(hash) {
-            return Ok(Vec::new());
-        }
-        let mut blocks = readable(source, head);
-        let is_known =
-            |it: &TrustedHeader| it.number < self.known_from || self.known.contains(&it.hash());
-        let ancestors = &blocks[..blocks.len() - 1];
-        let first_new = ancestors.iter().rposition(is_known).map_or(0, |at| at + 1);
-        *self = Self::after(Some(hash), &blocks);
-        Ok(blocks.split_off(first_new))
+    fn head_hash(&self) -> Option<B256> {
+        self.head.as_ref().map(TrustedHeader::hash)
     }
 }
 
-/// The blocks that can be read while `head` is the latest, oldest first.
-fn readable(source: &dyn StateSource, head: TrustedHeader) -> Vec<TrustedHeader> {
-    let mut blocks = source.ancestors(&head);
-    blocks.push(head);
-    blocks
+impl Heads {
+    pub(super) fn new(source: Arc<dyn StateSource>) -> Self {
+        Self {
+            source,
+            readable: Mutex::default(),
+            latest: watch::Sender::new(None),
+            is_watched: Notify::new(),
+            polling: Once::new(),
+        }
+    }
+
+    /// A cursor that starts after the blocks that are held now.
+    pub(super) fn cursor(&self) -> HeadCursor {
+        match self.readable() {
+            Ok(readable) => readable.cursor.clone(),
+            Err(_) => HeadCursor::after(
+                None,
+                &self.source.reader().map(|it| it.held()).unwrap_or_default(),
+            ),
+        }
+    }
+
+    /// Moves `cursor` to the newest head, and returns the readable blocks after the last one that the client
+    /// knows, oldest first. A head that has moved is always given, even if it has gone back.
+    pub(super) fn advance(&self, cursor: &mut HeadCursor) -> Result<Vec<TrustedHeader>, Error> {
+        let Readable { blocks, cursor: latest } = &*self.readable()?;
+        if cursor.head_hash() == latest.head_hash() {
+            return Ok(Vec::new());
+        }
+        let is_known =
+            |it: &TrustedHeader| it.number < cursor.known_from || cursor.known.contains(&it.hash());
+        let ancestors = &blocks[..blocks.len() - 1];
+        let first_new = ancestors.iter().rposition(is_known).map_or(0, |at| at + 1);
+        *cursor = latest.clone();
+        Ok(blocks[first_new..].to_vec())
+    }
+
+    fn readable(&self) -> Result<Arc<Readable>, Error> {
+        let (head, _) = self.source.open(BlockId::Latest)?;
+        let mut last = self.readable.lock();
+        last.take_if(|last| last.cursor.head_hash() != Some(head.hash()));
+        let make = || {
+            let mut blocks = self.source.ancestors(&head);
+            blocks.push(head.clone());
+            Arc::new(Readable { cursor: HeadCursor::after(Some(head), &blocks), blocks })
+        };
+        Ok(last.get_or_insert_with(make).clone())
+    }
+
+    /// Wakes its holder when the head has moved, and when the node starts or stops being synced.
+    pub(super) fn watch(self: &Arc<Self>) -> watch::Receiver<Option<B256>> {
+        let receiver = self.latest.subscribe();
+        self.polling.call_once(|| drop(tokio::spawn(self.clone().poll())));
+        self.is_watched.notify_one();
+        receiver
+    }
+
+    async fn poll(self: Arc<Self>) {
+        loop {
+            if self.latest.is_closed() {
+                self.is_watched.notified().await;
+            }
+            let head = self.source.open(BlockId::Latest).ok().map(|(head, _)| head.hash());
+            self.latest.send_if_modified(|latest| std::mem::replace(latest, head) != head);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns when `block` can be read.
+    pub(super) async fn wait_for(self: &Arc<Self>, block: BlockId) {
+        let mut moves = self.watch();
+        while self.source.open(block).is_err() && moves.changed().await.is_ok() {}
+    }
 }

@@ -1,21 +1,26 @@
 //! The parameters of a call. One that is wrong is named, with what is allowed.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use alloy_primitives::{Address, B256, Bytes, U256, hex};
+use alloy_primitives::{Address, B256, Bytes, U256, hex, keccak256};
 use larkspur_chain::TrustedHeader;
 use larkspur_wire::Host;
-use serde::de::{self, DeserializeOwned, Deserializer, SeqAccess, Visitor};
+use serde::de::{self, Deserialize, DeserializeOwned, Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use serde_json::{Value, from_str};
 
 use super::error::Error;
+use super::tags::Tags;
 
-/// What go-ethereum allows in one `eth_getProof`.
+/// What go-ethereum allows in one `eth_getProof` or `eth_getStorageValues`.
 const MAX_SLOTS: usize = 1_024;
 
-/// No method takes more than `eth_call`.
-const MAX_PARAMS: usize = 4;
+/// Room for that many, each of another account and with spaces between.
+const MAX_SLOTS_BYTES: usize = 256 << 10;
+
+/// No method takes more than `debug_accountRange`.
+const MAX_PARAMS: usize = 6;
 
 /// The longest transaction or override. It is go-ethereum's limit for a whole request.
 const MAX_OBJECT_BYTES: usize = 5 << 20;
@@ -27,11 +32,14 @@ const MAX_OBJECT_VALUES: usize = 300_000;
 /// The longest text that names a block. It is over twice the longest valid one.
 const MAX_BLOCK_ID_BYTES: usize = 512;
 
+const BLOCK_RULE: &str = "the block must be \"latest\", a number in hex or a block's hash";
+
 /// The parameters not yet taken. They stay text until their type is known, since a tree of JSON
 /// values can take thirty times the memory of the request.
 pub(super) struct Params<'a> {
     /// Who sent them.
     pub client: Host,
+    pub tags: Tags,
     rest: std::vec::IntoIter<&'a RawValue>,
 }
 
@@ -44,6 +52,8 @@ pub(in crate::http) enum BlockId {
     Finalized,
     Number(u64),
     Hash(B256),
+    /// A hash whose number is known too.
+    Exact(u64, B256),
 }
 
 /// The number of a storage slot.
@@ -59,7 +69,45 @@ impl<'a> Params<'a> {
         let params = list(json.unwrap_or("[]"), MAX_PARAMS).ok_or_else(|| {
             Error::Params(format!("the parameters must be a list of at most {MAX_PARAMS}"))
         })?;
-        Ok(Self { client, rest: params.into_iter() })
+        Ok(Self { client, tags: Tags::default(), rest: params.into_iter() })
+    }
+
+    pub(super) fn with_tags(self, tags: Tags) -> Self {
+        Self { tags, ..self }
+    }
+
+    /// The hash of an address, or a hash that is given in its place.
+    pub(super) fn account_key(&mut self) -> Result<B256, Error> {
+        self.take("the account must be an address, or the hash of one", |json| {
+            let bytes = bytes(json)?;
+            Address::try_from(&bytes[..]).map(keccak256).or(B256::try_from(&bytes[..])).ok()
+        })
+    }
+
+    /// At most so many bytes; none, if they are left out or `null`.
+    pub(super) fn short_bytes(&mut self, name: &str, most: usize) -> Result<Bytes, Error> {
+        if self.skip_null() {
+            return Ok(Bytes::new());
+        }
+        self.take(&format!("the {name} must be 0x and at most {most} bytes in hex"), |json| {
+            (json.len() <= 2 * most + r#""0x""#.len()).then(|| bytes(json))?
+        })
+    }
+
+    pub(super) fn slots_by_address(&mut self) -> Result<Vec<(Address, Vec<StorageSlot>)>, Error> {
+        let rule = format!(
+            "the slots must be lists by address, with 1 to {MAX_SLOTS} numbers in hex in all"
+        );
+        self.take(&rule, |json| {
+            if json.len() > MAX_SLOTS_BYTES {
+                return None;
+            }
+            let lists: BTreeMap<Address, &RawValue> = from_str(json).ok()?;
+            let parse = |(address, json): (_, &RawValue)| Some((address, slots(json.get())?));
+            let wanted: Vec<_> = lists.into_iter().map(parse).collect::<Option<_>>()?;
+            let count: usize = wanted.iter().map(|(_, slots)| slots.len()).sum();
+            (1..=MAX_SLOTS).contains(&count).then_some(wanted)
+        })
     }
 
     pub(super) fn address(&mut self) -> Result<Address, Error> {
@@ -80,7 +128,7 @@ impl<'a> Params<'a> {
 
     pub(super) fn slots(&mut self) -> Result<Vec<StorageSlot>, Error> {
         let rule = format!("the slots must be a list of at most {MAX_SLOTS} numbers in hex");
-        self.take(&rule, |json| list(json, MAX_SLOTS)?.iter().map(|s| slot(s.get())).collect())
+        self.take(&rule, slots)
     }
 
     pub(super) fn bytes(&mut self, name: &str) -> Result<Bytes, Error> {
@@ -93,9 +141,17 @@ impl<'a> Params<'a> {
 
     /// An object, unless it is left out or `null`.
     pub(super) fn object<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, Error> {
+        self.object_within(name, MAX_OBJECT_BYTES)
+    }
+
+    pub(super) fn object_within<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        most_bytes: usize,
+    ) -> Result<Option<T>, Error> {
         let Some(json) = self.rest.next() else { return Ok(None) };
-        if json.get().len() > MAX_OBJECT_BYTES {
-            return Err(Error::Params(format!("{name} is over {} MiB", MAX_OBJECT_BYTES >> 20)));
+        if json.get().len() > most_bytes {
+            return Err(Error::Params(format!("{name} is over {} KiB", most_bytes >> 10)));
         }
         if json.get().bytes().filter(|byte| b"[{,".contains(byte)).count() > MAX_OBJECT_VALUES {
             return Err(Error::Params(format!("{name} has over {MAX_OBJECT_VALUES} values")));
@@ -126,15 +182,26 @@ impl<'a> Params<'a> {
 
     /// A block; the newest, if it is left out.
     pub(super) fn block(&mut self) -> Result<BlockId, Error> {
-        if self.rest.len() == 0 {
-            return Ok(BlockId::Latest);
+        Ok(self.optional_block()?.unwrap_or(BlockId::Latest))
+    }
+
+    pub(super) fn optional_block(&mut self) -> Result<Option<BlockId>, Error> {
+        if self.skip_null() {
+            return Ok(None);
         }
-        self.take("the block must be \"latest\", a number in hex or a block's hash", |json| {
-            if json.len() > MAX_BLOCK_ID_BYTES {
-                return None;
-            }
-            block(&from_str(json).ok()?)
-        })
+        let block = self.take(BLOCK_RULE, |json| {
+            (json.len() <= MAX_BLOCK_ID_BYTES).then(|| from_str(json).ok())?
+        })?;
+        Ok(Some(self.tags.resolve(block)))
+    }
+
+    /// Whether the next is left out or `null`. If so it is passed over.
+    fn skip_null(&mut self) -> bool {
+        let is_null = self.rest.as_slice().first().is_none_or(|json| json.get() == "null");
+        if is_null {
+            self.rest.next();
+        }
+        is_null
     }
 
     fn take<T>(&mut self, rule: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T, Error> {
@@ -176,6 +243,10 @@ fn bytes(json: &str) -> Option<Bytes> {
     hex::decode(digits(from_str(json).ok()?)?).ok().map(Bytes::from)
 }
 
+fn slots(json: &str) -> Option<Vec<StorageSlot>> {
+    list(json, MAX_SLOTS)?.iter().map(|it| slot(it.get())).collect()
+}
+
 fn slot(json: &str) -> Option<StorageSlot> {
     let digits = digits(from_str(json).ok()?).filter(|digits| digits.len() <= 64)?;
     Some(StorageSlot {
@@ -187,7 +258,6 @@ fn slot(json: &str) -> Option<StorageSlot> {
 /// A tag, a number, a hash, or one of EIP-1898's objects.
 fn block(value: &Value) -> Option<BlockId> {
     match (value.get("blockNumber"), value.get("blockHash")) {
-        (None, None) if value.is_null() => Some(BlockId::Latest),
         (None, None) => block_by_hash(value).or_else(|| block_by_number(value)),
         (Some(number), None) => block_by_number(number),
         (None, Some(hash)) => block_by_hash(hash),
@@ -210,7 +280,17 @@ fn block_by_number(value: &Value) -> Option<BlockId> {
     }
 }
 
+impl<'de> Deserialize<'de> for BlockId {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        block(&Value::deserialize(json)?).ok_or_else(|| de::Error::custom(BLOCK_RULE))
+    }
+}
+
 impl BlockId {
+    pub(super) fn parent_of(child: &TrustedHeader) -> Self {
+        Self::Exact(child.number.saturating_sub(1), child.parent)
+    }
+
     /// Whether this names `header`, when headers are tried from the newest down.
     pub(in crate::http) fn names(self, header: &TrustedHeader) -> bool {
         match self {
@@ -218,7 +298,7 @@ impl BlockId {
             // A root source can reorganise, and does not say what is final. A signature is final.
             Self::Safe | Self::Finalized => header.is_final(),
             Self::Number(number) => header.number == number,
-            Self::Hash(hash) => header.hash() == hash,
+            Self::Hash(hash) | Self::Exact(_, hash) => header.hash() == hash,
         }
     }
 }
@@ -231,6 +311,7 @@ impl fmt::Display for BlockId {
             Self::Finalized => f.write_str("\"finalized\""),
             Self::Number(number) => number.fmt(f),
             Self::Hash(hash) => write!(f, "{hash}"),
+            Self::Exact(number, hash) => write!(f, "{number} ({hash})"),
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Each asks at the moment of the read whether the node is synced, and then takes all that it
 //! returns from one immutable view, so that no answer mixes two roots.
 
+use std::collections::BTreeMap;
+
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use larkspur_store::Error::Damaged;
 use larkspur_store::Reader;
@@ -33,13 +35,32 @@ pub(super) fn account_info(source: &dyn StateSource, params: &mut Params) -> Res
 
 /// The account as the trie has it, which is how alloy asks for it.
 pub(super) fn trie_account(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    let account = account(source, params)?;
-    Ok(json!({
+    Ok(account_json(account(source, params)?))
+}
+
+pub(super) fn account_json(account: Account) -> Value {
+    json!({
         "balance": account.balance,
         "nonce": U64::from(account.nonce),
         "codeHash": account.code_hash,
         "storageRoot": account.storage_root,
-    }))
+    })
+}
+
+/// Slots of several accounts, all at one root.
+pub(super) fn storage_values(
+    source: &dyn StateSource,
+    params: &mut Params,
+) -> Result<Value, Error> {
+    let (wanted, block) = (params.slots_by_address()?, params.block()?);
+    let (_, view) = source.open(block)?;
+    let mut values = BTreeMap::new();
+    for (address, slots) in wanted {
+        let account = keccak256(address);
+        let read = |slot| view.slot(&account, &slot_key(slot)).map(B256::from);
+        values.insert(address, slots.into_iter().map(read).collect::<Result<Vec<_>, _>>()?);
+    }
+    Ok(json!(values))
 }
 
 pub(super) fn storage(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {

@@ -7,8 +7,10 @@ mod state;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::U64;
-use larkspur_evm::{Call, Request};
+use alloy_primitives::{B256, U64};
+use larkspur_chain::TrustedHeader;
+use larkspur_evm::{Call, Header, Request};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 pub(crate) use self::pool::is_evm_thread;
@@ -26,11 +28,13 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Evm {
     source: Arc<dyn StateSource>,
     forks: ForkSchedule,
+    /// Reading a block's JSON takes longer than most calls do, and nearly all are at one block.
+    last_header: Mutex<Option<(B256, Arc<Header>)>>,
 }
 
 impl Evm {
     pub(super) fn new(source: Arc<dyn StateSource>) -> Self {
-        Self { source, forks: ForkSchedule::default() }
+        Self { source, forks: ForkSchedule::default(), last_header: Mutex::default() }
     }
 
     pub(super) fn call(&self, params: &mut Params) -> Result<Value, Error> {
@@ -60,10 +64,24 @@ impl Evm {
         };
         let source = &*self.source;
         let (trusted, view) = source.open(block)?;
-        let header = ethereum_header(&trusted)?;
+        let header = self.header(&trusted)?;
         let rules = self.forks.rules(source, &trusted, &header, request.block.time)?;
         let state = HeldState::new(source, &trusted, &view)?;
         let deadline = Instant::now() + TIMEOUT;
-        method(Call::new(request, state, &header, source.network(), rules, deadline)?)
+        // The other calls of a batch still get their answers.
+        pool::catch_panic(|| {
+            method(Call::new(request, state, &header, source.network(), rules, deadline)?)
+        })
+    }
+
+    fn header(&self, trusted: &TrustedHeader) -> Result<Arc<Header>, Error> {
+        if let Some((hash, header)) = &*self.last_header.lock()
+            && *hash == trusted.hash()
+        {
+            return Ok(header.clone());
+        }
+        let header = Arc::new(ethereum_header(trusted)?);
+        *self.last_header.lock() = Some((trusted.hash(), header.clone()));
+        Ok(header)
     }
 }

@@ -71,15 +71,19 @@ async fn spawn<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
     let guarded = move || {
-        let outcome = catch_unwind(AssertUnwindSafe(work));
+        let outcome = catch_panic(work);
         release_spare_memory();
-        outcome.unwrap_or_else(|panic| {
-            let message = panic.downcast_ref::<String>().map(String::as_str);
-            let message = message.or(panic.downcast_ref().copied()).unwrap_or_default();
-            Err(Error::EvmPanicked(message.into()))
-        })
+        outcome
     };
     POOL.runtime.spawn_blocking(guarded).await.unwrap_or(Err(Error::Interrupted))
+}
+
+pub(super) fn catch_panic<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(panic.downcast_ref().copied()).unwrap_or_default();
+        Err(Error::EvmPanicked(message.into()))
+    })
 }
 
 #[cfg(test)]

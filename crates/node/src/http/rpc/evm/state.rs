@@ -63,6 +63,11 @@ impl larkspur_evm::State for HeldState<'_> {
                 return Ok(header.parent);
             }
         }
+        if !self.header.is_from_root_source()
+            && let Some(child) = self.reader.old_blocks().read(number + 1, self.header)
+        {
+            return Ok(child.signed.header.parent);
+        }
         let root_source = self.source.root_source().ok_or(Error::UnknownBlockHash(number))?;
         let params = json!([U64::from(number), false]);
         let block: Option<Block> =

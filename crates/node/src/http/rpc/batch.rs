@@ -1,0 +1,228 @@
+//! Running the calls of one request, in order.
+//!
+//! Handing a call to another thread costs more than most reads do. So the calls that follow each other and need
+//! the same kind of thread go there together. A call that has to wait for the root source, or for a
+//! block, comes back, and waits without a thread or a turn.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use jsonrpsee_types::error::{
+    OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_big_batch_response,
+};
+use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
+use tokio::task::spawn_blocking;
+
+use super::answer::{Answer, Question, pass_on};
+use super::error::Error;
+use super::methods::Waits;
+use super::params::{BlockId, Params};
+use super::request::{Call, Request, refusal, write_reply};
+use super::tags::Tags;
+use super::{MAX_REQUEST_BYTES, Rpc, evm};
+use crate::allocator::release_spare_memory;
+use crate::http::listener::Caller;
+
+/// Room for the largest code in hex, and for the largest `eth_getProof`: a thousand proofs, ten nodes
+/// deep.
+const MAX_RESPONSE_BYTES: usize = MAX_REQUEST_BYTES as usize;
+
+/// A batch that has had a thread for this long goes behind the others that wait for one.
+const SLICE: Duration = Duration::from_millis(2);
+
+/// How long one request waits in all for blocks that are about to come. Nodes that follow one root source
+/// hear of a 12 s block up to 1.2 s apart.
+const ARRIVAL_TIME: Duration = Duration::from_secs(2);
+
+/// What a call needs before it can be answered.
+enum Need {
+    Source(Question),
+    /// The block that the root source has under this name.
+    Tag(BlockId),
+    /// A block that is about to come.
+    Block(BlockId),
+}
+
+pub(super) struct Batch {
+    rpc: Arc<Rpc>,
+    caller: Caller,
+    /// Those that have no answer yet.
+    calls: VecDeque<Call>,
+    /// When the first of them came to be first.
+    started: Instant,
+    tags: Tags,
+    arrival_time_left: Duration,
+    reply: String,
+}
+
+impl Batch {
+    /// The reply to `request`, if any of its calls wants one.
+    pub(super) async fn answer(rpc: Arc<Rpc>, caller: Caller, request: Request) -> Option<String> {
+        let Request { calls, is_batch } = request;
+        if calls.is_empty() {
+            return None;
+        }
+        let mut batch = Box::new(Self {
+            rpc,
+            caller,
+            calls: calls.into(),
+            started: Instant::now(),
+            tags: Tags::default(),
+            arrival_time_left: ARRIVAL_TIME,
+            reply: if is_batch { "[" } else { "" }.into(),
+        });
+        while let Some(waits) = batch.next_waits() {
+            let need;
+            (batch, need) = match batch.run_on_thread(waits).await {
+                Ok(ran) => ran,
+                Err(error) => return Some(refusal(&error.into())),
+            };
+            if let Some(need) = need {
+                Box::pin(batch.provide(need)).await;
+            }
+            if is_batch && batch.is_too_large() {
+                return Some(refusal(&reject_too_big_batch_response(MAX_RESPONSE_BYTES)));
+            }
+        }
+        if is_batch {
+            batch.reply.push(']');
+        }
+        Some(batch.reply)
+    }
+
+    fn next_waits(&self) -> Option<Waits> {
+        let method = self.rpc.methods.find(self.calls.front()?);
+        Some(method.map_or(Waits::No, |method| method.waits))
+    }
+
+    fn is_too_large(&self) -> bool {
+        self.reply.len() > MAX_RESPONSE_BYTES
+    }
+
+    async fn run_on_thread(
+        mut self: Box<Self>,
+        waits: Waits,
+    ) -> Result<(Box<Self>, Option<Need>), Error> {
+        let caller = self.caller.clone();
+        let run = move || {
+            let need = self.run_slice(waits);
+            Ok((self, need))
+        };
+        match waits {
+            Waits::No => {
+                tokio::task::consume_budget().await;
+                run()
+            }
+            Waits::ForEvm => evm::run(&caller, run).await,
+            Waits::Yes => read(run).await,
+        }
+    }
+
+    /// Answers calls for as long as this kind of thread will do.
+    fn run_slice(&mut self, waits: Waits) -> Option<Need> {
+        let end = Instant::now() + SLICE;
+        loop {
+            if let Some(need) = self.run_next() {
+                return Some(need);
+            }
+            let suits = self.next_waits().is_some_and(|next| next == waits || next == Waits::No);
+            if !suits || self.is_too_large() || self.started > end {
+                return None;
+            }
+        }
+    }
+
+    /// Answers the next call, unless that needs something first.
+    fn run_next(&mut self) -> Option<Need> {
+        let (call, source) = (self.calls.front()?, &self.rpc.source);
+        let answer = match self.rpc.methods.find(call) {
+            _ if !self.caller.is_connected() => Err(Error::Interrupted),
+            Some(method) => Params::new(call.params(), self.caller.client)
+                .and_then(|params| (method.run)(&mut params.with_tags(self.tags))),
+            None if call.method.is_some() => Err(Error::Protocol(ErrorCode::MethodNotFound)),
+            None => Err(Error::Protocol(ErrorCode::InvalidRequest)),
+        };
+        if let Ok(Answer::NotYet { block, newest }) | Err(Error::NotHeld { block, newest, .. }) =
+            answer
+        {
+            if matches!(block, BlockId::Safe | BlockId::Finalized) && source.root_source().is_some()
+            {
+                return Some(Need::Tag(block));
+            }
+            if !self.arrival_time_left.is_zero() && source.is_arriving(block, newest) {
+                return Some(Need::Block(block));
+            }
+        }
+        if let Err(Error::Store(error)) = &answer {
+            source.read_failed(error);
+        }
+        match answer {
+            Ok(Answer::PassedOn(question)) => return Some(Need::Source(question)),
+            Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
+            Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
+            Err(error) => self.finish_call(Err(error)),
+        }
+        None
+    }
+
+    async fn provide(&mut self, need: Need) {
+        match need {
+            Need::Source(question) => {
+                let answer = pass_on(question, &self.caller).await;
+                self.finish_call(answer);
+            }
+            Need::Tag(tag) => {
+                if let Err(error) = self.tags.learn(tag, &*self.rpc.source, &self.caller).await {
+                    self.finish_call(Err(error));
+                }
+            }
+            Need::Block(block) => {
+                self.caller.end_turn();
+                let since = Instant::now();
+                let arrival = self.rpc.heads.wait_for(block);
+                tokio::time::timeout(self.arrival_time_left, arrival).await.ok();
+                self.arrival_time_left = self.arrival_time_left.saturating_sub(since.elapsed());
+            }
+        }
+        if !self.calls.is_empty() {
+            self.caller.take_turn().await;
+        }
+    }
+
+    /// An answer counts against the listener's budget at once, because a batch's reply grows for as long
+    /// as its calls take. If that closes the connection, the rest are not run.
+    fn finish_call(&mut self, answer: Result<String, Error>) {
+        let Some(call) = self.calls.pop_front() else { return };
+        let started = std::mem::replace(&mut self.started, Instant::now());
+        if let Some(method) = self.rpc.methods.find(&call) {
+            self.rpc.metrics.record(method.name, answer.as_ref().err(), self.started - started);
+        }
+        let answer = match answer {
+            Ok(json) if json.len() > MAX_RESPONSE_BYTES => Err(ErrorObjectOwned::owned(
+                OVERSIZED_RESPONSE_CODE,
+                OVERSIZED_RESPONSE_MSG,
+                None::<()>,
+            )),
+            answer => answer.map_err(Into::into),
+        };
+        let before = self.reply.len();
+        write_reply(&mut self.reply, &call.id, answer.as_deref());
+        if !self.calls.is_empty() {
+            self.reply.push(',');
+        }
+        self.caller.add_unsent(self.reply.len() - before);
+    }
+}
+
+/// Does `work` on a thread that may wait for the disk.
+pub(super) async fn read<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let work_and_release = move || {
+        let outcome = work();
+        release_spare_memory();
+        outcome
+    };
+    spawn_blocking(work_and_release).await.unwrap_or(Err(Error::Interrupted))
+}

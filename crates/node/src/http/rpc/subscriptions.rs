@@ -1,0 +1,191 @@
+//! What subscribers are sent at each new head: its header, its changes or its logs.
+//!
+//! Changes and logs never have a gap that the client cannot see. One in the changes is announced. The
+//! subscription to logs has no way to say so, and its connection is closed instead.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, U64};
+use larkspur_chain::TrustedHeader;
+use tokio::time::{sleep, timeout};
+
+use super::Rpc;
+use super::answer::{Question, pass_on, to_json};
+use super::batch::read;
+use super::blocks::header_json;
+use super::changes::{self, Start};
+use super::error::Error;
+use super::heads::HeadCursor;
+use super::logs::{self, Filter, Log, Step};
+use super::params::{BlockId, Params};
+use super::recent::Recent;
+use super::websocket::Client;
+use crate::http::CALL_TIMEOUT;
+use crate::http::listener::{AnswerSize, Caller};
+use crate::source_client::SourceClient;
+
+/// How often the root source is asked for a subscriber, and the pause between. A backend that lags soon catches up.
+const ATTEMPTS: usize = 3;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What has lately been made for some subscriber, and others will want.
+#[derive(Default)]
+pub(super) struct News {
+    headers: Recent<B256, String>,
+    changes: Recent<(B256, B256, Start), (String, Option<Start>)>,
+    /// These two keep the source's failures too, or each subscriber would ask again.
+    steps: Recent<(B256, B256), Option<Vec<Step>>>,
+    logs: Recent<B256, Option<Vec<Log>>>,
+}
+
+enum Kind {
+    Heads,
+    Changes,
+    Logs(Filter),
+}
+
+pub(super) struct Subscription {
+    pub id: U64,
+    kind: Kind,
+    cursor: HeadCursor,
+}
+
+impl Subscription {
+    pub(super) fn new(id: U64, rpc: &Rpc, params: &mut Params) -> Result<Self, Error> {
+        const RULE: &str = r#"a subscription is to "newHeads", to "stateChanges" or, under a root source, to "logs""#;
+        let kind = match &*params.plain::<String>(RULE)? {
+            "newHeads" => Kind::Heads,
+            "stateChanges" => Kind::Changes,
+            "logs" if rpc.source.root_source().is_some() => Kind::Logs(Filter::take(params)?),
+            _ => return Err(Error::Params(RULE.into())),
+        };
+        Ok(Self { id, kind, cursor: rpc.heads.cursor() })
+    }
+
+    /// The memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        match &self.kind {
+            Kind::Logs(filter) => size_of::<Self>() + filter.bytes(),
+            Kind::Heads | Kind::Changes => size_of::<Self>(),
+        }
+    }
+
+    /// Sends all that is new. If this fails, the connection must end.
+    pub(super) async fn catch_up(&mut self, rpc: &Rpc, client: &mut Client) -> Option<()> {
+        let mut last = self.cursor.head.clone();
+        // While the node is syncing there are none.
+        for head in rpc.heads.advance(&mut self.cursor).unwrap_or_default() {
+            match &self.kind {
+                Kind::Heads => {
+                    let make = async { Ok(to_json(&header_json(&head)?)) };
+                    client
+                        .notify(self.id, &rpc.news.headers.get(head.hash(), make).await.ok()?)
+                        .await?;
+                }
+                Kind::Changes => self.send_changes(last.as_ref(), &head, rpc, client).await?,
+                Kind::Logs(filter) => self.send_logs(filter, last, &head, rpc, client).await?,
+            }
+            last = Some(head);
+        }
+        Some(())
+    }
+
+    async fn send_changes(
+        &self,
+        from: Option<&TrustedHeader>,
+        to: &TrustedHeader,
+        rpc: &Rpc,
+        client: &mut Client,
+    ) -> Option<()> {
+        let mut start = Start::default();
+        while let Some(from) = from
+            && let key = (from.hash(), to.hash(), start)
+            && let make = changes_page(key, rpc, &client.caller)
+            && let Ok(page) = timeout(CALL_TIMEOUT, rpc.news.changes.get(key, make)).await.ok()?
+        {
+            let (json, next) = &*page;
+            client.notify(self.id, json).await?;
+            match next {
+                Some(next) => start = *next,
+                None => return Some(()),
+            }
+        }
+        client.notify(self.id, &to_json(&changes::gap(from, to))).await
+    }
+
+    async fn send_logs(
+        &self,
+        filter: &Filter,
+        from: Option<TrustedHeader>,
+        to: &TrustedHeader,
+        rpc: &Rpc,
+        client: &mut Client,
+    ) -> Option<()> {
+        let Some(from) = from.filter(|from| from.hash() != to.parent) else {
+            let step = Step { hash: to.hash(), is_removed: false };
+            return self.send_logs_of(&step, filter, rpc, client).await;
+        };
+        let (key, to) = ((from.hash(), to.hash()), to.clone());
+        let make = ask(rpc, &client.caller, move |source| logs::steps(source, &from, &to));
+        for step in rpc.news.steps.get(key, make).await.ok()?.as_deref()? {
+            self.send_logs_of(step, filter, rpc, client).await?;
+        }
+        Some(())
+    }
+
+    async fn send_logs_of(
+        &self,
+        step: &Step,
+        filter: &Filter,
+        rpc: &Rpc,
+        client: &mut Client,
+    ) -> Option<()> {
+        let hash = step.hash;
+        let make = ask(rpc, &client.caller, move |source| logs::of_block(source, hash));
+        let logs = rpc.news.logs.get(hash, make).await.ok()?;
+        for log in logs.as_deref()? {
+            // Many long filters that match nothing must not keep the thread.
+            tokio::task::consume_budget().await;
+            if filter.allows(log) {
+                client.notify(self.id, &to_json(&log.clone().removed(step.is_removed))).await?;
+            }
+        }
+        Some(())
+    }
+}
+
+async fn changes_page(
+    (from, to, start): (B256, B256, Start),
+    rpc: &Rpc,
+    caller: &Caller,
+) -> Result<(String, Option<Start>), Error> {
+    let source = rpc.source.clone();
+    let make = move || {
+        let page = changes::page(&*source, Some(BlockId::Hash(from)), BlockId::Hash(to), start);
+        if let Err(Error::Store(error)) = &page {
+            source.read_failed(error);
+        }
+        page.map(|(json, next)| (to_json(&json), next))
+    };
+    caller.take_turn().await;
+    let page = read(make).await;
+    caller.end_turn();
+    page
+}
+
+/// The root source's answer, or none if that keeps failing.
+async fn ask<T: Send + 'static>(
+    rpc: &Rpc,
+    caller: &Caller,
+    question: impl FnOnce(&SourceClient) -> Result<T, Error> + Clone + Send + 'static,
+) -> Result<Option<T>, Error> {
+    for _ in 0..ATTEMPTS {
+        let Some(source) = rpc.source.root_source() else { break };
+        let question = question.clone();
+        match pass_on(Question::new(AnswerSize::Small, move || question(&source)), caller).await {
+            Err(Error::RootSource(_)) => sleep(RETRY_INTERVAL).await,
+            answer => return answer.map(Some),
+        }
+    }
+    Ok(None)
+}

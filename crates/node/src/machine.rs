@@ -1,0 +1,122 @@
+//! What this process may use: memory, processor time and file descriptors.
+//!
+//! A container's limits are those of its control group, of version 1 or 2, and of the groups above that.
+
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::{fs, thread};
+
+use procfs::process::Process;
+use procfs::{Current, Meminfo};
+use rustix::process::{Resource, getrlimit};
+
+/// Enough for the files of a store of a terabyte, and for a thousand peers.
+const AMPLE_DESCRIPTORS: usize = 8_192;
+
+/// The machine's memory or the container's, whichever is less.
+pub(crate) fn memory_bytes() -> Option<u64> {
+    static BYTES: LazyLock<Option<u64>> = LazyLock::new(|| {
+        let limit = |group: &PathBuf| {
+            ["memory.max", "memory.limit_in_bytes"]
+                .iter()
+                .find_map(|file| numbers(group, file).pop())
+        };
+        let installed = Meminfo::current().ok()?.mem_total;
+        Some(control_groups("memory").iter().filter_map(limit).fold(installed, u64::min))
+    });
+    *BYTES
+}
+
+/// The processor time that it may use in a second. Under a quota that need not be whole cores.
+pub(crate) fn cores() -> f64 {
+    let whole = thread::available_parallelism().map_or(1, usize::from) as f64;
+    let Some(quota) = control_groups("cpu").iter().filter_map(|it| quota(it)).reduce(f64::min)
+    else {
+        return whole;
+    };
+    // The standard library has rounded the quota down, but not to zero.
+    quota.min(rustix::thread::sched_getaffinity(None).map_or(whole, |cores| cores.count().into()))
+}
+
+fn quota(group: &Path) -> Option<f64> {
+    match ["cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"]
+        .map(|file| numbers(group, file))
+        .concat()[..]
+    {
+        [quota, period] => Some(quota as f64 / period as f64),
+        _ => None,
+    }
+}
+
+/// Where there is no limit, the file has `max` or -1, which is left out.
+fn numbers(group: &Path, file: &str) -> Vec<u64> {
+    let text = fs::read_to_string(group.join(file)).unwrap_or_default();
+    text.split_whitespace().filter_map(|word| word.parse().ok()).collect()
+}
+
+/// The folders of the groups that may limit this process by `controller`.
+fn control_groups(controller: &str) -> Vec<PathBuf> {
+    let Ok((groups, mounts)) =
+        Process::myself().and_then(|it| Ok((it.cgroups()?, it.mountinfo()?)))
+    else {
+        return Vec::new();
+    };
+    let mut folders = Vec::new();
+    for mount in mounts {
+        let group = groups.0.iter().find(|group| match &*mount.fs_type {
+            "cgroup2" => group.hierarchy == 0,
+            "cgroup" => {
+                mount.super_options.contains_key(controller)
+                    && group.controllers.iter().any(|it| it == controller)
+            }
+            _ => false,
+        });
+        if let Some(path) =
+            group.and_then(|it| Path::new(&it.pathname).strip_prefix(&mount.root).ok())
+        {
+            folders.extend(path.ancestors().map(|path| mount.mount_point.join(path)));
+        }
+    }
+    folders
+}
+
+/// How many connections of each kind leave the store the descriptors that it needs.
+pub(crate) struct Descriptors {
+    pub limit: usize,
+    pub peers: usize,
+    pub clients: usize,
+    pub probes: usize,
+}
+
+impl Descriptors {
+    pub(crate) fn of_process() -> Self {
+        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        let clients = (limit / 4).max(limit.saturating_sub(AMPLE_DESCRIPTORS));
+        Self { limit, peers: limit / 4, clients, probes: limit / 16 }
+    }
+
+    pub(crate) fn are_few(&self) -> bool {
+        self.limit < AMPLE_DESCRIPTORS / 4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quota_is_read_in_either_version_and_may_be_part_of_a_core() {
+        let quota_of = |files: &[(&str, &str)]| {
+            let group = tempfile::tempdir().unwrap();
+            for (name, text) in files {
+                fs::write(group.path().join(name), text).unwrap();
+            }
+            quota(group.path())
+        };
+        let period = ("cpu.cfs_period_us", "100000\n");
+        assert_eq!(quota_of(&[("cpu.max", "25000 100000\n")]), Some(0.25));
+        assert_eq!(quota_of(&[("cpu.max", "max 100000\n")]), None);
+        assert_eq!(quota_of(&[("cpu.cfs_quota_us", "150000\n"), period]), Some(1.5));
+        assert_eq!(quota_of(&[("cpu.cfs_quota_us", "-1\n"), period]), None);
+    }
+}
