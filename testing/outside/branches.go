@@ -27,6 +27,7 @@ type source struct {
 	branch                            atomic.Pointer[chain]
 	isDown, isOnOtherChain, isAtFirst atomic.Bool
 	parentMs                          atomic.Int64 // how long it takes to give a block by its hash
+	final                             atomic.Value // the hash of its safe and finalized block, in hex, once it has one
 
 	mu          sync.Mutex
 	told, heard *chain // the branch of the last head that it gave, and of the last one that the node has surely got
@@ -59,8 +60,11 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.isAtFirst.Load() {
 		blocks = blocks[:1]
 	}
+	if wanted == "safe" || wanted == "finalized" {
+		wanted = fmt.Sprint(s.final.Load())
+	}
 	isForState := slices.Contains([]string{"eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof",
-		"eth_getAccount", "eth_getAccountInfo", "eth_call"}, call.Method)
+		"eth_getAccount", "eth_getAccountInfo", "eth_call", "eth_getStorageValues", "debug_accountRange", "debug_storageRangeAt"}, call.Method)
 	if isForState {
 		s.node.expect("as given", false, "it passes no read of state on to its source: %s", call.Method)
 	}
@@ -195,7 +199,15 @@ func followBranches() {
 	n.load()
 	b.settles("its start")
 	for _, tag := range []string{"safe", "finalized"} {
-		n.expect("branch", n.call("eth_getBalance", address(0), tag).Result == nil, "under a root source it reads no %s state", tag)
+		n.expect("branch", n.call("eth_getBalance", address(0), tag).Result == nil, "under a root source that names none it reads no %s state", tag)
+	}
+	var final struct{ Hash hash }
+	check(json.Unmarshal(n.call("eth_getBlockByNumber", "latest", false).Result, &final))
+	b.source.final.Store(final.Hash.Hex())
+	proof := n.call("eth_getProof", address(0), []hash{}, final.Hash).Result
+	for _, tag := range []string{"safe", "finalized"} {
+		got := n.call("eth_getProof", address(0), []hash{}, tag).Result
+		n.expect("branch", got != nil && bytes.Equal(got, proof), "its %s state is that of the block which the source names", tag)
 	}
 	b.changeBranches()
 	b.troubleTheSource()

@@ -100,7 +100,8 @@ impl Heads {
     }
 
     fn readable(&self) -> Result<Arc<Readable>, Error> {
-        let (head, _) = self.source.open(BlockId::Latest)?;
+        // Whoever fails here must be woken again, even if no poll falls in so short a pause.
+        let (head, _) = self.source.open(BlockId::Latest).inspect_err(|_| self.publish(None))?;
         let mut last = self.readable.lock();
         last.take_if(|last| last.cursor.head_hash() != Some(head.hash()));
         let make = || {
@@ -124,10 +125,13 @@ impl Heads {
             if self.latest.is_closed() {
                 self.is_watched.notified().await;
             }
-            let head = self.source.open(BlockId::Latest).ok().map(|(head, _)| head.hash());
-            self.latest.send_if_modified(|latest| std::mem::replace(latest, head) != head);
+            self.publish(self.source.open(BlockId::Latest).ok().map(|(head, _)| head.hash()));
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn publish(&self, head: Option<B256>) {
+        self.latest.send_if_modified(|latest| std::mem::replace(latest, head) != head);
     }
 
     /// Returns when `block` can be read.
