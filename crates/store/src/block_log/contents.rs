@@ -19,6 +19,11 @@ pub struct SavedBlock {
 }
 
 impl SavedBlock {
+    /// That of an encoded block and its header.
+    pub fn of((header, block): &(TrustedHeader, Bytes)) -> Self {
+        Self { signed: header.signed().clone(), block: block.clone() }
+    }
+
     /// Its number.
     pub fn number(&self) -> u64 {
         self.signed.header.number

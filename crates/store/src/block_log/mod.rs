@@ -19,7 +19,7 @@ use std::ops::RangeBounds;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use alloy_rlp::Encodable;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{SignedHeader, TrustedHeader};
 use parking_lot::Mutex;
 
 use self::ancestors::Ancestors;
@@ -155,10 +155,21 @@ impl BlockLog {
         state.read(ends(waiting, self.least_budget_bytes, self.least_budget_bytes))
     }
 
-    /// The same of those that hand over to other validators.
-    pub(crate) fn handovers(&self) -> Result<Vec<SavedBlock>> {
+    /// The headers of those that hand over to other validators, ascending. Of more than should be in memory,
+    /// they are the newest.
+    pub(crate) fn handovers(&self) -> Result<Vec<SignedHeader>> {
         let state = self.state.lock();
-        state.read(state.contents.of(Kind::Checked).values().filter(|entry| entry.is_handover))
+        let (mut headers, mut bytes) = (Vec::new(), 0);
+        for entry in state.contents.of(Kind::Checked).values().rev().filter(|it| it.is_handover) {
+            let Some(saved) = state.read([entry].into_iter())?.pop() else { continue };
+            bytes += saved.signed.length() as u64;
+            headers.push(saved.signed);
+            if bytes >= self.least_budget_bytes {
+                break;
+            }
+        }
+        headers.reverse();
+        Ok(headers)
     }
 
     /// The number of the oldest retained block that parent hashes lead to from `child`.

@@ -62,10 +62,12 @@ pub enum Applied {
 
 impl Store {
     /// Applies consecutive encoded blocks, each with its header, as one step. The first must follow the
-    /// [tip](Self::tip) or the base.
+    /// [tip](Self::tip) or the base. A validator's must follow the base while the store has that.
     pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
         if self.head().is_some() {
-            self.apply_to_base(blocks, sender)
+            let waiting =
+                if sender == Sender::Peer { self.waiting_before(&blocks[0].0) } else { &[] };
+            self.apply_to_base(&[waiting, blocks].concat(), sender)
         } else if sender == Sender::Validator && self.has_base() {
             self.take_back()?;
             Ok(Applied::MustReopen)
@@ -243,6 +245,7 @@ impl Store {
     /// Has the next opening take back all writes since the base, and any that follow, unless a header is
     /// declared first. The store must [have its base](Self::has_base).
     pub fn take_back(&mut self) -> Result<()> {
+        self.forget_unchecked()?;
         // Whole files can be removed even from a full disk.
         self.writer.start_file()?;
         self.provisional = self.provisional();

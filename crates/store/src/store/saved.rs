@@ -6,7 +6,7 @@
 use std::ops::RangeBounds;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 
 use super::Store;
 use crate::Result;
@@ -74,8 +74,8 @@ impl Store {
         self.block_log().blocks(numbers)
     }
 
-    /// Those of them that are handovers.
-    pub fn saved_handovers(&self) -> Result<Vec<SavedBlock>> {
+    /// The headers of those of them that are handovers.
+    pub fn saved_handovers(&self) -> Result<Vec<SignedHeader>> {
         self.block_log().handovers()
     }
 

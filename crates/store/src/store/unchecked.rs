@@ -6,6 +6,9 @@
 //!
 //! A heal can span more blocks than the memory or the size limit allows. All but the last are then written
 //! unchecked, as they are to a download. The validators have signed a child of each.
+//!
+//! A store can also become complete at its base again, as when what damage had cost comes back. The blocks go on
+//! waiting then. Only the engine may apply them, since the network may have been restarted without them.
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
@@ -13,8 +16,8 @@ use larkspur_chain::TrustedHeader;
 use super::blocks::decode;
 use super::pieces::Goal;
 use super::{Sender, Store, Written};
-use crate::Result;
 use crate::write::StorageRoots;
+use crate::{Result, SavedBlock};
 
 /// Each new block has the root of all that wait worked out again, so there must not be thousands.
 const MOST_WAITING: usize = 128;
@@ -44,10 +47,31 @@ impl Store {
                 .position(|(header, _)| header.number.checked_sub(1) == Some(parent.number))
         };
         let written_to = self.position().progress().written_to;
-        match self.position().base().into_iter().chain(&written_to).find_map(after) {
-            Some(first) if self.head().is_none() => &blocks[first..],
-            _ => &[],
+        let first = match self.position().head() {
+            Some(head) => after(head).filter(|first| blocks[*first].0.parent == head.hash()),
+            None => self.position().base().into_iter().chain(&written_to).find_map(after),
+        };
+        first.map_or(&[], |first| &blocks[first..])
+    }
+
+    /// The blocks that wait in a complete store, as far as they give their root.
+    pub fn right_waiting_blocks(&self) -> Result<Vec<SavedBlock>> {
+        let waiting = if self.head().is_some() { self.waiting_blocks() } else { &[] };
+        // The validators have signed a child of all but the last.
+        for count in (1..=waiting.len()).rev().take(2) {
+            let (blocks, header) = decode(&waiting[..count]);
+            if self.root_after(&blocks)? == Some(header.root) {
+                return Ok(waiting[..count].iter().map(SavedBlock::of).collect());
+            }
         }
+        Ok(Vec::new())
+    }
+
+    /// The waiting blocks up to the parent of `header`, if that is one of them.
+    pub(super) fn waiting_before(&self, header: &TrustedHeader) -> &[(TrustedHeader, Bytes)] {
+        let waiting = self.waiting_blocks();
+        let parent = waiting.iter().position(|(it, _)| it.hash() == header.parent);
+        parent.map_or(&[], |last| &waiting[..=last])
     }
 
     /// `blocks`, after the waiting ones that lead to them. Nothing if they show that the validators have
@@ -89,7 +113,7 @@ impl Store {
         Ok(written)
     }
 
-    /// Forgets the unchecked blocks of a store that has become complete.
+    /// Forgets the unchecked blocks of a store that has declared a header, or takes back the heal that they wait for.
     pub(super) fn forget_unchecked(&mut self) -> Result<()> {
         if self.unchecked.blocks.is_empty() { Ok(()) } else { self.set_unchecked(Vec::new()) }
     }

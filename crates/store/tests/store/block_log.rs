@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
-use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
+use larkspur_chain::{AccountChange, AccountState, Block, Header, SignedHeader, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
 use larkspur_store::{Applied, Error, Options, Result, SavedBlock, Store, Submitted};
 use larkspur_trie::EMPTY_ROOT;
@@ -378,4 +378,19 @@ fn a_block_is_not_refused_for_the_room_that_old_blocks_take() {
     };
     let least_bytes = (1..40).map(|step| step * 50_000).find(|free| is_confirmed(*free, false));
     assert!(is_confirmed(least_bytes.unwrap(), true));
+}
+
+#[test]
+fn of_more_handovers_than_should_be_in_memory_an_opening_reads_the_newest() {
+    let store = SimFs::default().open_store(options()).unwrap();
+    let mut blocks = Chain::new(39).blocks(0..40);
+    let validators = vec![Default::default(); 200];
+    for saved in &mut blocks {
+        saved.signed = SignedHeader::sign_handover(saved.signed.header, validators.clone(), &[]);
+    }
+    store.reader().save_blocks(&blocks).unwrap();
+    let header_bytes = alloy_rlp::encode(&blocks[39].signed).len() as u64;
+    let first = 40 - options().block_log_bytes().div_ceil(header_bytes);
+    let numbers = store.saved_handovers().unwrap().into_iter().map(|it| it.header.number);
+    assert_eq!(Vec::from_iter(numbers), Vec::from_iter(first..40));
 }

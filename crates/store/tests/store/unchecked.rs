@@ -265,8 +265,7 @@ fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_s
 }
 
 #[test]
-#[should_panic(expected = "the waiting block has to be sent again")]
-fn known_issue_a_repair_that_leads_back_to_the_base_keeps_the_blocks_that_wait() {
+fn a_repair_that_leads_back_to_the_base_keeps_the_blocks_that_wait() {
     let (base, disk) = (World::sized(0, 50, 0), SimFs::default());
     let mut store = base.import(&disk, options());
     let source = base.import(&SimFs::default(), options());

@@ -95,7 +95,7 @@ pub(crate) struct Held {
     /// The size of the state, if the store is complete now.
     pub stored_bytes: Option<u64>,
     pub position: Position,
-    /// See [`Store::tip`].
+    /// The header that the next blocks are applied to: the head, or else [`Store::tip`].
     pub tip: Option<TrustedHeader>,
     pub checked: CheckedBlocks,
 }
@@ -108,7 +108,7 @@ impl Held {
             newest: reader.latest().map(|(header, _)| header),
             stored_bytes: store.head().map(|_| store.stored_bytes()),
             position: store.position().clone(),
-            tip: store.tip(),
+            tip: store.head().or_else(|| store.tip()),
             checked: store.checked_blocks().clone(),
         }
     }
@@ -214,16 +214,12 @@ fn follow(mut blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Ap
         (run, blocks) = blocks.split_at(store.blocks_to_merge(blocks));
         let applied = store.apply(run, Sender::Peer)?;
         if matches!(applied, Applied::Checked | Applied::Unchecked(_)) {
-            store.save_applied(&Vec::from_iter(run.iter().map(saved)))?;
+            store.save_applied(&Vec::from_iter(run.iter().map(SavedBlock::of)))?;
         }
         if blocks.is_empty() || !matches!(applied, Applied::Checked) {
             return Ok(applied);
         }
     }
-}
-
-fn saved((header, block): &(TrustedHeader, Bytes)) -> SavedBlock {
-    SavedBlock { signed: header.signed().clone(), block: block.clone() }
 }
 
 /// Applies a validator's block, and keeps it for peers if it is right.
@@ -237,7 +233,7 @@ fn submit(
     let applied = store.apply(&blocks, Sender::Validator)?;
     match applied {
         Applied::Checked if is_newest => store.save_submitted(&Submitted { header, block })?,
-        Applied::Checked => store.save_applied(&blocks.each_ref().map(saved))?,
+        Applied::Checked => store.save_applied(&blocks.each_ref().map(SavedBlock::of))?,
         Applied::Unchecked(_) => store.save_applied(&[])?,
         Applied::Waiting(_) | Applied::WrongRoot | Applied::NoRoom | Applied::MustReopen => {}
     }

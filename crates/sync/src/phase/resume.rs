@@ -41,16 +41,20 @@ impl Resume {
         if let Some(last) = lost_chains.first().filter(|_| applied_blocks.is_empty()) {
             applied_blocks = store.blocks_up_to(last, LOADED_BLOCKS)?;
         }
+        let mut saved_blocks = store.reader().waiting_blocks()?;
+        saved_blocks.extend(store.right_waiting_blocks()?);
+        saved_blocks.sort_by_key(SavedBlock::number);
+        saved_blocks.dedup_by_key(|saved| saved.number());
         Ok(Self {
             root: store.root(),
             held: Held::of(store),
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
-            saved_blocks: store.reader().waiting_blocks()?,
+            saved_blocks,
             applied_blocks,
             old_blocks: store.reader().old_blocks(),
-            handovers: store.saved_handovers()?.into_iter().map(|saved| saved.signed).collect(),
+            handovers: store.saved_handovers()?,
             lost: store.lost_base().into_iter().chain(lost_chains).collect(),
             submitted: store.submitted()?,
         })

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{SecretKey, SignedHeader, TrustedHeader, ValidatorHistory, address_of};
+use larkspur_chain::{
+    Header, SecretKey, SignedHeader, TrustedHeader, ValidatorHistory, address_of,
+};
 use larkspur_simfs::{Record, SimFs, StoreFile, Survives};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::SeedableRng;
@@ -226,4 +228,23 @@ fn a_follower_that_is_killed_before_it_has_saved_a_handover_takes_the_next_block
     extend(&mut chain, heir, &[]);
     assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
+#[test]
+fn blocks_that_wait_in_a_complete_store_are_applied_and_passed_on_only_if_they_give_their_root() {
+    for is_last_right in [true, false] {
+        let (mut joiner, mut chain, _) = alone_at(1, By::Submission);
+        chain.change_every(100);
+        chain.change_every(70);
+        let mut waiting = [2, 3].map(|at| (chain.headers[at].clone(), chain.blocks[at].clone()));
+        if !is_last_right {
+            waiting[1].0 = chain.sign(Header { root: chain.headers[0].root, ..*chain.headers[3] });
+        }
+        joiner.store().save_unchecked(&waiting).unwrap();
+        joiner.crash();
+        joiner.run_for(&chain, Duration::from_millis(100), |_| true);
+        let last = if is_last_right { 3 } else { 2 };
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[last]));
+        assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..=last]);
+    }
 }
