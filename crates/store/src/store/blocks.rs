@@ -197,6 +197,8 @@ impl Store {
         blocks: &[impl BlockChanges],
         next_block: NextBlock,
     ) -> Result<Written> {
+        let accounts: usize = blocks.iter().map(BlockChanges::account_count).sum();
+        self.cache_credit_bytes += accounts * self.writer.options().page_bytes;
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
     }
 

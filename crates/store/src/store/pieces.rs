@@ -168,7 +168,11 @@ impl Store {
         meta: Meta,
         progress: Progress,
     ) -> Result<Written> {
-        let is_bulk = changes.records.len() >= self.writer.options().bulk_bytes();
+        let bytes = changes.records.len();
+        let is_bulk = bytes >= self.writer.options().bulk_bytes().max(self.cache_credit_bytes);
+        if !is_bulk {
+            self.cache_credit_bytes = self.cache_credit_bytes.saturating_sub(bytes);
+        }
         let durability = if is_bulk { Durability::LaterInBulk } else { Durability::Later };
         self.heal_bytes += changes.bytes();
         self.write_unchecked(changes, meta, progress, durability, false)
