@@ -145,6 +145,41 @@ impl<'a> Target<'a> {
     /// Goes down to the pages and empty cells that its edits reach, and adds those to `targets` in
     /// ascending order.
     pub(super) fn locate(self, planner: &Planner<'_>, targets: &mut Vec<Self>) {
+        self.divide(planner, 0, targets);
+    }
+
+    /// How many edits it has, those of storage included.
+    pub(super) fn edit_count(&self) -> usize {
+        self.edits.len() + self.storage.len()
+    }
+
+    /// The only key that it reaches, if there is no other.
+    fn only_key(&self) -> Option<&'a B256> {
+        let [Edit { span, .. }] = self.edits else { return None };
+        let mut owners = [self.storage.first(), self.storage.last()].into_iter().flatten();
+        let is_alone = span.first == span.last && owners.all(|edit| *owner(edit) == span.first);
+        is_alone.then_some(&span.first)
+    }
+
+    /// Like [`Self::locate`], but stops at any cell that has at most `most_edits`.
+    pub(super) fn divide(
+        mut self,
+        planner: &Planner<'_>,
+        most_edits: usize,
+        targets: &mut Vec<Self>,
+    ) {
+        if self.edit_count() <= most_edits {
+            return targets.push(self);
+        }
+        // Most changes of a block have the last levels to themselves.
+        if let Some(key) = self.only_key() {
+            while let Some(children) = self.children(planner) {
+                let child = nibble(key, self.path.depth());
+                self.cell = children[usize::from(child)];
+                self.path = self.path.child(child);
+            }
+            return targets.push(self);
+        }
         let Self { tree, path, mut edits, mut storage, .. } = self;
         let Some(children) = self.children(planner) else { return targets.push(self) };
         let mut next = 0;
@@ -168,7 +203,7 @@ impl<'a> Target<'a> {
             let goes_on = reaching.last().is_some_and(|edit| precedes(&last, &edit.span.last));
             edits = &edits[reaching.len() - usize::from(goes_on)..];
             let target = Self { path, storage: owned, ..Self::root(tree, cell, reaching) };
-            target.locate(planner, targets);
+            target.divide(planner, most_edits, targets);
             next = child + 1;
         }
     }

@@ -24,6 +24,7 @@ mod planner;
 mod portions;
 mod root;
 mod set;
+mod shares;
 mod space;
 mod top;
 mod writer;

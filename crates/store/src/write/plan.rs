@@ -13,6 +13,7 @@ use super::locate::Target;
 use super::planner::{Planner, in_chunks};
 use super::portions::Portions;
 use super::set::{Layout, StorageRoots, WriteSet};
+use super::shares::{SHARE_EDITS, in_shares};
 use super::top::rehash_top;
 use super::writer::Writer;
 use crate::index::{Cell, Index};
@@ -187,21 +188,21 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     if set.roots != StorageRoots::Named {
         // Nearly each edit of a block has a page to itself.
         changes.pages.reserve(set.edits.len());
-        targets.reserve(edits.len());
+    }
+    let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
+    let root = Target { storage, ..root };
+    let work = |targets: &[Target<'_>], out: &mut Changes| update_accounts(planner, targets, out);
+    if set.roots != StorageRoots::Named && edits.len() > SHARE_EDITS {
+        return in_shares(root, planner, &mut changes, work).map(|()| changes);
     }
     if !set.edits.is_empty() {
         planner.index.prefetch(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
-        let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
-        Target { storage, ..root }.locate(planner, &mut targets);
+        root.locate(planner, &mut targets);
     }
     // A range reads only the pages at its edges, about one in each chunk. Asking for them chunk by
     // chunk would wait for the device each time.
-    if set.roots == StorageRoots::Named {
-        planner.prefetch(&targets);
-    }
-    in_chunks(&targets, planner, &mut changes, |targets, out| {
-        update_accounts(planner, targets, out)
-    })?;
+    planner.prefetch(&targets);
+    in_chunks(&targets, planner, &mut changes, work)?;
     Ok(changes)
 }
 

@@ -193,7 +193,8 @@ pub(super) fn in_chunks<T: Work>(
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
     let is_large = items.len() >= PARALLEL_PAGES || new_bytes >= planner.options.parallel_bytes();
     // The storage of a chunk of accounts may be much larger than the other chunks of its write.
-    let is_shared_out = rayon::current_thread_index().is_some();
+    let is_shared_out =
+        planner.roots == StorageRoots::Named && rayon::current_thread_index().is_some();
     if !(is_large || is_shared_out) || chunks.len() <= 1 {
         return chunks.into_iter().try_for_each(|(chunk, _)| work(chunk, out));
     }
@@ -212,7 +213,10 @@ pub(super) fn in_chunks<T: Work>(
 }
 
 /// Runs of items, each with the size of what it brings.
-fn chunks<'a, T: Work>(mut items: &'a [T], planner: &Planner<'_>) -> Vec<(&'a [T], usize)> {
+pub(super) fn chunks<'a, T: Work>(
+    mut items: &'a [T],
+    planner: &Planner<'_>,
+) -> Vec<(&'a [T], usize)> {
     let mut chunks = Vec::new();
     while !items.is_empty() {
         let mut len = 0;

@@ -11,6 +11,7 @@ use larkspur_trie::{Branches, EMPTY_ROOT, NodeRef, Path, Tree};
 use super::changes::{BranchChange, Changes, Content, PageChange};
 use super::planner::Planner;
 use crate::Options;
+use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::index::{Cell, Index};
 use crate::pages::Weight;
 
@@ -20,6 +21,9 @@ const PREFETCHED_TOGETHER: usize = 128;
 
 /// About how many branches a block changes for each page of a large state.
 const BRANCHES_A_PAGE: usize = 3;
+
+/// The branches above this many pages of one tree take a millisecond, and are hashed on all cores.
+const SHARED_OUT_PAGES: usize = 2 * PARALLEL_PAGES;
 
 const NO_CELLS: &[Cell] = &[Cell::Empty; 16];
 
@@ -74,16 +78,7 @@ pub(super) fn rehash_top(
     let numbered = (first as u32..).zip(&out.pages[first..]);
     let mut pages = Vec::from_iter(numbered.filter(|(_, page)| trees(page.tree)));
     pages.sort_by(|(_, a), (_, b)| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
-    let mut top = Top {
-        index,
-        options,
-        merge_bytes,
-        branches: Vec::with_capacity(BRANCHES_A_PAGE * pages.len()),
-        hashed: 0,
-        changed: Vec::with_capacity((BRANCHES_A_PAGE + 1) * pages.len()),
-        walked: Vec::new(),
-        merges: Vec::new(),
-    };
+    let mut top = Top::new(index, options, merge_bytes, pages.len());
     let mut roots = Vec::new();
     for pages in pages.chunk_by(|(_, a), (_, b)| a.tree == b.tree) {
         let tree = pages[0].1.tree;
@@ -99,6 +94,20 @@ pub(super) fn rehash_top(
 }
 
 impl<'a> Top<'a> {
+    /// One with room for the branches above so many `pages`.
+    fn new(index: &'a Index, options: &'a Options, merge_bytes: u64, pages: usize) -> Self {
+        Self {
+            index,
+            options,
+            merge_bytes,
+            branches: Vec::with_capacity(BRANCHES_A_PAGE * pages),
+            hashed: 0,
+            changed: Vec::with_capacity((BRANCHES_A_PAGE + 1) * pages),
+            walked: Vec::new(),
+            merges: Vec::new(),
+        }
+    }
+
     /// What `cell` becomes by the ascending `pages`, which are all at or under its `path`.
     fn walk(
         &mut self,
@@ -113,22 +122,8 @@ impl<'a> Top<'a> {
             (_, Cell::Branch { id, .. }) => (self.index.cells(*id), pages),
             _ => (NO_CELLS, pages),
         };
-        let nibble_of = |(_, page): &(u32, &PageChange)| page.path.nibble(path.depth());
         let first = self.walked.len();
-        let is_large = pages.len() > PREFETCHED_TOGETHER;
-        for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
-            let nibble = nibble_of(&pages[0]);
-            let at = usize::from(nibble_of(&pages[0]));
-            if is_large && pages.len() <= PREFETCHED_TOGETHER {
-                if self.branches.len() > self.hashed + 2 * PREFETCHED_TOGETHER {
-                    self.hash();
-                }
-                let keys = pages.iter().map(|(_, page)| (tree, page.path.first_key()));
-                self.index.prefetch(keys, true);
-            }
-            let outcome = self.walk(tree, path.child(nibble), &old[at], pages);
-            self.walked.push((at, outcome));
-        }
+        self.walk_children(tree, path, old, pages);
 
         let changed = &self.walked[first..];
         let census = Census::of(old, changed);
@@ -158,6 +153,63 @@ impl<'a> Top<'a> {
         let page = pages.iter().map(|(number, _)| *number).max();
         self.branches.push(Pending { path, page, old, changed, extends_to, height, node });
         Outcome::Branch(self.branches.len() - 1)
+    }
+
+    /// Adds to [`Self::walked`] what `pages` make of the `old` children of the branch at `path`.
+    fn walk_children(
+        &mut self,
+        tree: Tree,
+        path: Path,
+        old: &[Cell],
+        pages: &[(u32, &PageChange)],
+    ) {
+        let nibble_of = |(_, page): &(u32, &PageChange)| page.path.nibble(path.depth());
+        let is_large = pages.len() > PREFETCHED_TOGETHER;
+        let walk_child = |top: &mut Self, pages: &[(u32, &PageChange)]| {
+            let nibble = nibble_of(&pages[0]);
+            if is_large && pages.len() <= PREFETCHED_TOGETHER {
+                if top.branches.len() > top.hashed + 2 * PREFETCHED_TOGETHER {
+                    top.hash();
+                }
+                let keys = pages.iter().map(|(_, page)| (tree, page.path.first_key()));
+                top.index.prefetch(keys, true);
+            }
+            let outcome = top.walk(tree, path.child(nibble), &old[usize::from(nibble)], pages);
+            top.walked.push((nibble.into(), outcome));
+        };
+        let children = pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b));
+        if path != Path::ROOT || pages.len() < SHARED_OUT_PAGES {
+            return children.for_each(|pages| walk_child(self, pages));
+        }
+        let parts = map_on_all_cores(self.options, &Vec::from_iter(children), |pages| {
+            let mut part = Self::new(self.index, self.options, self.merge_bytes, pages.len());
+            walk_child(&mut part, pages);
+            part.hash();
+            part
+        });
+        self.hash();
+        for part in parts {
+            self.append(part);
+        }
+    }
+
+    /// Takes over what another thread has walked. The branches of both must all be hashed.
+    fn append(&mut self, part: Self) {
+        let first_branch = self.branches.len();
+        let first_changed = self.changed.len();
+        let moved = |(nibble, outcome)| match outcome {
+            Outcome::Branch(at) => (nibble, Outcome::Branch(first_branch + at)),
+            _ => (nibble, outcome),
+        };
+        self.changed.extend(part.changed.into_iter().map(moved));
+        self.walked.extend(part.walked.into_iter().map(moved));
+        self.merges.extend(part.merges);
+        self.branches.extend(part.branches.into_iter().map(|branch| Pending {
+            changed: first_changed + branch.changed.start..first_changed + branch.changed.end,
+            extends_to: branch.extends_to.map(|at| first_branch + at),
+            ..branch
+        }));
+        self.hashed = self.branches.len();
     }
 
     /// The size of all pages under a branch at `depth`, if they are to become one.
