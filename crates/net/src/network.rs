@@ -23,8 +23,11 @@ use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::{bind, dialler, listener};
 
-/// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
-const MAX_THREADS: usize = 2;
+/// One thread receives more than this many cores can verify. Threads that have little to do only wake each other.
+const CORES_PER_THREAD: usize = 4;
+
+/// So many send 25 Gbit/s.
+const MAX_THREADS: usize = 4;
 
 /// Tasks stop at once, unless [`NetworkHandle::stop`] was called from one of them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,7 +49,8 @@ impl NetworkHandle {
         mut config: Config,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let threads = (cores / CORES_PER_THREAD).clamp(1, MAX_THREADS);
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("net")

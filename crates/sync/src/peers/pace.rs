@@ -35,8 +35,12 @@ const MAX_BYTES: f64 = 1_300_000.0;
 /// The next request goes out this long, plus two round trips, before the last is due.
 const PIPELINE_SLACK: Duration = Duration::from_millis(100);
 
-/// Small requests count too, so that a peer's queue of them stays short.
-const MAX_REQUESTS: usize = 12;
+/// So many requests may be open besides the largest ones that fill two round trips. Small ones count too, so
+/// that its queue of them stays short.
+const MAX_QUEUED_REQUESTS: usize = 12;
+
+/// Servers drop what is beyond 128. The default backlog has room for fewer of the largest replies than this.
+const MAX_REQUESTS: usize = 96;
 
 /// A heal that is in a hurry may keep this many requests open, whatever the rate. A rate that was
 /// measured in narrow levels shows only the round trip, and would have a wide level take several.
@@ -167,7 +171,8 @@ impl Pace {
         // A longer round trip is time in a queue, which a deeper pipeline would only add to.
         let ahead = (round_trip * 2).min(Duration::from_secs_f64(LONG_REQUEST)) + PIPELINE_SLACK;
         let max_bytes = self.request_bytes(f64::MAX) as f64 + rate * ahead.as_secs_f64();
-        self.requests < MAX_REQUESTS
+        let on_the_way = (rate * (round_trip * 2).as_secs_f64() / MAX_BYTES) as usize;
+        self.requests < (MAX_QUEUED_REQUESTS + on_the_way).min(MAX_REQUESTS)
             && self.busy_until < now + ahead
             && (self.expected_bytes as f64) < max_bytes
     }
@@ -291,6 +296,40 @@ mod tests {
             }
             assert!(pace.rate() < 300_000.0, "{}", pace.rate());
         }
+    }
+
+    /// Keeps a peer busy for ten seconds. Returns the share of its `rate` that the second half used, and the most
+    /// requests that were open.
+    fn pipelined(rate: f64, round_trip: Duration) -> (f64, usize) {
+        let (mut pace, mut open) = (Pace::new(usize::MAX), std::collections::VecDeque::new());
+        let (mut now, mut last_arrival) = (Duration::ZERO, Duration::ZERO);
+        let (half, mut late_bytes, mut most_open) = (Duration::from_secs(5), 0, 0);
+        while now < 2 * half {
+            while pace.has_room(now) {
+                let bytes = pace.request_bytes(f64::MAX);
+                pace.on_request(bytes, now);
+                let time = Duration::from_secs_f64(bytes as f64 / rate);
+                last_arrival = last_arrival.max(now + round_trip) + time;
+                open.push_back((now, last_arrival, bytes));
+            }
+            most_open = most_open.max(open.len());
+            let (sent, arrival, bytes) = open.pop_front().unwrap();
+            now = arrival;
+            pace.on_request_ended(bytes, now);
+            let timing = pace.on_reply(sent, now);
+            pace.on_verified(bytes, bytes, timing);
+            if now > half {
+                late_bytes += bytes;
+            }
+        }
+        (late_bytes as f64 / (rate * half.as_secs_f64()), most_open)
+    }
+
+    #[test]
+    fn a_far_peer_gets_the_requests_that_fill_its_link_and_a_near_one_few() {
+        let [far, near] = [100, 10].map(|ms| pipelined(5e8, Duration::from_millis(ms)));
+        assert!(far.0 > 0.95 && near.0 > 0.95, "{far:?}, {near:?}");
+        assert!(near.1 < 24, "{near:?}");
     }
 
     #[test]

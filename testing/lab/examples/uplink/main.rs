@@ -8,17 +8,18 @@ mod nodes;
 
 use std::io::{self, Read};
 use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
 use larkspur_lab::link::{Addresses, Layout, Links, Public, Shape};
 use larkspur_net::{Config, Contact};
 use socket2::{Domain, Socket, Type};
 
-use crate::modem::{Modem, PAYLOAD_SHARE, own_ip, public_ip};
+use crate::modem::{HEADER_BYTES, Modem, own_ip, public_ip};
 use crate::nodes::Peer;
 
 const PORT: u16 = 30303;
@@ -27,9 +28,8 @@ const FOLLOWERS: usize = 4;
 /// The server and the peers that time something come first.
 const FIRST_JOINER: usize = 2 + FOLLOWERS;
 
-/// The round trip of the peers that time something. The joiners have each of the others in turn.
+/// The round trip of the peers that time something.
 const RTT: Duration = Duration::from_millis(50);
-const JOINER_RTTS_MS: [u64; 4] = [50, 20, 100, 150];
 
 /// A block has what the link carries in this time.
 const BLOCK_SECONDS: f64 = 0.4;
@@ -49,6 +49,15 @@ struct Case {
     loss_percent: f64,
     #[arg(long, default_value_t = 9)]
     joiners: usize,
+    /// The joiners have each of these round trips in turn.
+    #[arg(long, value_delimiter = ',', default_value = "50,20,100,150")]
+    rtt_ms: Vec<u64>,
+    /// The largest packet. One thread carries about a gigabit a second in packets of the usual size.
+    #[arg(long, default_value_t = 1500)]
+    mtu: usize,
+    /// Let the buffers of TCP grow to this size, in place of the kernel's default.
+    #[arg(long)]
+    tcp_buffer_mib: Option<usize>,
     /// So many of the joiners read only a quarter of an equal share.
     #[arg(long, default_value_t = 0)]
     slow: usize,
@@ -71,6 +80,9 @@ struct Case {
     warm_up: Duration,
     #[arg(long, default_value = "18s", value_parser = humantime::parse_duration)]
     time: Duration,
+    /// Run this in place of the made-up nodes. A server listens on 10.1.1.0, and a joiner on 10.1.7.6 dials 10.129.1.0.
+    #[arg(last = true, conflicts_with = "relay")]
+    command: Vec<String>,
 }
 
 impl Case {
@@ -78,11 +90,16 @@ impl Case {
         self.mbit * 1e6 / 8.0
     }
 
+    fn payload_rate(&self) -> f64 {
+        self.rate() * (self.mtu - HEADER_BYTES) as f64 / self.mtu as f64
+    }
+
     /// Returns where each node listens, where the others reach the first, and any relay.
     fn start_link(&self) -> Result<(Vec<SocketAddr>, SocketAddr, Option<Links>)> {
         let mut rtts = vec![Duration::ZERO];
         rtts.extend([RTT; 1 + FOLLOWERS]);
-        rtts.extend(JOINER_RTTS_MS.map(Duration::from_millis).iter().cycle().take(self.joiners));
+        let joiners = self.rtt_ms.iter().cycle().take(self.joiners);
+        rtts.extend(joiners.map(|ms| Duration::from_millis(*ms)));
         let nodes = 0..rtts.len();
         let subnet = |node: usize| if self.crowd { node.min(FIRST_JOINER + 1) } else { node };
         if self.relay {
@@ -90,7 +107,7 @@ impl Case {
             let (mut shapes, addresses) =
                 (Vec::from_iter(rtts.iter().map(shape)), Addresses::new(rand::random()));
             let addresses = addresses.with_public(nodes.clone().map(subnet).map(Public::Of));
-            shapes[0].uplink = Some((self.rate() * PAYLOAD_SHARE) as u64);
+            shapes[0].uplink = Some(self.payload_rate() as u64);
             let links =
                 Links::start(Layout { addresses: addresses.clone(), ..Layout::of(&shapes) })?;
             let listens = nodes.map(|node| addresses.listen(node)).collect();
@@ -101,7 +118,8 @@ impl Case {
         let rate = move |at| if halve && middle.contains(&at) { rate / 2.0 } else { rate };
         let (buffer, loss_share) =
             (Duration::from_millis(self.buffer_ms), self.loss_percent / 100.0);
-        Modem { rate: Box::new(rate), buffer, loss_share, rtts }.start(&self.tcp)?;
+        Modem { rate: Box::new(rate), buffer, loss_share, packet_bytes: self.mtu, rtts }
+            .start(&self.tcp)?;
         let listens = nodes.map(|node| (own_ip(subnet(node), node), PORT).into()).collect();
         Ok((listens, (public_ip(0), PORT).into(), None))
     }
@@ -110,7 +128,14 @@ impl Case {
 fn main() -> Result<()> {
     let case = Case::parse();
     modem::isolate()?;
+    if let Some(mib) = case.tcp_buffer_mib {
+        modem::allow_tcp_buffers(mib << 20)?;
+    }
     let (listens, door, _relay) = case.start_link()?;
+    if let [program, arguments @ ..] = &case.command[..] {
+        ensure!(Command::new(program).args(arguments).status()?.success(), "{program} failed");
+        return Ok(());
+    }
     let server = Contact { addr: door, ..nodes::serve(listens[0])? };
     let slow_rate = (case.rate() / 4.0 / case.joiners as f64) as u64;
     let connect = |node| {
@@ -133,9 +158,9 @@ fn main() -> Result<()> {
     };
     // Together they keep half a second of the link asked for.
     let sharers = if case.crowd { 2 } else { case.joiners };
-    let requests = (case.rate() / 2.0 / sharers as f64) as u64 / nodes::RANGE_BYTES;
+    let window_bytes = (case.rate() / 2.0 / sharers as f64) as u64;
     for joiner in joiners {
-        thread::spawn(move || joiner.download(requests.clamp(4, 60) as usize));
+        thread::spawn(move || joiner.download(window_bytes));
     }
     if case.cross {
         start_cross_traffic()?;
@@ -151,7 +176,7 @@ fn main() -> Result<()> {
     });
     thread::sleep(case.time);
     let percent = |bytes: u64, time: Duration| {
-        100.0 * bytes as f64 / (case.rate() * PAYLOAD_SHARE * time.as_secs_f64())
+        100.0 * bytes as f64 / (case.payload_rate() * time.as_secs_f64())
     };
     let time = if case.halve { case.time * 5 / 6 } else { case.time };
     let used = percent(received() - before, time);

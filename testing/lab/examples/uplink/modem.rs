@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-/// The share of a full packet that is TCP's payload.
-pub(crate) const PAYLOAD_SHARE: f64 = 1448.0 / 1500.0;
+/// The headers of IP and TCP, with timestamps.
+pub(crate) const HEADER_BYTES: usize = 52;
 
 /// Where an IPv4 header has its addresses.
 const SOURCE: usize = 12;
@@ -30,6 +30,7 @@ pub(crate) struct Modem {
     /// A packet that would wait longer is dropped.
     pub buffer: Duration,
     pub loss_share: f64,
+    pub packet_bytes: usize,
     /// Between node 0 and each node.
     pub rtts: Vec<Duration>,
 }
@@ -49,6 +50,12 @@ pub(crate) fn isolate() -> Result<()> {
     // SAFETY: the call takes no pointer, and leaves all descriptors as they are.
     ensure!(unsafe { libc::unshare(libc::CLONE_NEWNET) } == 0, "a network namespace needs root");
     ip("link set lo up")
+}
+
+/// Lets the buffers of TCP grow to `bytes`, in the namespace that [`isolate`] has made.
+pub(crate) fn allow_tcp_buffers(bytes: usize) -> Result<()> {
+    fs::write("/proc/sys/net/ipv4/tcp_wmem", format!("4096 16384 {bytes}"))?;
+    Ok(fs::write("/proc/sys/net/ipv4/tcp_rmem", format!("4096 131072 {bytes}"))?)
 }
 
 fn ip(arguments: &str) -> Result<()> {
@@ -73,7 +80,7 @@ impl Modem {
     /// Carries packets until the process ends. Connections through it use the congestion control `tcp`.
     pub(crate) fn start(self, tcp: &str) -> Result<()> {
         let tun = open_tun()?;
-        ip("link set tun0 txqueuelen 20000 up")?;
+        ip(&format!("link set tun0 txqueuelen 20000 mtu {} up", self.packet_bytes))?;
         ip("address add 10.1.0.1/16 dev lo")?;
         ip(&format!("route add 10.129.0.0/16 dev tun0 congctl {tcp}"))?;
         thread::spawn(move || self.carry(tun));
@@ -82,7 +89,8 @@ impl Modem {
 
     fn carry(self, mut tun: File) {
         let began = Instant::now();
-        let (mut free_from, mut under_way, mut buffer) = (began, BinaryHeap::new(), [0; 1500]);
+        let (mut free_from, mut under_way) = (began, BinaryHeap::new());
+        let mut buffer = vec![0; self.packet_bytes];
         loop {
             let read = tun.read(&mut buffer);
             let now = Instant::now();

@@ -1,5 +1,6 @@
 //! A server and its peers: real networks that exchange made-up messages.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
@@ -12,7 +13,12 @@ use larkspur_net::{Config, Contact, Event, NetworkHandle, PeerId, random_key};
 use larkspur_wire::{Encoding, Gossip, Raw, Request, Response};
 
 pub(crate) const MAX_BLOCK_BYTES: u64 = 4_000_000;
-pub(crate) const RANGE_BYTES: u64 = 256 << 10;
+const MIN_RANGE_BYTES: u64 = 256 << 10;
+const MAX_RANGE_BYTES: u64 = 1 << 20;
+const MAX_REQUESTS: u64 = 60;
+
+/// Half of what gets a peer disconnected.
+const MAX_UNSENT_BYTES: u64 = 8 << 20;
 
 /// Reached only if a message is lost for good.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -32,8 +38,17 @@ pub(crate) fn serve(listen: SocketAddr) -> Result<Contact> {
     let contact = network.enode().parse()?;
     let noise: Bytes = rand::random_iter::<u8>().take(MAX_BLOCK_BYTES as usize).collect();
     thread::spawn(move || {
-        for event in events {
-            let Event::Message { peer, raw, .. } = event else { continue };
+        let mut waiting = VecDeque::new();
+        loop {
+            let next =
+                waiting.iter().position(|(peer, _)| network.unsent(*peer) < MAX_UNSENT_BYTES);
+            let Some((peer, raw)) = next.and_then(|at| waiting.remove(at)) else {
+                let timeout = if waiting.is_empty() { PATIENCE } else { Duration::from_millis(1) };
+                if let Ok(Event::Message { peer, raw, .. }) = events.recv_timeout(timeout) {
+                    waiting.push_back((peer, raw));
+                }
+                continue;
+            };
             let Ok((id, encoding, request)) = Request::decode(&raw) else {
                 network.send(peer, raw);
                 continue;
@@ -70,9 +85,11 @@ impl Peer {
         }
     }
 
-    /// Keeps so many `requests` for state open, until the connection ends.
-    pub(crate) fn download(self, requests: usize) {
-        let request = Request::GetByteCodes { hashes: vec![B256::ZERO], bytes: RANGE_BYTES };
+    /// Keeps about `window_bytes` of state asked for, until the connection ends.
+    pub(crate) fn download(self, window_bytes: u64) {
+        let bytes = (window_bytes / MAX_REQUESTS).clamp(MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+        let requests = (window_bytes / bytes).clamp(4, MAX_REQUESTS);
+        let request = Request::GetByteCodes { hashes: vec![B256::ZERO], bytes };
         let ask = || self.network.send(self.server, request.encode(0, Encoding::Snap));
         (0..requests).for_each(|_| ask());
         while let Ok(Event::Message { .. }) = self.events.recv() {

@@ -19,8 +19,8 @@ use super::pace::{Leg, wait_until};
 const LOOKAHEAD: Duration = Duration::from_millis(20);
 /// Where nothing is limited there are no turns to take, and large reads are cheapest.
 const UNLIMITED_TURN_BYTES: usize = 256 << 10;
-/// Enough for 1 Gbit/s over a round trip of 200 ms.
-const MAX_WINDOW_BYTES: usize = 16 << 20;
+/// Enough for 5 Gbit/s over a round trip of 150 ms.
+const MAX_WINDOW_BYTES: usize = 64 << 20;
 /// How long one direction may go on after the other has closed. Nodes never half-close, so this
 /// only has to let last words arrive.
 const LAST_WORDS: Duration = Duration::from_secs(10);
