@@ -5,7 +5,7 @@ use std::iter::Sum;
 use std::ops::Sub;
 use std::path::PathBuf;
 
-use super::following::{Following, MAX_UNREADY_MS, lag};
+use super::following::{Following, MAX_UNREADY_MS, calm_spells, lag};
 use super::{
     Audit, CopyFigures, Fault, FaultEffect, InjectedFault, Joiner, Part, Peer, Record, Report,
     Site, Spread, bound, load,
@@ -31,6 +31,9 @@ pub(crate) enum Error {
     #[error("cannot read the request logs: {0}")]
     Logs(#[from] std::io::Error),
 }
+
+/// A peer has returned from a fault once it is at most so many roots behind.
+const RETURNED_LAG: u64 = 3;
 
 /// The parts of one run, laid side by side.
 struct Run<'a> {
@@ -80,6 +83,7 @@ impl Report {
             serving_max_lag_roots: run.lags().max().unwrap_or(0),
             serving_timely_share: run.timely_share(&root_delays),
             serving_root_seconds: Spread::of(root_delays.into_iter()),
+            serving_return_seconds: Spread::of(run.return_times()),
             serving_busiest_tenth_share: run.busiest_tenth_share(),
             serving_peak_rss_bytes: run.peak_rss_bytes(Member::is_honest_peer),
             honest_peak_rss_bytes: run.peak_rss_bytes(Member::is_larkspur),
@@ -486,6 +490,24 @@ impl<'a> Run<'a> {
             }
         }
         delays
+    }
+
+    /// For each fault on an honest peer, the seconds from its end until the peer was seen at a root that was at most
+    /// [`RETURNED_LAG`] behind. One that was not counts until its next fault or the end of the run.
+    fn return_times(&self) -> impl Iterator<Item = f64> {
+        let (strikes, mut times) = (self.strikes(), Vec::new());
+        for peer in self.topology.iter().filter(|member| member.is_honest_peer()) {
+            let Some(record) = self.record(peer) else { continue };
+            let own = strikes.iter().map(|(_, strike)| *strike).filter(|it| it.node == peer.name);
+            for calm in calm_spells(own).into_iter().skip(1).filter(|calm| !calm.is_empty()) {
+                let returned = record.first_seen_at.iter().find(|(number, at_ms)| {
+                    calm.contains(at_ms) && lag(self.chain, **number, **at_ms) <= RETURNED_LAG
+                });
+                let at_ms = returned.map_or(calm.end.min(self.end_ms()), |(_, at_ms)| *at_ms);
+                times.push(at_ms.saturating_sub(calm.start) as f64 / 1e3);
+            }
+        }
+        times.into_iter()
     }
 
     fn root_interval_seconds(&self) -> f64 {

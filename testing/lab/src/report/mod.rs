@@ -48,6 +48,7 @@ pub(crate) struct Report {
     serving_max_lag_roots: u64,
     serving_timely_share: Option<f64>,
     serving_root_seconds: Spread,
+    serving_return_seconds: Spread,
     serving_busiest_tenth_share: Option<f64>,
     serving_peak_rss_bytes: u64,
     honest_peak_rss_bytes: u64,

@@ -166,7 +166,7 @@ pub(crate) struct Record {
     pub(crate) following: Vec<Stretch<Standing>>,
     /// When its last fault was lifted, if it was not synced again by the end of the run.
     pub(crate) unsynced_since_ms: Option<u64>,
-    /// When an honest peer was first seen at each block, until a fault touched it.
+    /// When an honest peer was first seen at each block.
     pub(crate) first_seen_at: BTreeMap<u64, u64>,
     /// What a bad peer did, and how often.
     pub(crate) misbehaviours: BTreeMap<String, u64>,

@@ -96,6 +96,21 @@ fn a_root_is_late_until_it_is_seen_and_a_peer_counts_only_until_a_fault() {
 }
 
 #[test]
+fn a_peer_is_back_from_a_fault_once_it_is_near_the_head_and_else_counts_to_the_end() {
+    let seconds = |seen: &[(u64, u64)]| {
+        let report = merged(|[serving, _]| {
+            let first_seen_at = seen.iter().map(|(number, ms)| (*number, CLOCK_MS + ms)).collect();
+            serving.strikes = vec![strike("good-0", Action::Cut, 3, 11)];
+            serving.nodes =
+                vec![Record { name: "good-0".into(), first_seen_at, ..Record::default() }];
+        });
+        report.serving_return_seconds.max
+    };
+    let seen = [(1, 2_500), (2, 12_500), (6, 15_000), (8, 16_100)];
+    assert_eq!([seconds(&seen), seconds(&seen[..2])], [Some(4.0), Some(9.0)]);
+}
+
+#[test]
 fn the_bound_leaves_out_the_time_for_which_a_joiner_was_down() {
     let ratio = |action| {
         let report = merged(|[_, joining]| joining.strikes = vec![strike("new-0", action, 3, 5)]);

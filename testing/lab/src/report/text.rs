@@ -182,6 +182,13 @@ impl fmt::Display for Report {
             let (timely, p99) = (100.0 * timely, figure(self.serving_root_seconds.p99, 2));
             writeln!(f, "  {timely:.2}% of roots reached them within an interval, 99% in {p99} s")?;
         }
+        if let Some(last) = self.serving_return_seconds.max {
+            let median = figure(self.serving_return_seconds.p50, 1);
+            writeln!(
+                f,
+                "  after a fault half were back in {median} s, and the last took {last:.1} s"
+            )?;
+        }
         if let Some(share) = self.serving_busiest_tenth_share {
             writeln!(f, "  the busiest tenth sent {:.1}% of their bytes", 100.0 * share)?;
         }

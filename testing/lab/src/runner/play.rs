@@ -277,8 +277,8 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
             let last_ms =
                 part.last_seen_at.entry(observation.number.unwrap_or_default()).or_default();
             *last_ms = observation.at_ms.max(*last_ms);
-            node.note_heads();
         }
+        node.note_heads();
     }
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
     part.serving_cpu.push((now_ms, cpu_seconds));
