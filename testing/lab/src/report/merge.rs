@@ -482,7 +482,9 @@ impl<'a> Run<'a> {
             for entry in made.clone() {
                 let seconds = |at_ms: u64| at_ms.saturating_sub(entry.timestamp_ms) as f64 / 1e3;
                 let waited = seconds(end_ms.unwrap_or(0));
-                match record.first_seen_at.range(entry.number..).next() {
+                let seen = record.first_seen_at.range(entry.number..).next();
+                let is_untouched = |at_ms: u64| first_strike.is_none_or(|it| at_ms <= it.0);
+                match seen.filter(|(_, at_ms)| is_untouched(**at_ms)) {
                     Some((_, at_ms)) => delays.push(seconds(*at_ms)),
                     None if waited > self.root_interval_seconds() => delays.push(waited),
                     None => {}

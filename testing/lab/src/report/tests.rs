@@ -104,6 +104,7 @@ fn a_peer_is_back_from_a_fault_once_it_is_near_the_head_and_else_counts_to_the_e
             serving.nodes =
                 vec![Record { name: "good-0".into(), first_seen_at, ..Record::default() }];
         });
+        assert_eq!(report.serving_root_seconds.max, Some(0.5));
         report.serving_return_seconds.max
     };
     let seen = [(1, 2_500), (2, 12_500), (6, 15_000), (8, 16_100)];
