@@ -37,11 +37,8 @@ pub(crate) use self::rpc::is_evm_thread;
 pub use self::site::Site;
 use crate::machine::Descriptors;
 
-/// Parsing and routing are light; a second thread keeps `/status` clear of one large call.
+/// Parsing and routing are light; a second thread keeps `/status` clear of one large call, if it has a core.
 const THREADS: usize = 2;
-
-/// Reads that may wait for the disk at once: enough to keep an SSD busy.
-const READ_THREADS: usize = 16;
 
 /// A call that takes longer to answer is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -132,8 +129,9 @@ impl Server {
         let runtime = runtime::Builder::new_multi_thread()
             .thread_name("http")
             .on_thread_start(latency::ask_for_short_slices)
-            .worker_threads(THREADS)
-            .max_blocking_threads(READ_THREADS)
+            .worker_threads(
+                std::thread::available_parallelism().map_or(1, usize::from).min(THREADS),
+            )
             .enable_all()
             .build()?;
         let listener = {

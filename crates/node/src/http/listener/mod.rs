@@ -219,16 +219,13 @@ impl Listener {
         }
         tracker.set(State::Answering, body.len());
         let is_post = head.method == Method::POST;
-        let answer = self.router.clone().oneshot(Request::from_parts(head, Body::from(body)));
-        // Work on the disk goes on when its client hangs up, so the turn must not end then.
-        let task = tokio::spawn(async move {
-            let response = answer.await;
-            if is_post {
-                caller.end_turn();
-            }
-            response
-        });
-        task.await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR).into_response()
+        // If the client hangs up, its work on the disk goes on, and keeps the turn by a clone of `caller`.
+        let Ok(response) =
+            self.router.clone().oneshot(Request::from_parts(head, Body::from(body))).await;
+        if is_post {
+            caller.end_turn();
+        }
+        response
     }
 
     async fn read_body(&self, tracker: &Tracker, mut body: Incoming) -> Result<Vec<u8>, Response> {

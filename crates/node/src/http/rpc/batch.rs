@@ -12,7 +12,6 @@ use jsonrpsee_types::error::{
     OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_big_batch_response,
 };
 use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
-use tokio::task::spawn_blocking;
 
 use super::answer::{Answer, Question, pass_on};
 use super::error::Error;
@@ -20,8 +19,7 @@ use super::methods::Waits;
 use super::params::{BlockId, Params};
 use super::request::{Call, Request, refusal, write_reply};
 use super::tags::Tags;
-use super::{MAX_REQUEST_BYTES, Rpc, evm};
-use crate::allocator::release_spare_memory;
+use super::{MAX_REQUEST_BYTES, Rpc};
 use crate::http::listener::Caller;
 
 /// Room for the largest code in hex, and for the largest `eth_getProof`: a thousand proofs, ten nodes
@@ -104,18 +102,24 @@ impl Batch {
         mut self: Box<Self>,
         waits: Waits,
     ) -> Result<(Box<Self>, Option<Need>), Error> {
-        let caller = self.caller.clone();
+        let (rpc, caller) = (self.rpc.clone(), self.caller.clone());
         let run = move || {
             let need = self.run_slice(waits);
-            Ok((self, need))
+            (self, need)
         };
         match waits {
             Waits::No => {
                 tokio::task::consume_budget().await;
-                run()
+                Ok(run())
             }
-            Waits::ForEvm => evm::run(&caller, run).await,
-            Waits::Yes => read(run).await,
+            Waits::ForEvm => {
+                // Meanwhile it holds no turn that a read could use.
+                caller.end_turn();
+                let ran = rpc.evm_threads.run(caller.client, run).await;
+                caller.take_turn().await;
+                ran
+            }
+            Waits::Yes => rpc.read_threads.run(caller.client, run).await,
         }
     }
 
@@ -213,16 +217,4 @@ impl Batch {
         }
         self.caller.add_unsent(self.reply.len() - before);
     }
-}
-
-/// Does `work` on a thread that may wait for the disk.
-pub(super) async fn read<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
-) -> Result<T, Error> {
-    let work_and_release = move || {
-        let outcome = work();
-        release_spare_memory();
-        outcome
-    };
-    spawn_blocking(work_and_release).await.unwrap_or(Err(Error::Interrupted))
 }

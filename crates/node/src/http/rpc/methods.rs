@@ -18,7 +18,7 @@ use super::{admin, blocks, changes, fees, logs, node, ranges, reads, transaction
 use crate::VERSION;
 use crate::http::site::Site;
 
-/// Whether a method may wait for the disk. If so it runs on the blocking pool.
+/// Whether a method may wait for the disk. If so it runs on a thread that reads.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Waits {
     No,

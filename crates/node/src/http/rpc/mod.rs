@@ -24,6 +24,7 @@ mod subscriptions;
 mod tags;
 mod transactions;
 mod websocket;
+mod workers;
 
 use std::sync::Arc;
 
@@ -46,11 +47,17 @@ pub(super) use self::params::BlockId;
 use self::request::refusal;
 pub(super) use self::source::StateSource;
 use self::subscriptions::News;
+use self::workers::{Kind, Workers};
+use super::latency::ask_for_short_slices;
 use super::listener::Caller;
 use super::site::Site;
 
 /// Room for the largest block in hex, and a mebibyte for its header and the call around them.
 pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20);
+
+/// Reads that may wait for the disk at once: enough to keep an SSD busy.
+const READ_THREADS: Kind =
+    Kind { name: "http", threads: 16, threads_per_client: 16, on_start: ask_for_short_slices };
 
 /// Answers JSON-RPC requests.
 pub(super) struct Rpc {
@@ -58,6 +65,8 @@ pub(super) struct Rpc {
     methods: Methods,
     heads: Arc<Heads>,
     news: News,
+    read_threads: Arc<Workers>,
+    evm_threads: Arc<Workers>,
     metrics: RpcMetrics,
 }
 
@@ -75,7 +84,16 @@ impl Rpc {
     fn new(source: Arc<dyn StateSource>, site: Option<&Arc<Site>>, metrics: RpcMetrics) -> Self {
         let heads = Arc::new(Heads::new(source.clone()));
         let methods = Methods::new(&source, &heads, site);
-        Self { source, methods, heads, news: News::default(), metrics }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            source,
+            methods,
+            heads,
+            news: News::default(),
+            read_threads: Workers::new(READ_THREADS, cores),
+            evm_threads: Workers::new(evm::threads(cores), cores),
+            metrics,
+        }
     }
 
     /// The path `/`: JSON-RPC by POST or over a WebSocket, and `page` for any other GET.

@@ -11,7 +11,6 @@ use tokio::time::{sleep, timeout};
 
 use super::Rpc;
 use super::answer::{Question, pass_on, to_json};
-use super::batch::read;
 use super::blocks::header_json;
 use super::changes::{self, Start};
 use super::error::Error;
@@ -168,9 +167,9 @@ async fn changes_page(
         page.map(|(json, next)| (to_json(&json), next))
     };
     caller.take_turn().await;
-    let page = read(make).await;
+    let page = rpc.read_threads.run(caller.client, make).await;
     caller.end_turn();
-    page
+    page?
 }
 
 /// The root source's answer, or none if that keeps failing.

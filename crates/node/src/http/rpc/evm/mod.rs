@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 pub(crate) use self::pool::is_evm_thread;
-pub(super) use self::pool::run;
+pub(super) use self::pool::threads;
 use self::rules::ForkSchedule;
 use self::state::HeldState;
 use super::blocks::ethereum_header;
