@@ -4,6 +4,8 @@
 //! delta and of any reverts are merged in on the way. As when a page is decoded, no leaf is shown
 //! that is malformed or out of order.
 
+mod find;
+
 use alloy_primitives::B256;
 use larkspur_trie::{Kind, Leaves, Malformed, Path, Unpacker, Value, head, precedes};
 

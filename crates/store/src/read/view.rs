@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use alloy_primitives::{B256, U256};
-use larkspur_trie::{Account, Tree};
+use larkspur_trie::{Account, Kind, Malformed, Path, Tree};
 
 use super::cursor::Cursor;
+use super::trail::Trail;
 use crate::Result;
-use crate::index::Version;
+use crate::index::{Cell, Version};
+use crate::pages::{PageLeaves, RawPage};
 use crate::shared::Shared;
 
 /// One version of the state. It never changes, and stays readable for as long as it is kept, even
@@ -39,14 +41,39 @@ impl View {
         Cursor::new(&self.shared, *self.version)
     }
 
-    /// The account with this key.
+    /// The account with this key. Unlike a cursor, this and the next decode no page.
     pub fn account(&self, key: &B256) -> Result<Option<Account>> {
-        self.cursor().account(key)
+        let slim = find(self.trail(Tree::Accounts), key, |page| page.value(Kind::Account, key))?;
+        Ok(slim.map(|slim| Account::from_slim(&slim)).transpose()?)
     }
 
     /// The value of a slot; zero if there is none.
     pub fn slot(&self, account: &B256, key: &B256) -> Result<U256> {
-        let value = self.cursor().get(Tree::Storage(*account), key)?;
+        let storage = self.trail(Tree::Storage(*account));
+        let value = if storage.has_pages() {
+            find(storage, key, |page| page.value(Kind::Slot, key))?
+        } else {
+            find(self.trail(Tree::Accounts), account, |page| page.inline_slot(account, key))?
+        };
         Ok(value.map_or(U256::ZERO, |value| U256::from_be_slice(&value)))
     }
+
+    fn trail(&self, tree: Tree) -> Trail<'_> {
+        Trail::new(&self.shared, *self.version, tree)
+    }
+}
+
+/// What `look` finds in the page that `key` would be in, if there is such a page.
+fn find(
+    mut trail: Trail<'_>,
+    key: &B256,
+    look: impl FnOnce(PageLeaves<'_>) -> Result<Option<Vec<u8>>, Malformed>,
+) -> Result<Option<Vec<u8>>> {
+    let mut raw = RawPage::default();
+    let (path, cell) = trail.read(&Path::new(key, 64), &mut raw)?;
+    if cell == Cell::Empty {
+        return Ok(None);
+    }
+    let reverts = trail.reverts(&path);
+    Ok(look(PageLeaves::new(trail.tree().kind(), &raw, reverts.iter().map(Vec::as_slice))?)?)
 }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use larkspur_wire::Host;
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
@@ -114,14 +114,26 @@ impl AsyncRead for Socket {
             ready!(self.stream.poll_read_ready(cx))?;
             // The kernel still hands out what had arrived before the shutdown.
             self.tracker.check_open()?;
-            match self.stream.try_read_buf(buf) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                read => {
-                    self.tracker.advance(State::Idle, State::Receiving);
-                    self.tracker.table.lock().receive(self.tracker.id, read?);
-                    return Poll::Ready(Ok(()));
+            let (room, mut read) = (buf.remaining(), 0);
+            // A read that leaves room has emptied the socket. Saying so saves the call that would find that out.
+            let outcome = self.stream.try_io(Interest::READABLE, || {
+                read = self.stream.try_read_buf(buf)?;
+                if (1..room).contains(&read) {
+                    Err(io::ErrorKind::WouldBlock.into())
+                } else {
+                    Ok(())
                 }
+            });
+            match outcome {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                    return Poll::Ready(Err(error));
+                }
+                Err(_) if read == 0 => continue,
+                _ => {}
             }
+            self.tracker.advance(State::Idle, State::Receiving);
+            self.tracker.table.lock().receive(self.tracker.id, read);
+            return Poll::Ready(Ok(()));
         }
     }
 }

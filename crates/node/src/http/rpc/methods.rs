@@ -32,12 +32,11 @@ type Method<Context, T = Value> =
     (&'static str, Waits, fn(&Context, &mut Params) -> Result<T, Error>);
 
 /// The methods that need only a state.
-const STATE_METHODS: [Method<dyn StateSource>; 19] = [
+const STATE_METHODS: [Method<dyn StateSource>; 18] = [
     ("eth_getAccount", Waits::Yes, reads::trie_account),
     ("eth_getAccountInfo", Waits::Yes, reads::account_info),
     ("eth_getBalance", Waits::Yes, reads::balance),
     ("eth_getCode", Waits::Yes, reads::code),
-    ("eth_getProof", Waits::Yes, reads::proof),
     ("eth_getStorageAt", Waits::Yes, reads::storage),
     ("eth_getTransactionCount", Waits::Yes, reads::nonce),
     ("eth_getStorageValues", Waits::Yes, reads::storage_values),
@@ -54,6 +53,9 @@ const STATE_METHODS: [Method<dyn StateSource>; 19] = [
     ("eth_subscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
     ("eth_unsubscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
 ];
+
+/// One more, which writes its own JSON.
+const PROOF_METHOD: Method<dyn StateSource, Answer> = ("eth_getProof", Waits::Yes, reads::proof);
 
 /// The methods that may be passed on to the root source.
 const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 14] = [
@@ -120,6 +122,7 @@ impl Methods {
     ) -> Self {
         let mut methods = Self(HashMap::new());
         methods.bind(STATE_METHODS, source);
+        methods.bind([PROOF_METHOD], source);
         methods.bind(CHAIN_METHODS, source);
         methods.bind(EVM_METHODS, &Arc::new(Evm::new(source.clone())));
         methods.bind(FILTER_METHODS, &Arc::new(Filters::new(heads.clone())));

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
+use alloy_primitives::{B256, Bytes, U64, U256, hex, keccak256};
 use larkspur_store::Error::Damaged;
 use larkspur_store::Reader;
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Tree};
 use serde_json::{Value, json};
 
+use super::answer::Answer;
 use super::error::Error;
 use super::params::{Params, StorageSlot};
 use super::source::StateSource;
@@ -70,35 +71,51 @@ pub(super) fn storage(source: &dyn StateSource, params: &mut Params) -> Result<V
 }
 
 /// EIP-1186, spelled as go-ethereum spells it: an account that is absent has hashes of zero.
-pub(super) fn proof(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+///
+/// It is nearly all hex, and is written as text: serde would copy that twice, and search it for quotes.
+pub(super) fn proof(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     let (address, slots, block) = (params.address()?, params.slots()?, params.block()?);
     let (key, view) = (keccak256(address), source.open(block)?.1);
-    let found = view.account(&key)?;
-    let has_storage = found.is_some_and(|account| account.storage_root != EMPTY_ROOT);
-
     let mut cursor = view.cursor();
-    let mut prove = |tree, key| cursor.prove(tree, &[key]);
-    let mut storage = Vec::with_capacity(slots.len());
-    for slot in slots {
-        let (value, proof) = if has_storage {
-            (view.slot(&key, &slot_key(slot))?, prove(Tree::Storage(key), slot_key(slot))?)
-        } else {
-            (U256::ZERO, Vec::new())
-        };
-        let name = if slot.padded { json!(B256::from(slot.number)) } else { json!(slot.number) };
-        storage.push(json!({ "key": name, "value": value, "proof": proof }));
-    }
+    let found = cursor.account(&key)?;
+    let has_storage = found.is_some_and(|account| account.storage_root != EMPTY_ROOT);
     let absent = Account { storage_root: B256::ZERO, code_hash: B256::ZERO, ..Account::default() };
-    let account = found.unwrap_or(absent);
-    Ok(json!({
-        "address": address,
-        "accountProof": prove(Tree::Accounts, key)?,
-        "balance": account.balance,
-        "nonce": U64::from(account.nonce),
-        "codeHash": account.code_hash,
-        "storageHash": account.storage_root,
-        "storageProof": storage,
-    }))
+    let Account { nonce, balance, storage_root, code_hash } = found.unwrap_or(absent);
+
+    let mut json = format!(
+        r#"{{"address":"{address:#x}","balance":"{balance:#x}","nonce":"{nonce:#x}","codeHash":"{code_hash}","storageHash":"{storage_root}","accountProof":"#
+    );
+    push_nodes(&mut json, &cursor.prove(Tree::Accounts, &[key])?);
+    json += r#","storageProof":["#;
+    for (index, slot) in slots.into_iter().enumerate() {
+        let (tree, key) = (Tree::Storage(key), slot_key(slot));
+        let (value, nodes) = if has_storage {
+            (cursor.get(tree, &key)?, cursor.prove(tree, &[key])?)
+        } else {
+            (None, Vec::new())
+        };
+        let value = U256::from_be_slice(&value.unwrap_or_default());
+        let name = if slot.padded {
+            B256::from(slot.number).to_string()
+        } else {
+            format!("{:#x}", slot.number)
+        };
+        if index > 0 {
+            json.push(',');
+        }
+        json += &format!(r#"{{"key":"{name}","value":"{value:#x}","proof":"#);
+        push_nodes(&mut json, &nodes);
+        json.push('}');
+    }
+    Ok(Answer::Known(json + "]}"))
+}
+
+fn push_nodes(json: &mut String, nodes: &[Bytes]) {
+    json.push('[');
+    for (index, node) in nodes.iter().enumerate() {
+        json.extend([if index > 0 { ",\"0x" } else { "\"0x" }, &hex::encode(node), "\""]);
+    }
+    json.push(']');
 }
 
 /// The account that an address and a block name. In Ethereum an absent one is an empty one.

@@ -1,11 +1,11 @@
 //! A held root, as the EVM reads it.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
 
 use alloy_primitives::{B256, Bytes, U64, U256};
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Cursor, Reader, View};
-use larkspur_trie::{Account, Tree};
+use larkspur_store::{Reader, View};
+use larkspur_trie::Account;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -17,7 +17,7 @@ use crate::source_client::SourceError;
 pub(super) struct HeldState<'a> {
     source: &'a dyn StateSource,
     header: &'a TrustedHeader,
-    cursor: RefCell<Cursor<'a>>,
+    view: &'a View,
     reader: Reader,
     ancestors: OnceCell<Vec<TrustedHeader>>,
 }
@@ -28,8 +28,7 @@ impl<'a> HeldState<'a> {
         header: &'a TrustedHeader,
         view: &'a View,
     ) -> Result<Self, Error> {
-        let cursor = RefCell::new(view.cursor());
-        Ok(Self { source, header, cursor, reader: source.reader()?, ancestors: OnceCell::new() })
+        Ok(Self { source, header, view, reader: source.reader()?, ancestors: OnceCell::new() })
     }
 }
 
@@ -37,12 +36,11 @@ impl larkspur_evm::State for HeldState<'_> {
     type Error = Error;
 
     fn account(&self, key: &B256) -> Result<Option<Account>, Error> {
-        Ok(self.cursor.borrow_mut().account(key)?)
+        Ok(self.view.account(key)?)
     }
 
     fn slot(&self, account: &B256, key: &B256) -> Result<U256, Error> {
-        let value = self.cursor.borrow_mut().get(Tree::Storage(*account), key)?;
-        Ok(value.map_or(U256::ZERO, |value| U256::from_be_slice(&value)))
+        Ok(self.view.slot(account, key)?)
     }
 
     fn code(&self, hash: &B256) -> Result<Bytes, Error> {
