@@ -16,6 +16,23 @@ use crate::{Error, Failure};
 /// Room for a thousand contracts of the largest size before Amsterdam. Gas alone would allow 75 times that.
 const MAX_CODE_BYTES: usize = 24 << 20;
 
+/// A contract's code, made ready to run. That takes longer than many calls do, and clones share it.
+#[derive(Clone, Debug)]
+pub struct Code(Bytecode);
+
+impl Code {
+    /// Its length in bytes.
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl From<Bytes> for Code {
+    fn from(code: Bytes) -> Self {
+        Self(bytecode(code))
+    }
+}
+
 /// One block's state. Keys are hashed, as in the tree.
 pub trait State {
     /// Why a read failed.
@@ -28,7 +45,7 @@ pub trait State {
     fn slot(&self, account: &B256, key: &B256) -> Result<U256, Self::Error>;
 
     /// The code that an account names.
-    fn code(&self, hash: &B256) -> Result<Bytes, Self::Error>;
+    fn code(&self, hash: &B256) -> Result<Code, Self::Error>;
 
     /// The hash of an earlier block of the same branch.
     fn block_hash(&self, number: u64) -> Result<B256, Self::Error>;
@@ -76,11 +93,11 @@ impl<S: State> DatabaseRef for Database<S> {
     fn code_by_hash_ref(&self, hash: B256) -> Result<Bytecode, Self::Error> {
         self.check_deadline()?;
         let code = self.state.code(&hash).map_err(Error::State)?;
-        self.code_bytes.update(|bytes| bytes + code.len());
+        self.code_bytes.update(|bytes| bytes + code.size());
         if self.code_bytes.get() > MAX_CODE_BYTES {
             return Err(Failure::Memory.into());
         }
-        Ok(bytecode(code))
+        Ok(code.0)
     }
 
     fn storage_ref(&self, address: Address, slot: U256) -> Result<U256, Self::Error> {

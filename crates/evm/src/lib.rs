@@ -17,6 +17,6 @@ pub use alloy_rpc_types_eth::state::StateOverride;
 pub use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 
 pub use self::call::{Call, GAS_CAP, Request};
-pub use self::database::State;
+pub use self::database::{Code, State};
 pub use self::error::{Error, Failure};
 pub use self::rules::{Fork, ForkConfig, Rules};

@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use larkspur_evm::{Call, Error, Failure, Fork, ForkConfig, Header, Request, Rules, State};
+use larkspur_evm::{Call, Code, Error, Failure, Fork, ForkConfig, Header, Request, Rules, State};
 use larkspur_trie::Account;
 use serde_json::{Value, from_value, json};
 
@@ -30,8 +30,8 @@ impl State for Broken {
         Err(io::Error::other("a bad sector"))
     }
 
-    fn code(&self, _: &B256) -> io::Result<Bytes> {
-        Ok(vec![0; 1 << 20].into())
+    fn code(&self, _: &B256) -> io::Result<Code> {
+        Ok(Bytes::from(vec![0; 1 << 20]).into())
     }
 
     fn block_hash(&self, _: u64) -> io::Result<B256> {
@@ -104,9 +104,9 @@ fn a_loop_that_reads_nothing_ends_at_the_deadline() {
             Broken.slot(account, key)
         }
 
-        fn code(&self, _: &B256) -> io::Result<Bytes> {
+        fn code(&self, _: &B256) -> io::Result<Code> {
             std::thread::sleep(self.0.saturating_duration_since(Instant::now()));
-            Ok([0x5b, 0x5f, 0x56].into())
+            Ok(Bytes::from([0x5b, 0x5f, 0x56]).into())
         }
 
         fn block_hash(&self, number: u64) -> io::Result<B256> {

@@ -352,6 +352,8 @@ fn a_malformed_call_is_told_what_is_wrong() {
         ("eth_getBlockByHash", json!(["latest", false]), "64 hex digits"),
         ("eth_getBlockByHash", json!([]), "64 hex digits"),
         ("eth_getStorageAt", json!([CONTRACT, format!("0x{:065}", 1)]), "slot"),
+        ("eth_getStorageAt", json!([CONTRACT, format!("0x0x{:062}", 1)]), "slot"),
+        ("eth_getBalance", json!([format!("0x{USER}")]), "address"),
         ("eth_getProof", json!([CONTRACT, vec!["0x1"; 1_025]]), "at most 1024"),
         ("eth_getTransactionReceipt", json!(["0x12"]), "64 hex digits"),
         ("eth_getFilterChanges", json!(["latest"]), "eth_newBlockFilter"),
@@ -401,6 +403,7 @@ fn a_call_that_is_invalid_or_wants_no_answer_does_not_disturb_its_batch() {
         json!([[null, null, -32600], ["a", null, -32600], [1, "0x", null], [1, "0x7", null]])
     );
     assert_eq!(node.post(&notification.to_string()), Value::Null);
+    assert_eq!(node.post("[1] 2")["error"]["code"], -32700);
     assert_eq!(node.post("[]")["error"]["code"], -32600);
     assert_eq!(
         node.send(&POST.replace("application/json", "text/plain\ncontent-length: 2"), "{}").0,

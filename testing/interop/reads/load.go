@@ -20,22 +20,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// distinctCalls are drawn for each row, and sent over and over.
-const distinctCalls = 20_000
-
 // skew is the exponent of Zipf's law: the busiest holder gets an eighth of the calls.
 const skew = 1.1
 
 type read struct {
 	name, method string
-	params       func(holder common.Address) []any
+	// draws is how many calls are made up, to be sent over and over. They have several times the keys that a node caches.
+	draws  int
+	params func(holder common.Address) []any
 }
 
 var reads = []read{
-	{"getBalance", "eth_getBalance", func(it common.Address) []any { return []any{it} }},
-	{"getStorageAt", "eth_getStorageAt", func(it common.Address) []any { return []any{token, balanceSlot(it)} }},
-	{"getProof", "eth_getProof", func(it common.Address) []any { return []any{token, []any{balanceSlot(it)}} }},
-	{"balanceOf", "eth_call", func(it common.Address) []any {
+	{"getBalance", "eth_getBalance", 150_000, func(it common.Address) []any { return []any{it} }},
+	{"getStorageAt", "eth_getStorageAt", 150_000, func(it common.Address) []any { return []any{token, balanceSlot(it)} }},
+	{"getProof", "eth_getProof", 15_000, func(it common.Address) []any { return []any{token, []any{balanceSlot(it)}} }},
+	{"balanceOf", "eth_call", 150_000, func(it common.Address) []any {
 		return []any{map[string]any{"to": token, "data": fmt.Sprintf("0x70a08231%x", word(it))}}
 	}},
 }
@@ -58,7 +57,7 @@ type load struct {
 func newLoad(read read, shape shape) *load {
 	load := &load{shape: shape, replies: map[server][][]byte{}}
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), skew, 1, uint64(*holders-1))
-	for range distinctCalls / shape.calls {
+	for range read.draws / shape.calls {
 		calls := make([]any, shape.calls)
 		for id := range calls {
 			params := append(read.params(holder(int(zipf.Uint64()))), "latest")

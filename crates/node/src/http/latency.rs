@@ -5,12 +5,21 @@
 //! first when it wakes, and gets no larger a share for it. Older kernels ignore the request.
 
 /// The shortest that Linux gives, and about what a read takes.
-#[cfg(target_os = "linux")]
 const SLICE_NS: u64 = 100_000;
 
 /// Asks for a short time slice for the calling thread. If that is refused, only latency suffers.
-#[allow(unsafe_code)]
 pub(super) fn ask_for_short_slices() {
+    set_slice(SLICE_NS);
+}
+
+/// Takes that back, for a thread that has inherited it.
+pub(super) fn take_usual_slices() {
+    set_slice(0);
+}
+
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+fn set_slice(slice_ns: u64) {
     #[cfg(target_os = "linux")]
     if let Ok(niceness) = rustix::process::getpriority_process(None) {
         let attributes = libc::sched_attr {
@@ -19,7 +28,7 @@ pub(super) fn ask_for_short_slices() {
             sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
             sched_nice: niceness,
             sched_priority: 0,
-            sched_runtime: SLICE_NS,
+            sched_runtime: slice_ns,
             sched_deadline: 0,
             sched_period: 0,
         };

@@ -36,8 +36,8 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 125_000;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A body grows by doubling and is then copied, so it leaves several times its size in free memory.
-/// The allocator keeps none of that while all bodies together have more than this.
-const LARGE_BODIES_BYTES: usize = 2 << 20;
+/// The allocator keeps none of that while all bodies together have more than their budget divided by this.
+const LARGE_BODIES_DIVISOR: usize = 16;
 
 pub(super) type ConnectionId = u64;
 
@@ -216,7 +216,9 @@ impl<S> Table<S> {
         let before = entry.used();
         change(entry);
         self.used.replace(before, entry.used());
-        if self.no_spare_memory.is_none() && self.used.buffered_bytes > LARGE_BODIES_BYTES {
+        if self.no_spare_memory.is_none()
+            && self.used.buffered_bytes > self.max_buffered_bytes / LARGE_BODIES_DIVISOR
+        {
             self.no_spare_memory = Some(NoSpareMemory::begin());
         }
         while self.used.buffered_bytes > self.max_buffered_bytes {
@@ -234,7 +236,7 @@ impl<S> Table<S> {
         for (_, entry) in self.entries.extract_if(.., is_late) {
             self.used.replace(entry.used(), Use::default());
         }
-        if self.used.buffered_bytes <= LARGE_BODIES_BYTES {
+        if self.used.buffered_bytes <= self.max_buffered_bytes / LARGE_BODIES_DIVISOR {
             self.no_spare_memory = None;
         }
     }

@@ -11,6 +11,7 @@ use super::error::Error;
 use super::evm::Evm;
 use super::filters::Filters;
 use super::heads::Heads;
+use super::hot::Hot;
 use super::params::Params;
 use super::request::Call;
 use super::source::StateSource;
@@ -32,14 +33,9 @@ type Method<Context, T = Value> =
     (&'static str, Waits, fn(&Context, &mut Params) -> Result<T, Error>);
 
 /// The methods that need only a state.
-const STATE_METHODS: [Method<dyn StateSource>; 18] = [
-    ("eth_getAccount", Waits::Yes, reads::trie_account),
+const STATE_METHODS: [Method<dyn StateSource>; 13] = [
     ("eth_getAccountInfo", Waits::Yes, reads::account_info),
-    ("eth_getBalance", Waits::Yes, reads::balance),
     ("eth_getCode", Waits::Yes, reads::code),
-    ("eth_getStorageAt", Waits::Yes, reads::storage),
-    ("eth_getTransactionCount", Waits::Yes, reads::nonce),
-    ("eth_getStorageValues", Waits::Yes, reads::storage_values),
     ("debug_accountRange", Waits::Yes, ranges::accounts),
     ("debug_storageRangeAt", Waits::Yes, ranges::slots),
     ("larkspur_getChanges", Waits::Yes, changes::get),
@@ -54,8 +50,17 @@ const STATE_METHODS: [Method<dyn StateSource>; 18] = [
     ("eth_unsubscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
 ];
 
+/// The reads that go through the caches.
+const HOT_METHODS: [Method<Hot>; 5] = [
+    ("eth_getAccount", Waits::Yes, reads::trie_account),
+    ("eth_getBalance", Waits::Yes, reads::balance),
+    ("eth_getStorageAt", Waits::Yes, reads::storage),
+    ("eth_getStorageValues", Waits::Yes, reads::storage_values),
+    ("eth_getTransactionCount", Waits::Yes, reads::nonce),
+];
+
 /// One more, which writes its own JSON.
-const PROOF_METHOD: Method<dyn StateSource, Answer> = ("eth_getProof", Waits::Yes, reads::proof);
+const PROOF_METHOD: Method<Hot, Answer> = ("eth_getProof", Waits::Yes, reads::proof);
 
 /// The methods that may be passed on to the root source.
 const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 14] = [
@@ -115,16 +120,14 @@ pub(super) struct Methods(HashMap<&'static str, Bound>);
 
 impl Methods {
     /// A pinned state has no `site`.
-    pub(super) fn new(
-        source: &Arc<dyn StateSource>,
-        heads: &Arc<Heads>,
-        site: Option<&Arc<Site>>,
-    ) -> Self {
+    pub(super) fn new(hot: &Arc<Hot>, heads: &Arc<Heads>, site: Option<&Arc<Site>>) -> Self {
+        let source = &hot.source;
         let mut methods = Self(HashMap::new());
         methods.bind(STATE_METHODS, source);
-        methods.bind([PROOF_METHOD], source);
+        methods.bind([PROOF_METHOD], hot);
+        methods.bind(HOT_METHODS, hot);
         methods.bind(CHAIN_METHODS, source);
-        methods.bind(EVM_METHODS, &Arc::new(Evm::new(source.clone())));
+        methods.bind(EVM_METHODS, &Arc::new(Evm::new(hot.clone())));
         methods.bind(FILTER_METHODS, &Arc::new(Filters::new(heads.clone())));
         let not_a_node = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
             (name, Waits::No, |_, _| Err(Error::NotANode))

@@ -10,6 +10,7 @@ mod evm;
 mod fees;
 mod filters;
 mod heads;
+mod hot;
 mod logs;
 mod methods;
 mod metrics;
@@ -41,6 +42,7 @@ use self::batch::Batch;
 pub(super) use self::error::Error;
 pub(crate) use self::evm::is_evm_thread;
 use self::heads::Heads;
+use self::hot::Hot;
 use self::methods::Methods;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
@@ -58,6 +60,11 @@ pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20)
 /// Reads that may wait for the disk at once: enough to keep an SSD busy.
 const READ_THREADS: Kind =
     Kind { name: "http", threads: 16, threads_per_client: 16, on_start: ask_for_short_slices };
+
+/// The caches take `--memory` divided by this, up to the default's share: 10,000 slots. Those are of one
+/// root, so many more would not be read again in time.
+const HOT_DIVISOR: u64 = 128;
+const MAX_HOT_BYTES: u64 = 8 << 20;
 
 /// Answers JSON-RPC requests.
 pub(super) struct Rpc {
@@ -83,7 +90,9 @@ impl Rpc {
 
     fn new(source: Arc<dyn StateSource>, site: Option<&Arc<Site>>, metrics: RpcMetrics) -> Self {
         let heads = Arc::new(Heads::new(source.clone()));
-        let methods = Methods::new(&source, &heads, site);
+        let hot_bytes =
+            site.map_or(u64::MAX, |site| site.memory_bytes / HOT_DIVISOR).min(MAX_HOT_BYTES);
+        let methods = Methods::new(&Arc::new(Hot::new(source.clone(), hot_bytes)), &heads, site);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             source,

@@ -231,7 +231,8 @@ pub(super) fn list(json: &str, most: usize) -> Option<Vec<&RawValue>> {
             std::iter::from_fn(|| items.next_element().transpose()).take(self.0).collect()
         }
     }
-    serde_json::Deserializer::from_str(json).deserialize_any(AtMost(most)).ok()
+    let mut parser = serde_json::Deserializer::from_str(json);
+    parser.deserialize_any(AtMost(most)).ok().filter(|_| parser.end().is_ok())
 }
 
 /// The digits of `0x…`, if all are hex.
@@ -240,7 +241,8 @@ fn digits(text: &str) -> Option<&str> {
 }
 
 fn bytes(json: &str) -> Option<Bytes> {
-    hex::decode(digits(from_str(json).ok()?)?).ok().map(Bytes::from)
+    let text = from_str::<&str>(json).ok().filter(|text| text.starts_with("0x"))?;
+    hex::decode(text).ok().map(Bytes::from)
 }
 
 fn slots(json: &str) -> Option<Vec<StorageSlot>> {
@@ -248,11 +250,12 @@ fn slots(json: &str) -> Option<Vec<StorageSlot>> {
 }
 
 fn slot(json: &str) -> Option<StorageSlot> {
-    let digits = digits(from_str(json).ok()?).filter(|digits| digits.len() <= 64)?;
-    Some(StorageSlot {
-        number: U256::from_str_radix(digits, 16).ok()?,
-        padded: digits.len().div_ceil(2) == 32,
-    })
+    let digits = from_str::<&str>(json).ok()?.strip_prefix("0x")?;
+    let start = 64_usize.checked_sub(digits.len())?;
+    let mut word = [b'0'; 64];
+    word[start..].copy_from_slice(digits.as_bytes());
+    let number = U256::from_be_bytes::<32>(hex::decode_to_array(word).ok()?);
+    Some(StorageSlot { number, padded: digits.len().div_ceil(2) == 32 })
 }
 
 /// A tag, a number, a hash, or one of EIP-1898's objects.

@@ -13,15 +13,16 @@ use serde_json::{Value, json};
 
 use super::answer::Answer;
 use super::error::Error;
+use super::hot::Hot;
 use super::params::{Params, StorageSlot};
 use super::source::StateSource;
 
-pub(super) fn balance(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    Ok(json!(account(source, params)?.balance))
+pub(super) fn balance(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
+    Ok(json!(account(hot, params)?.balance))
 }
 
-pub(super) fn nonce(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    Ok(json!(U64::from(account(source, params)?.nonce)))
+pub(super) fn nonce(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
+    Ok(json!(U64::from(account(hot, params)?.nonce)))
 }
 
 pub(super) fn code(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
@@ -35,8 +36,8 @@ pub(super) fn account_info(source: &dyn StateSource, params: &mut Params) -> Res
 }
 
 /// The account as the trie has it, which is how alloy asks for it.
-pub(super) fn trie_account(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    Ok(account_json(account(source, params)?))
+pub(super) fn trie_account(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
+    Ok(account_json(account(hot, params)?))
 }
 
 pub(super) fn account_json(account: Account) -> Value {
@@ -49,35 +50,34 @@ pub(super) fn account_json(account: Account) -> Value {
 }
 
 /// Slots of several accounts, all at one root.
-pub(super) fn storage_values(
-    source: &dyn StateSource,
-    params: &mut Params,
-) -> Result<Value, Error> {
+pub(super) fn storage_values(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
     let (wanted, block) = (params.slots_by_address()?, params.block()?);
-    let (_, view) = source.open(block)?;
+    let state = hot.open(block)?;
     let mut values = BTreeMap::new();
     for (address, slots) in wanted {
         let account = keccak256(address);
-        let read = |slot| view.slot(&account, &slot_key(slot)).map(B256::from);
+        let read = |slot| state.slot(&account, &slot_key(slot)).map(B256::from);
         values.insert(address, slots.into_iter().map(read).collect::<Result<Vec<_>, _>>()?);
     }
     Ok(json!(values))
 }
 
-pub(super) fn storage(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+pub(super) fn storage(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
     let (address, slot, block) = (params.address()?, params.slot()?, params.block()?);
-    let value = source.open(block)?.1.slot(&keccak256(address), &slot_key(slot))?;
+    let value = hot.open(block)?.slot(&keccak256(address), &slot_key(slot))?;
     Ok(json!(B256::from(value)))
 }
 
 /// EIP-1186, spelled as go-ethereum spells it: an account that is absent has hashes of zero.
 ///
 /// It is nearly all hex, and is written as text: serde would copy that twice, and search it for quotes.
-pub(super) fn proof(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
+pub(super) fn proof(hot: &Hot, params: &mut Params) -> Result<Answer, Error> {
     let (address, slots, block) = (params.address()?, params.slots()?, params.block()?);
-    let (key, view) = (keccak256(address), source.open(block)?.1);
-    let mut cursor = view.cursor();
-    let found = cursor.account(&key)?;
+    let (key, state) = (keccak256(address), hot.open(block)?);
+    let found = state.account(&key)?;
+    let mut cursor = state.view.cursor();
+    let mut prove =
+        |tree, root, key| state.proof(root, key, || Ok(nodes_json(&cursor.prove(tree, &[key])?)));
     let has_storage = found.is_some_and(|account| account.storage_root != EMPTY_ROOT);
     let absent = Account { storage_root: B256::ZERO, code_hash: B256::ZERO, ..Account::default() };
     let Account { nonce, balance, storage_root, code_hash } = found.unwrap_or(absent);
@@ -85,16 +85,15 @@ pub(super) fn proof(source: &dyn StateSource, params: &mut Params) -> Result<Ans
     let mut json = format!(
         r#"{{"address":"{address:#x}","balance":"{balance:#x}","nonce":"{nonce:#x}","codeHash":"{code_hash}","storageHash":"{storage_root}","accountProof":"#
     );
-    push_nodes(&mut json, &cursor.prove(Tree::Accounts, &[key])?);
+    json += &prove(Tree::Accounts, state.header.root, key)?;
     json += r#","storageProof":["#;
     for (index, slot) in slots.into_iter().enumerate() {
-        let (tree, key) = (Tree::Storage(key), slot_key(slot));
+        let place = slot_key(slot);
         let (value, nodes) = if has_storage {
-            (cursor.get(tree, &key)?, cursor.prove(tree, &[key])?)
+            (state.slot(&key, &place)?, prove(Tree::Storage(key), storage_root, place)?)
         } else {
-            (None, Vec::new())
+            (U256::ZERO, "[]".into())
         };
-        let value = U256::from_be_slice(&value.unwrap_or_default());
         let name = if slot.padded {
             B256::from(slot.number).to_string()
         } else {
@@ -103,25 +102,23 @@ pub(super) fn proof(source: &dyn StateSource, params: &mut Params) -> Result<Ans
         if index > 0 {
             json.push(',');
         }
-        json += &format!(r#"{{"key":"{name}","value":"{value:#x}","proof":"#);
-        push_nodes(&mut json, &nodes);
-        json.push('}');
+        json += &format!(r#"{{"key":"{name}","value":"{value:#x}","proof":{nodes}}}"#);
     }
     Ok(Answer::Known(json + "]}"))
 }
 
-fn push_nodes(json: &mut String, nodes: &[Bytes]) {
-    json.push('[');
+fn nodes_json(nodes: &[Bytes]) -> String {
+    let mut json = String::from("[");
     for (index, node) in nodes.iter().enumerate() {
         json.extend([if index > 0 { ",\"0x" } else { "\"0x" }, &hex::encode(node), "\""]);
     }
-    json.push(']');
+    json + "]"
 }
 
 /// The account that an address and a block name. In Ethereum an absent one is an empty one.
-fn account(source: &dyn StateSource, params: &mut Params) -> Result<Account, Error> {
+fn account(hot: &Hot, params: &mut Params) -> Result<Account, Error> {
     let (address, block) = (params.address()?, params.block()?);
-    Ok(source.open(block)?.1.account(&keccak256(address))?.unwrap_or_default())
+    Ok(hot.open(block)?.account(&keccak256(address))?.unwrap_or_default())
 }
 
 /// The same, and its code. Code is kept only while a view names it, so the view outlives its lookup.

@@ -47,14 +47,16 @@ struct Fields<'a> {
 
 impl Request {
     pub(super) fn parse(request: &[u8]) -> Result<Self, ErrorObjectOwned> {
-        let request: &RawValue =
-            serde_json::from_slice(request).map_err(|_| ErrorCode::ParseError)?;
-        let is_batch = request.get().starts_with('[');
-        let texts = if is_batch {
-            list(request.get(), MAX_BATCH_CALLS)
-                .ok_or_else(|| reject_too_big_batch_request(MAX_BATCH_CALLS))?
+        let text = str::from_utf8(request).map_err(|_| ErrorCode::ParseError)?.trim_ascii_start();
+        let whole = || from_str::<&RawValue>(text).map_err(|_| ErrorCode::ParseError);
+        let is_batch = text.starts_with('[');
+        let texts = if !is_batch {
+            vec![whole()?]
+        } else if let Some(texts) = list(text, MAX_BATCH_CALLS) {
+            texts
         } else {
-            vec![request]
+            whole()?;
+            return Err(reject_too_big_batch_request(MAX_BATCH_CALLS));
         };
         if texts.is_empty() {
             return Err(ErrorCode::InvalidRequest.into());

@@ -3,7 +3,7 @@
 //! A switch of threads costs several times what a cached read does. So no more workers are woken than there
 //! are cores, only once the requests that are ready have been queued, and a worker hands its results back
 //! together. A job that blocks would then hold up the others. But whoever has waited for [`PATIENCE`]
-//! takes the results that are ready, and wakes one more worker.
+//! takes the results that are ready and wakes one more worker, and does so again whenever its wait has doubled.
 
 use std::collections::{HashMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_wire::Host;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::error::Error;
@@ -20,6 +21,7 @@ use crate::allocator::release_spare_memory;
 
 /// The shortest time that tokio's timers tell.
 const PATIENCE: Duration = Duration::from_millis(1);
+const MAX_PATIENCE: Duration = Duration::from_millis(256);
 
 /// An idle worker gives back its spare memory after the first, and ends after the second.
 const RELEASE_AFTER: Duration = Duration::from_millis(20);
@@ -34,14 +36,8 @@ pub(super) struct Kind {
 }
 
 /// Does its work, and returns what hands back the result.
-type Work = Box<dyn FnOnce() -> Delivery + Send>;
+type Job = Box<dyn FnOnce() -> Delivery + Send>;
 type Delivery = Box<dyn FnOnce() + Send>;
-
-struct Job {
-    work: Work,
-    /// When its client's patience ends.
-    due: Instant,
-}
 
 #[derive(Default)]
 struct Client {
@@ -56,6 +52,8 @@ struct State {
     /// Those with jobs that wait, in the order in which they are served.
     order: VecDeque<Host>,
     finished: Vec<Delivery>,
+    /// When the first of those was begun.
+    undelivered_since: Option<Instant>,
     awake: usize,
     /// The last to have worked is woken first, so that the others can end.
     idle: Vec<Thread>,
@@ -73,8 +71,7 @@ struct Waiter<'a>(&'a Arc<Workers>);
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        deliver(&mut self.0.state.lock());
-        self.0.wake_one(self.0.kind.threads);
+        self.0.hurry();
     }
 }
 
@@ -90,26 +87,28 @@ impl Workers {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (sender, mut result) = oneshot::channel();
-        let work: Work = Box::new(move || {
+        let job: Job = Box::new(move || {
             let outcome = catch_unwind(AssertUnwindSafe(work)).ok();
             Box::new(move || drop(sender.send(outcome)))
         });
-        let due = Instant::now() + PATIENCE;
-        self.push(client, Job { work, due });
+        self.push(client, job);
         let waiter = Waiter(self);
         tokio::task::yield_now().await;
         self.wake_one(self.cores);
-        let outcome = match tokio::time::timeout_at(due.into(), &mut result).await {
-            Ok(outcome) => {
+        let mut patience = PATIENCE;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(patience, &mut result).await {
                 std::mem::forget(waiter);
-                outcome
+                return outcome.ok().flatten().ok_or(Error::Interrupted);
             }
-            Err(_) => {
-                drop(waiter);
-                result.await
-            }
-        };
-        outcome.ok().flatten().ok_or(Error::Interrupted)
+            self.hurry();
+            patience = MAX_PATIENCE.min(2 * patience);
+        }
+    }
+
+    fn hurry(self: &Arc<Self>) {
+        deliver(&mut self.state.lock());
+        self.wake_one(self.kind.threads);
     }
 
     fn push(&self, host: Host, job: Job) {
@@ -152,8 +151,12 @@ impl Workers {
         if let Some(worker) = idle {
             return worker.unpark();
         }
-        let this = self.clone();
-        if thread::Builder::new().name(self.kind.name.into()).spawn(move || this.work()).is_err() {
+        let (this, runtime) = (self.clone(), Handle::try_current());
+        let work = move || {
+            let _context = runtime.as_ref().map(Handle::enter);
+            this.work();
+        };
+        if thread::Builder::new().name(self.kind.name.into()).spawn(work).is_err() {
             self.state.lock().awake -= 1;
         }
     }
@@ -174,29 +177,35 @@ impl Workers {
 }
 
 fn do_job(state: &mut MutexGuard<State>, host: Host, job: Job) {
-    let delivery = MutexGuard::unlocked(state, || {
-        let started = Instant::now();
-        let delivery = (job.work)();
-        // Only a long job takes much memory, and beside it this costs nothing.
-        if started.elapsed() > PATIENCE {
-            release_spare_memory();
-        }
-        delivery
-    });
+    let started = Instant::now();
+    let delivery = MutexGuard::unlocked(state, job);
+    let since = *state.undelivered_since.get_or_insert(started);
     state.finished.push(delivery);
     let client = state.clients.get_mut(&host).expect("it is kept while a job of its runs");
     client.running -= 1;
     if client.running == 0 && client.jobs.is_empty() {
         state.clients.remove(&host);
     }
-    if Instant::now() >= job.due {
+    let now = Instant::now();
+    if now > since.min(started) + PATIENCE {
         deliver(state);
+    }
+    // Only a long job takes much memory, and beside it this costs nothing.
+    if now > started + PATIENCE {
+        MutexGuard::unlocked(state, release_spare_memory);
     }
 }
 
 fn deliver(state: &mut MutexGuard<State>) {
+    state.undelivered_since = None;
     let finished = std::mem::take(&mut state.finished);
-    MutexGuard::unlocked(state, || finished.into_iter().for_each(|delivery| delivery()));
+    let is_one = finished.len() <= 1;
+    let deliver_all = || finished.into_iter().for_each(|delivery| delivery());
+    MutexGuard::unlocked(state, || match Handle::try_current() {
+        // Each wake-up from here could take this thread's core.
+        Ok(runtime) if !is_one => drop(runtime.spawn(async { deliver_all() })),
+        _ => deliver_all(),
+    });
 }
 
 /// Sleeps until this worker is woken, and returns false if it is to end instead.

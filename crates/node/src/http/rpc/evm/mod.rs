@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::{Call, Header, Request};
+use larkspur_evm::{Call, Header, Request, Rules};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -19,22 +19,25 @@ use self::rules::ForkSchedule;
 use self::state::HeldState;
 use super::blocks::ethereum_header;
 use super::error::Error;
+use super::hot::Hot;
 use super::params::Params;
-use super::source::StateSource;
 
 /// How long a call may run, all the runs of an estimate together. It is go-ethereum's default.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A block, as a call sees it.
+type Block = Arc<(Header, Rules)>;
+
 pub(super) struct Evm {
-    source: Arc<dyn StateSource>,
+    hot: Arc<Hot>,
     forks: ForkSchedule,
-    /// Reading a block's JSON takes longer than most calls do, and nearly all are at one block.
-    last_header: Mutex<Option<(B256, Arc<Header>)>>,
+    /// Reading a block's JSON and finding its rules takes longer than most calls do, and nearly all are at one block.
+    last_block: Mutex<Option<(B256, Block)>>,
 }
 
 impl Evm {
-    pub(super) fn new(source: Arc<dyn StateSource>) -> Self {
-        Self { source, forks: ForkSchedule::default(), last_header: Mutex::default() }
+    pub(super) fn new(hot: Arc<Hot>) -> Self {
+        Self { hot, forks: ForkSchedule::default(), last_block: Mutex::default() }
     }
 
     pub(super) fn call(&self, params: &mut Params) -> Result<Value, Error> {
@@ -62,26 +65,30 @@ impl Evm {
             state: params.object("the state override")?.unwrap_or_default(),
             block: params.object("the block override")?.unwrap_or_default(),
         };
-        let source = &*self.source;
-        let (trusted, view) = source.open(block)?;
-        let header = self.header(&trusted)?;
-        let rules = self.forks.rules(source, &trusted, &header, request.block.time)?;
-        let state = HeldState::new(source, &trusted, &view)?;
+        let (source, state) = (&*self.hot.source, self.hot.open(block)?);
+        let (header, rules) = &*self.block(&state.header, request.block.time)?;
+        let state = HeldState::new(source, state);
         let deadline = Instant::now() + TIMEOUT;
         // The other calls of a batch still get their answers.
         pool::catch_panic(|| {
-            method(Call::new(request, state, &header, source.network(), rules, deadline)?)
+            method(Call::new(request, state, header, source.network(), *rules, deadline)?)
         })
     }
 
-    fn header(&self, trusted: &TrustedHeader) -> Result<Arc<Header>, Error> {
-        if let Some((hash, header)) = &*self.last_header.lock()
+    /// The header and the rules for a call that may override the block's `time`.
+    fn block(&self, trusted: &TrustedHeader, time: Option<u64>) -> Result<Block, Error> {
+        if let Some((hash, block)) = &*self.last_block.lock()
             && *hash == trusted.hash()
+            && time.is_none()
         {
-            return Ok(header.clone());
+            return Ok(block.clone());
         }
-        let header = Arc::new(ethereum_header(trusted)?);
-        *self.last_header.lock() = Some((trusted.hash(), header.clone()));
-        Ok(header)
+        let header = ethereum_header(trusted)?;
+        let rules = self.forks.rules(&*self.hot.source, trusted, &header, time)?;
+        let block = Arc::new((header, rules));
+        if time.is_none() {
+            *self.last_block.lock() = Some((trusted.hash(), block.clone()));
+        }
+        Ok(block)
     }
 }

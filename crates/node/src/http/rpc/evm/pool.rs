@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use crate::http::latency::take_usual_slices;
 use crate::http::rpc::error::Error;
 use crate::http::rpc::workers::Kind;
 
@@ -22,6 +23,7 @@ thread_local! {
 pub(in crate::http::rpc) fn threads(cores: usize) -> Kind {
     let on_start = || {
         IS_EVM_THREAD.set(true);
+        take_usual_slices();
         rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
     };
     let threads = (2 * cores).min(MAX_THREADS);
