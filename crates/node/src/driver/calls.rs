@@ -32,6 +32,7 @@ impl Backend for Node {
             held.clear();
         }
         let head = chain.head_number(synced.as_ref().ok(), now_ms);
+        let own_delay = self.shared.own_delay.lock().total;
         let equivocations = chain.equivocations();
         let liars = self.shared.offenders.lock().liars();
         let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
@@ -84,7 +85,7 @@ impl Backend for Node {
             held_up_by: self.shared.offenders.lock().stallers(Instant::now()),
             undurable_bytes: report.undurable_bytes,
             checkpoints: report.checkpoints,
-            disk_wait_seconds: report.held_back.as_secs_f64(),
+            disk_wait_seconds: (report.held_back + own_delay).as_secs_f64(),
             served_bytes: self.server.served_bytes(),
             to_joiners_bytes: self.server.to_joiners_bytes(),
             lies: report.lies,

@@ -17,6 +17,7 @@ mod eth_status;
 mod inbox;
 mod known_peers;
 mod offenders;
+mod own_delay;
 mod readiness;
 mod root_source;
 mod server;

@@ -56,7 +56,11 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
             let share = shared.store.reader().map_or(0.0, |reader| reader.checked_share());
             Reason::CheckingFiles { percent: (share * 100.0) as u8 }
         }
-        _ if report.served_ago > UNSERVED && report.undurable_bytes == 0 => Reason::NotServed,
+        _ if shared.own_delay.lock().unserved(&report) > UNSERVED
+            && report.undurable_bytes == 0 =>
+        {
+            Reason::NotServed
+        }
         Phase::Download => Reason::Downloading,
         Phase::Heal => Reason::Healing,
         Phase::Follow => Reason::CatchingUp,

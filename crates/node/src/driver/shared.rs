@@ -13,6 +13,7 @@ use super::clock::ClockCheck;
 use super::config::large_block_bytes;
 use super::inbox::{Inbox, Input};
 use super::offenders::Offenders;
+use super::own_delay::OwnDelay;
 use super::stopwatch::Stopwatch;
 use crate::Settings;
 use crate::supervisor::Access;
@@ -29,6 +30,7 @@ pub(super) struct Shared {
     /// The write and the checkpoint that are under way.
     pub writing: Stopwatch,
     pub checkpointing: Stopwatch,
+    pub own_delay: Mutex<OwnDelay>,
     /// Whether the engine's reports tell of the store yet. Until then their figures are all zero.
     pub has_reported_store: AtomicBool,
     /// The engine's last report.
@@ -66,6 +68,7 @@ impl Shared {
             store: Arc::new(store),
             writing: Stopwatch::default(),
             checkpointing: Stopwatch::default(),
+            own_delay: Mutex::default(),
             has_reported_store: AtomicBool::new(false),
             report: Mutex::default(),
             reported_at: Mutex::new(Instant::now()),

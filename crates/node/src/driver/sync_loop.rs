@@ -1,6 +1,7 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
 use std::mem;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::Thread;
 use std::time::Instant;
@@ -11,6 +12,7 @@ use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::inbox::{Input, StoreChannels};
+use super::own_delay::SLOW;
 use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
 
@@ -26,7 +28,8 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &
     #[cfg(target_os = "linux")]
     let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
     let checkers = checkers.build().expect("threads can start");
-    let mut sync_loop = SyncLoop { shared, net, engine, checkers, store: None };
+    let mut sync_loop =
+        SyncLoop { shared, net, engine, checkers, sketching: Arc::default(), store: None };
     let mut was_idle = false;
     while !shared.is_stopping() {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
@@ -57,6 +60,8 @@ struct SyncLoop<'a> {
     /// The store's writer has rayon's own threads. If it shared these, each step of a write would wait
     /// for the replies that were queued before it.
     checkers: ThreadPool,
+    /// Each job that reads the store for a heal has a clone.
+    sketching: Arc<()>,
     /// Present while the store is open.
     store: Option<StoreChannels>,
 }
@@ -82,6 +87,9 @@ impl SyncLoop<'_> {
         self.shared.writing.advance(step);
         self.shared.checkpointing.advance(step);
         let report = self.engine.report();
+        let waits_for_store =
+            self.shared.writing.elapsed() > SLOW || Arc::strong_count(&self.sketching) > 1;
+        self.shared.own_delay.lock().observe(&report, waits_for_store);
         self.net.report_delivered(report.peers.iter().map(|it| (it.id, it.delivered_bytes)));
         *self.shared.report.lock() = report;
         if self.store.is_some() {
@@ -105,7 +113,11 @@ impl SyncLoop<'_> {
             }
             (Action::Run(Job::Sketch(sketch)), _) => {
                 let access = self.shared.store.clone();
-                self.checkers.spawn_fifo(move || access.sketch(sketch));
+                let sketching = self.sketching.clone();
+                self.checkers.spawn_fifo(move || {
+                    access.sketch(sketch);
+                    drop(sketching);
+                });
             }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
             (Action::Stale, _) => self.net.on_stale(),
