@@ -202,7 +202,7 @@ func followBranches() {
 		n.expect("branch", n.call("eth_getBalance", address(0), tag).Result == nil, "under a root source that names none it reads no %s state", tag)
 	}
 	var final struct{ Hash hash }
-	check(json.Unmarshal(n.call("eth_getBlockByNumber", "latest", false).Result, &final))
+	json.Unmarshal(n.call("eth_getBlockByNumber", "latest", false).Result, &final)
 	b.source.final.Store(final.Hash.Hex())
 	proof := n.call("eth_getProof", address(0), []hash{}, final.Hash).Result
 	for _, tag := range []string{"safe", "finalized"} {

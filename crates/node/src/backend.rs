@@ -50,6 +50,11 @@ pub trait Backend: Send + Sync {
         None
     }
 
+    /// Whether it would be synced, but has yet to link its root source's new head to its own.
+    fn is_linking_head(&self) -> bool {
+        false
+    }
+
     /// Applies a block from a validator durably, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError>;
 

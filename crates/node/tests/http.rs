@@ -22,6 +22,8 @@ use serde_json::{Value, from_value, json};
 use socket2::{Domain, Socket, Type};
 use tungstenite::Message;
 
+const LINKING: &str = "its head is being linked";
+
 struct Puppet {
     reader: Reader,
     reason: Mutex<Reason>,
@@ -53,6 +55,16 @@ impl Backend for Puppet {
             }
             reason => Err(reason),
         }
+    }
+
+    /// A node with this reason makes the link just as it is asked.
+    fn is_linking_head(&self) -> bool {
+        let mut reason = self.reason.lock();
+        let is_linking = *reason == Reason::RootSource(LINKING.into());
+        if is_linking {
+            *reason = Reason::Following;
+        }
+        is_linking
     }
 
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {

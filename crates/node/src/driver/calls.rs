@@ -123,6 +123,12 @@ impl Backend for Node {
         self.shared.chain.number_of(hash)
     }
 
+    fn is_linking_head(&self) -> bool {
+        self.shared.source_limit().is_none()
+            && self.shared.source_trouble.lock().is_none()
+            && self.shared.store.synced(Now::unix_ms()).is_some()
+    }
+
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError> {
         self.submit_with_chunk_signatures(header, block, Vec::new())
     }

@@ -172,6 +172,8 @@ fn a_read_of_the_block_that_is_arriving_waits_for_it() {
     let reads = ["0x3", "0x2"].map(|block| call("eth_getBalance", json!([USER, block])));
     let answers = socket.ask(&json!(reads));
     assert_eq!(json!([answers[0]["result"], answers[1]["result"]]), json!(["0x67", "0x66"]));
+    *node.node.reason.lock() = Reason::RootSource(crate::LINKING.into());
+    assert_eq!(node.result("eth_blockNumber", json!([])), "0x3");
 }
 
 #[test]

@@ -158,6 +158,13 @@ impl Batch {
                 return Some(Need::Block(block));
             }
         }
+        if matches!(answer, Err(Error::Syncing(_)))
+            && !self.arrival_time_left.is_zero()
+            // The link may have been made just now.
+            && (source.is_linking_head() || source.open(BlockId::Latest).is_ok())
+        {
+            return Some(Need::Block(BlockId::Latest));
+        }
         if let Err(Error::Store(error)) = &answer {
             source.read_failed(error);
         }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_store::{Cursor, Reader, Result, View};
 use larkspur_trie::{EMPTY_CODE, Leaves, Path, Tree};
 use rand::Rng;
@@ -45,7 +45,25 @@ pub(super) fn check_a_held_root(
         _ => Tree::Storage(*truth.contracts.choose(rng).unwrap()),
     };
     check_tree(&mut view.cursor(), &state, tree, rng)?;
+    check_single_leaves(&view, &state, tree)?;
     if rng.random_ratio(1, 3) { check_accounts(reader, &view, &state) } else { Ok(()) }
+}
+
+/// A view finds these in another way than a cursor does. Beside each, it is asked for a key that differs in one bit.
+fn check_single_leaves(view: &View, state: &State, tree: Tree) -> Result<()> {
+    let all = state.leaves(tree, B256::ZERO);
+    let some = all.keys().iter().step_by(all.len() / 6 + 1).chain(all.keys().last());
+    for key in some.flat_map(|key| [*key, *key ^ B256::with_last_byte(1)]).chain([B256::ZERO]) {
+        let value = all.keys().binary_search(&key).ok().map(|at| all.value(at));
+        match tree {
+            Tree::Accounts => assert_eq!(view.account(&key)?.map(|it| it.slim()).as_deref(), value),
+            Tree::Storage(account) => assert_eq!(
+                view.slot(&account, &key)?,
+                U256::from_be_slice(value.unwrap_or_default())
+            ),
+        }
+    }
+    Ok(())
 }
 
 fn check_tree(
