@@ -98,7 +98,7 @@ test('the calls that clients make on the way are answered', async () => {
 })
 
 test('an unsupported method gets the standard error', async () => {
-  await assert.rejects(viemAt(setting.larkspur).getLogs(), viem.MethodNotFoundRpcError)
+  await assert.rejects(viemAt(setting.larkspur).request({ method: 'debug_traceCall', params: [] }), viem.MethodNotFoundRpcError)
 })
 
 test('a block that the node does not hold gets an error, never a default value', async () => {
