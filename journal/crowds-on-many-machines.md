@@ -13,3 +13,33 @@ One machine has neither the cores nor the disk for 184 peers and sixteen joins o
 
 **C. Does that network come back within a minute from a partition of a third, and from a power cut of a third?** It did not come back at all. `heal-storm` now recovers on nine cores of one machine, but its state
 is small and lies in one page cache. The same forty machines answer it (`fleet/outages.toml`).
+
+## The first runs
+
+These are of "Keep no list of the order of a single block's changes" (`7a3af821`), one run each. The machines are virtual, with one core and 4 GiB. Their traffic passes a tunnel that runs on that core, and the host withheld up to a quarter of it.
+
+**A.** There were three regions, with round trips of 20 to 200 ms, 0.5% of packets lost each way between them, packets of 1,500 bytes, and BBR. The bound is a timed plain copy.
+
+| each machine's link | leaves | bound, s | median | slowest | roots on time | |
+|---|--:|--:|--:|--:|--:|---|
+| 50 Mbit/s | 10 million | 84.3 | 1.79 | 1.93 | 100% | The joiners' cores were full. The node had about a quarter of each, and the tunnel and the host most of the rest. |
+| 15 Mbit/s | 3 million | 83.2 | 1.19 | 1.28 | 100% | The cores were 60 to 85% busy: the tunnel 42%, the engine 8, the network thread 7 and the writer 4. |
+
+The first run was a wrong guess about the machines: the same tunnel carried 50 Mbit/s to a node that only received. All 80 joiners were audited, and 77,906 reads were right.
+
+**B** was stopped after about 220 s of joining, with the joins at 25 to 45%, which points to a ratio of about 2.5. Of the roots 64% were on time, and the greatest lag was 16. It showed two things.
+
+- The serving cores were full, and gave the joiners about 2 Gbit/s of the 4 that they could take. On three of them the writers had 17 to 27% of the core, the lab and its bad peers 21 to 32%, the tunnel 13 to 16%, the lab's reads 4 to 8%, and serving 1 to 11%.
+- **Sharing should have made up for that, and did not.** Joiners passed on 15 to 70 Mbit/s, and half of them stopped trading for good. One had 16 MB of its 2.1 GB from fellows. All tuning had been on two million leaves and short joins.
+
+**C** had 80 million leaves. A third of the machines were cut off for 30 s, and 67 s later another third lost power, for 5 to 22 s.
+
+| | |
+|---|---|
+| the 48 that were cut | None was synced for 45 s. Half were after 100 s, and it got no better. |
+| the 40 that lost power | Five nodes read all their files at once on each core, which took 50 to 110 s. Then half to three quarters were synced. |
+| the other 35 | 25 to 35 were synced at any time. Some machines were 5 to 8 roots behind before any fault. |
+| the joiners | Seven of sixteen had joined when the run was stopped, at 1.9 to 3.2 times the bound. Four were audited. |
+
+Following alone fills these cores once the state is not in the page cache: a writer gets 4% of a core, for a thousand changes a second. Messages take 30%, in the nodes, the relay and the tunnel together, and nodes that were behind had up to 64 peers where others had 35.
+The 156,065 reads that were checked were right. The parts of four machines were not collected, and only half of the request logs, so promise 3 was not judged.
