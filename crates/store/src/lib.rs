@@ -17,6 +17,7 @@
 //! | what a page holds | `pages` |
 //! | the top of the trie, and how old roots stay readable | `index` |
 //! | how leaves, nodes and proofs are read | `read` |
+//! | how a verified range becomes pages, off the writer's thread | `packed` |
 //! | how ranges, healed leaves, blocks and imports are written | `write` |
 //! | cleaning, collecting code, and snapshots of the index | `maintenance` |
 //! | reading every file, to find damage early | `scrub` |
@@ -37,6 +38,7 @@ mod index;
 mod maintenance;
 mod meta;
 mod options;
+mod packed;
 mod pages;
 mod position;
 mod read;
@@ -51,11 +53,14 @@ pub use bodies::decode_block;
 pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result, RoomNeeded};
-pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder};
+pub use files::{
+    FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
+};
 pub use gaps::Gaps;
 pub use import::Import;
 pub use maintenance::DiskUse;
 pub use options::Options;
+pub use packed::{Packed, PackedRange};
 pub use pages::InlineSlots;
 pub use position::{NextBlock, Position, Progress};
 pub use read::{Cursor, OldBlocks, Reader, Sizes, Sources, View};

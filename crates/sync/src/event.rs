@@ -105,7 +105,7 @@ impl Job {
     /// that kind's own `run` instead.
     pub fn run(self, store: &mut Store) -> Result<Event> {
         match self {
-            Self::Verify(verify) => Ok(Event::Verified(verify.run())),
+            Self::Verify(verify) => Ok(Event::Verified(verify.run(&store.reader()))),
             Self::Sketch(sketch) => sketch.run(&store.reader()).map(Event::Sketched),
             Self::Write(write) => write.run(store).map(Event::Written),
             Self::Checkpoint(checkpoint) => {

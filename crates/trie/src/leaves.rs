@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 
-use crate::{Account, Malformed, precedes};
+use crate::{Account, Malformed, Span, precedes};
 
 /// One of the state's trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -183,6 +183,24 @@ impl Leaves {
         self.keys.push(key);
         value.append_to(&mut self.values);
         self.ends.push(u32::try_from(self.values.len()).expect("a list of leaves is under 4 GiB"));
+    }
+
+    /// Adds the leaves that `other` has at these indexes.
+    #[inline]
+    pub fn extend_from(&mut self, other: &Self, at: Range<usize>) {
+        let shift = (self.values.len() as u32).wrapping_sub(other.start(at.start) as u32);
+        self.keys.extend_from_slice(&other.keys[at.clone()]);
+        self.values.extend_from_slice(other.values(at.clone()));
+        assert!(u32::try_from(self.values.len()).is_ok(), "a list of leaves is under 4 GiB");
+        self.ends.extend(other.ends[at].iter().map(|end| end.wrapping_add(shift)));
+    }
+
+    /// Those of the indexes `at`, whose keys must ascend, that have a key in `span`.
+    #[inline]
+    pub fn within(&self, at: Range<usize>, span: Span) -> Range<usize> {
+        let keys = &self.keys[at.clone()];
+        at.start + keys.partition_point(|key| precedes(key, &span.first))
+            ..at.start + keys.partition_point(|key| !precedes(&span.last, key))
     }
 
     /// Keeps the first `len` leaves.

@@ -124,7 +124,7 @@ impl Access {
 
     /// Verifies a reply.
     pub fn verify(&self, verify: Verify) {
-        self.run(|_| Ok(Some(Event::Verified(verify.run()))));
+        self.run(|reader| Ok(Some(Event::Verified(verify.run(reader)))));
     }
 
     /// Reads the store for a heal.

@@ -4,18 +4,25 @@
 //! device starts on it only at the next sync. These behave as cached writes do: they can be read at
 //! once, and a failure is reported by a later write or sync.
 //!
+//! They wait in a queue, and reach the file strictly in order. So the file never has a hole, and a sync
+//! need wait only for what was appended before it. Writing several blocks at once gained nothing (journal/packing-where-it-is-verified.md).
+//!
 //! A read bypasses the cache only after it has failed there.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
+
+use super::records::Part;
 
 /// What the device is given at a time. It is copied to an aligned address first.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -24,30 +31,46 @@ const BUFFER_BYTES: usize = 4 << 20;
 #[cfg(target_os = "linux")]
 const READ_BYTES: usize = 64 << 10;
 
-/// The direct appends to one file, of which one at a time is under way.
+/// One thread fills its buffer while the other's is written, so that the device is never idle.
+const THREADS: usize = 2;
+
+/// A thread ends, and frees its buffer, after so long without work.
+const IDLE_TIME: Duration = Duration::from_millis(100);
+
+/// An append waits while the queue has this much. It is enough to outlast the writer's reads and snapshots.
+const MAX_QUEUED_BYTES: u64 = 32 << 20;
+
+/// The direct appends to one file.
 #[derive(Default)]
-pub(super) struct DirectAppends {
-    /// The last one. It is dropped only once the file has it.
-    last: RwLock<Option<Arc<Append>>>,
+pub(super) struct DirectAppends(Arc<Queue>);
+
+#[derive(Default)]
+struct Queue {
     state: Mutex<State>,
+    changed: Condvar,
 }
+
+/// A part of an append, with its offset in the file.
+type Placed = (u64, Arc<Part>);
 
 #[derive(Default)]
 struct State {
-    thread: Option<JoinHandle<io::Result<()>>>,
+    /// The parts that the file does not have whole yet.
+    parts: VecDeque<Placed>,
+    /// The offsets up to which they have been written, taken by a thread, and accepted.
+    written: u64,
+    taken: u64,
+    end: u64,
+    threads: usize,
+    is_closed: bool,
     /// The file lacks bytes that were accepted, so every later write and sync fails in the same way.
     failure: Option<Errno>,
 }
 
-/// The parts of an append, each with its offset in the file.
-struct Append(Vec<(u64, Vec<u8>)>);
-
-/// Bytes for `offset` of the file, which lie in `buffer` from the aligned address at `start` on.
-struct Block {
-    buffer: Vec<u8>,
-    start: usize,
-    offset: u64,
-    is_whole_pages: bool,
+/// The file, opened in both ways if it can be.
+struct Files {
+    cached: fs::File,
+    direct: Option<fs::File>,
 }
 
 impl DirectAppends {
@@ -55,64 +78,163 @@ impl DirectAppends {
     pub(super) fn begin(
         &self,
         (file, path): (&fs::File, &Path),
-        parts: Vec<Vec<u8>>,
+        parts: Vec<Part>,
         offset: u64,
     ) -> io::Result<()> {
-        let append = Arc::new(Append::new(parts, offset));
-        let buffers = [(); 2].map(|()| Vec::with_capacity(BUFFER_BYTES));
-        let cached = file.try_clone()?;
-        let direct = fs::File::options().write(true).custom_flags(DIRECT).open(path).ok();
-        let mut state = self.state.lock();
-        state.wait()?;
-        *self.last.write() = Some(append.clone());
-        let write = move || append.write(buffers, &cached, direct.as_ref());
-        state.thread = Some(thread::Builder::new().name("store-append".into()).spawn(write)?);
+        let mut state = self.0.state.lock();
+        let most_queued = if offset == state.end { MAX_QUEUED_BYTES } else { 0 };
+        let least_written = state.end.saturating_sub(most_queued);
+        self.0.wait_for(least_written, &mut state)?;
+        while state.threads < THREADS {
+            let queue = self.0.clone();
+            let direct = fs::File::options().write(true).custom_flags(DIRECT).open(path).ok();
+            let files = Files { cached: file.try_clone()?, direct };
+            thread::Builder::new().name("store-append".into()).spawn(move || queue.work(files))?;
+            state.threads += 1;
+        }
+        if offset != state.end {
+            state.written = offset;
+            state.taken = offset;
+            state.end = offset;
+        }
+        for part in parts.into_iter().filter(|part| part.len() > 0) {
+            let start = state.end;
+            state.end += part.len() as u64;
+            state.parts.push_back((start, Arc::new(part)));
+        }
+        self.0.changed.notify_all();
         Ok(())
     }
 
     /// Waits until the file has every append that has begun.
     pub(super) fn finish(&self) -> io::Result<()> {
-        let mut state = self.state.lock();
-        state.wait()?;
-        *self.last.write() = None;
-        Ok(())
+        let mut state = self.0.state.lock();
+        self.0.wait_for(state.end, &mut state)
     }
 
     /// Fills `buffer` and returns true, unless the file itself has those bytes.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
         let end = offset + buffer.len() as u64;
-        let Some(last) = self.last.read().clone().filter(|last| end > last.start()) else {
+        let mut state = self.0.state.lock();
+        let Some(&(first, _)) = state.parts.front().filter(|(first, _)| end > *first) else {
             return Ok(false);
         };
         // No record lies in two parts, so only a scan has to wait.
-        let Some(bytes) = last.get(offset, buffer.len()) else {
-            return self.finish().map(|()| false);
-        };
-        buffer.copy_from_slice(bytes);
+        if offset < first || end > state.end {
+            return self.0.wait_for(state.end, &mut state).map(|()| false);
+        }
+        let parts = state.parts_between(offset, end);
+        drop(state);
+        copy(&parts, offset, buffer);
         Ok(true)
     }
 
-    /// Where the append ends that may not be in the file yet, or zero.
+    /// Where the last append ends, or zero.
     pub(super) fn end(&self) -> u64 {
-        self.last.read().as_ref().map_or(0, |last| last.end())
+        self.0.state.lock().end
     }
 }
 
 impl Drop for DirectAppends {
     /// The next opening of the store must not see the file grow.
     fn drop(&mut self) {
-        self.state.get_mut().wait().ok();
+        let mut state = self.0.state.lock();
+        state.is_closed = true;
+        self.0.changed.notify_all();
+        self.0.changed.wait_while(&mut state, |state| state.threads > 0);
+    }
+}
+
+impl Queue {
+    /// Waits until the file has all before `offset`.
+    fn wait_for(&self, offset: u64, state: &mut MutexGuard<'_, State>) -> io::Result<()> {
+        self.changed.wait_while(state, |state| state.written < offset && state.failure.is_none());
+        state.failure.map_or(Ok(()), |errno| Err(errno.into()))
+    }
+
+    /// Writes blocks until there have been none for a while.
+    fn work(&self, files: Files) {
+        let page = rustix::param::page_size();
+        let mut room = vec![0; BUFFER_BYTES + page];
+        let aligned = room.as_ptr().addr().wrapping_neg() % page;
+        let mut state = self.state.lock();
+        loop {
+            let is_idle = |state: &mut State| state.taken == state.end && !state.is_closed;
+            self.changed.wait_while_for(&mut state, is_idle, IDLE_TIME);
+            if state.taken == state.end || state.failure.is_some() {
+                break;
+            }
+            let offset = state.taken;
+            let block = &mut room[aligned..][..state.next_block_bytes(page)];
+            let end = offset + block.len() as u64;
+            state.taken = end;
+            let parts = state.parts_between(offset, end);
+            MutexGuard::unlocked(&mut state, || copy(&parts, offset, block));
+            if self.wait_for(offset, &mut state).is_err() {
+                break;
+            }
+            match MutexGuard::unlocked(&mut state, || files.write(block, offset, page)) {
+                Ok(()) => state.note_written(end),
+                Err(error) => {
+                    state.failure = Some(Errno::from_io_error(&error).unwrap_or(Errno::IO))
+                }
+            }
+            self.changed.notify_all();
+            MutexGuard::unlocked(&mut state, || drop(parts));
+        }
+        drop(files);
+        state.threads -= 1;
+        self.changed.notify_all();
     }
 }
 
 impl State {
-    fn wait(&mut self) -> io::Result<()> {
-        if let Some(thread) = self.thread.take()
-            && let Err(error) = thread.join().expect("writing does not panic")
-        {
-            self.failure = Some(Errno::from_io_error(&error).unwrap_or(Errno::IO));
+    /// Only whole pages can bypass the cache. The two at the ends, which other writes share, are
+    /// blocks of their own, and so no page is ever written in both ways.
+    fn next_block_bytes(&self, page: usize) -> usize {
+        let left = (self.end - self.taken) as usize;
+        let in_page = self.taken as usize % page;
+        if in_page == 0 && left >= page {
+            left.min(BUFFER_BYTES) / page * page
+        } else {
+            left.min(page - in_page)
         }
-        self.failure.map_or(Ok(()), |errno| Err(errno.into()))
+    }
+
+    /// The parts that have any of the bytes from `start` to `end`.
+    fn parts_between(&self, start: u64, end: u64) -> Vec<Placed> {
+        let first =
+            self.parts.partition_point(|(offset, part)| offset + part.len() as u64 <= start);
+        self.parts.range(first..).take_while(|(offset, _)| *offset < end).cloned().collect()
+    }
+
+    fn note_written(&mut self, end: u64) {
+        self.written = end;
+        let whole = self.parts.partition_point(|(offset, part)| offset + part.len() as u64 <= end);
+        self.parts.drain(..whole);
+    }
+}
+
+/// Fills `out` with the bytes from `offset` on, which are in the first of `parts`.
+fn copy(parts: &[Placed], offset: u64, mut out: &mut [u8]) {
+    for (start, part) in parts {
+        let skipped = offset.saturating_sub(*start) as usize;
+        let filled;
+        (filled, out) = out.split_at_mut(out.len().min(part.len() - skipped));
+        part.copy_to(skipped, filled);
+    }
+}
+
+impl Files {
+    fn write(&self, block: &[u8], offset: u64, page: usize) -> io::Result<()> {
+        if let Some(direct) = self.direct.as_ref().filter(|_| block.len() >= page) {
+            match direct.write_all_at(block, offset) {
+                // Some file systems open a file for direct writes and then refuse them, or need a larger alignment.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                written => return written,
+            }
+        }
+        self.cached.write_all_at(block, offset)
     }
 }
 
@@ -148,99 +270,6 @@ pub(super) fn read(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Resul
     Ok(())
 }
 
-impl Append {
-    fn new(parts: Vec<Vec<u8>>, mut offset: u64) -> Self {
-        let place = |part: Vec<u8>| {
-            offset += part.len() as u64;
-            (offset - part.len() as u64, part)
-        };
-        Self(parts.into_iter().map(place).collect())
-    }
-
-    fn start(&self) -> u64 {
-        self.0.first().map_or(0, |(offset, _)| *offset)
-    }
-
-    fn end(&self) -> u64 {
-        self.0.last().map_or(0, |(offset, part)| offset + part.len() as u64)
-    }
-
-    /// The `len` bytes at `offset`, if one part has them all.
-    fn get(&self, offset: u64, len: usize) -> Option<&[u8]> {
-        let (start, part) = self.0[..self.0.partition_point(|(at, _)| *at <= offset)].last()?;
-        part.get((offset - start) as usize..)?.get(..len)
-    }
-
-    /// One buffer is filled while the other is written, so that the device is never idle.
-    fn write(
-        &self,
-        buffers: [Vec<u8>; 2],
-        cached: &fs::File,
-        direct: Option<&fs::File>,
-    ) -> io::Result<()> {
-        thread::scope(|scope| {
-            let (to_fill, empty) = mpsc::channel();
-            let (to_write, full) = mpsc::channel();
-            for buffer in buffers {
-                to_fill.send(buffer).ok();
-            }
-            let fill = move || self.blocks(empty).try_for_each(|block| to_write.send(block));
-            thread::Builder::new().name("store-append".into()).spawn_scoped(scope, fill)?;
-            for Block { buffer, start, offset, is_whole_pages } in full {
-                let file = match direct {
-                    Some(direct) if is_whole_pages => direct,
-                    _ => cached,
-                };
-                match file.write_all_at(&buffer[start..], offset) {
-                    // Some file systems open a file for direct writes and then refuse them, or need a larger alignment.
-                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                        cached.write_all_at(&buffer[start..], offset)?
-                    }
-                    written => written?,
-                }
-                to_fill.send(buffer).ok();
-            }
-            Ok(())
-        })
-    }
-
-    /// Copies it into `buffers`. Only whole pages can bypass the cache. The two at the ends, which
-    /// other writes share, are blocks of their own, and so no page is ever written in both ways.
-    fn blocks(&self, buffers: mpsc::Receiver<Vec<u8>>) -> impl Iterator<Item = Block> {
-        let page = rustix::param::page_size();
-        let mut parts = self.0.iter().map(|(_, part)| &part[..]);
-        let mut offset = self.start();
-        let mut part = &[][..];
-        std::iter::from_fn(move || {
-            let left = (self.end() - offset) as usize;
-            let in_page = offset as usize % page;
-            if left == 0 {
-                return None;
-            }
-            let mut buffer = buffers.recv().ok()?;
-            let start = buffer.as_ptr().addr().wrapping_neg() % page;
-            let is_whole_pages = in_page == 0 && left >= page;
-            let len = if is_whole_pages {
-                left.min(buffer.capacity() - start) / page * page
-            } else {
-                left.min(page - in_page)
-            };
-            buffer.clear();
-            buffer.resize(start, 0);
-            while buffer.len() < start + len {
-                if part.is_empty() {
-                    part = parts.next().expect("the parts reach the end");
-                }
-                let taken;
-                (taken, part) = part.split_at(part.len().min(start + len - buffer.len()));
-                buffer.extend_from_slice(taken);
-            }
-            offset += len as u64;
-            Some(Block { buffer, start, offset: offset - len as u64, is_whole_pages })
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -261,7 +290,7 @@ mod tests {
                 file.write_at(&bytes, offset as u64).unwrap();
             } else {
                 file.append_uncached(
-                    vec![first.to_vec(), Vec::new(), second.to_vec()],
+                    [first, &[], second].map(|part| part.to_vec().into()).into(),
                     offset as u64,
                 )
                 .unwrap();
@@ -307,10 +336,10 @@ mod tests {
         let appends = DirectAppends::default();
         let full = Path::new("/dev/full");
         let file = fs::File::options().write(true).open(full).unwrap();
-        appends.begin((&file, full), vec![vec![7; 10_000]], 0).unwrap();
+        appends.begin((&file, full), vec![vec![7; 10_000].into()], 0).unwrap();
         for _ in 0..2 {
             assert_eq!(appends.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
-            assert!(appends.begin((&file, full), vec![vec![8]], 10_000).is_err());
+            assert!(appends.begin((&file, full), vec![vec![8].into()], 10_000).is_err());
         }
         let mut read = [0; 100];
         assert!(appends.read(&mut read, 9_000).unwrap() && read == [7; 100]);

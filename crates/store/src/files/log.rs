@@ -15,7 +15,8 @@ use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkCopies, MarkFile, mark_bytes};
 use super::note::Note;
-use super::record::{self, Location, Position, RecordKind, Records};
+use super::record::{self, Location, Position, RecordKind};
+use super::records::Records;
 use super::system::{File, Lock};
 use crate::{Error, Result};
 

@@ -7,7 +7,8 @@
 use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 
-use super::record::{self, FRAME_BYTES, Position, RecordKind, Records};
+use super::record::{self, FRAME_BYTES, Position, RecordKind};
+use super::records::Records;
 
 /// What its record is sealed for. No file of the log has this number.
 const PLACE: Position = Position { file: 0, offset: 0 };

@@ -11,6 +11,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::direct::DirectAppends;
+use super::records::Part;
 use super::system::{File, FileSystem, Lock};
 
 /// The real file system.
@@ -140,7 +141,7 @@ impl File for OsFile {
         self.file.write_all_at(bytes, offset)
     }
 
-    fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
+    fn append_uncached(&self, parts: Vec<Part>, offset: u64) -> io::Result<()> {
         self.direct.begin((&self.file, &self.path), parts, offset)
     }
 

@@ -109,7 +109,7 @@ pub(crate) enum RecordKind {
 }
 
 impl RecordKind {
-    fn from_byte(byte: u8) -> Option<Self> {
+    pub(super) fn from_byte(byte: u8) -> Option<Self> {
         use RecordKind::*;
         let all = [
             Page,
@@ -143,115 +143,24 @@ impl RecordKind {
     }
 }
 
-/// Records that are to be written together.
-#[derive(Debug, Default)]
-pub(crate) struct Records {
-    /// Those that were made on other threads stay in their own buffers, which spares a copy.
-    earlier: Vec<Vec<u8>>,
-    earlier_bytes: usize,
-    last: Vec<u8>,
+/// The frame of a record of `len` bytes whose payload has `checksum`, before its place is known.
+pub(super) fn unsealed_frame(len: usize, checksum: u64) -> [u8; FRAME_BYTES] {
+    let len = u32::try_from(len).expect("a record is under 4 GiB");
+    let mut frame = [0; FRAME_BYTES];
+    frame[..4].copy_from_slice(&len.to_le_bytes());
+    frame[8..].copy_from_slice(&checksum.to_le_bytes());
+    frame
 }
 
-impl Records {
-    /// Adds a record whose body `fill` appends, and returns its place in the batch.
-    pub(crate) fn push(
-        &mut self,
-        kind: RecordKind,
-        fill: impl FnOnce(&mut Vec<u8>),
-    ) -> Range<usize> {
-        let start = self.last.len();
-        self.last.extend_from_slice(&[0; FRAME_BYTES]);
-        self.last.push(kind as u8);
-        fill(&mut self.last);
-        let len = u32::try_from(self.last.len() - start).expect("a record is under 4 GiB");
-        let (frame, payload) = self.last[start..].split_at_mut(FRAME_BYTES);
-        frame[..4].copy_from_slice(&len.to_le_bytes());
-        // The record is in this core's cache now. What depends on its place is mixed in later.
-        frame[8..].copy_from_slice(&XxHash3_64::oneshot(payload).to_le_bytes());
-        self.earlier_bytes + start..self.len()
+/// Ties such a frame to its store and its place, and returns the length of its record.
+pub(super) fn seal_frame(salt: u64, at: Position, frame: &mut [u8; FRAME_BYTES]) -> usize {
+    let len = u32::from_le_bytes(frame.as_chunks().0[0]);
+    let check = place_check(salt, at, len);
+    frame[4..8].copy_from_slice(&(check as u32).to_le_bytes());
+    for (byte, mask) in frame[8..].iter_mut().zip(check.to_le_bytes()) {
+        *byte ^= mask;
     }
-
-    /// Puts bytes before the bodies of some records, which must ascend. All that follows moves on by as much.
-    pub(crate) fn prepend(&mut self, additions: &[(Range<usize>, Vec<u8>)]) {
-        let mut additions = additions.iter().peekable();
-        let mut start = 0;
-        for part in self.earlier.iter_mut().chain([&mut self.last]) {
-            let end = start + part.len();
-            let mut new = Self::default();
-            let mut copied = 0;
-            while let Some((record, bytes)) = additions.next_if(|(record, _)| record.start < end) {
-                let record = record.start - start..record.end - start;
-                new.reserve(part.len() - copied + bytes.len());
-                new.last.extend_from_slice(&part[copied..record.start]);
-                copied = record.end;
-                let payload = &part[record][FRAME_BYTES..];
-                new.push(RecordKind::from_byte(payload[0]).expect("it is a record"), |out| {
-                    out.extend_from_slice(bytes);
-                    out.extend_from_slice(&payload[1..]);
-                });
-            }
-            if copied > 0 {
-                new.last.extend_from_slice(&part[copied..]);
-                *part = new.last;
-            }
-            start = end;
-        }
-        self.earlier_bytes = self.earlier.iter().map(Vec::len).sum();
-    }
-
-    /// Adds at least so many bytes that say nothing.
-    pub(crate) fn pad(&mut self, bytes: usize) {
-        if bytes > 0 {
-            self.push(RecordKind::Padding, |out| out.resize(out.len() + bytes, 0));
-        }
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.earlier_bytes + self.last.len()
-    }
-
-    pub(crate) fn reserve(&mut self, bytes: usize) {
-        self.last.reserve(bytes);
-    }
-
-    pub(crate) fn append(&mut self, other: Self) {
-        if self.len() == 0 {
-            *self = other;
-            return;
-        }
-        self.earlier_bytes = self.len() + other.len();
-        self.earlier.push(std::mem::take(&mut self.last));
-        self.earlier.extend(other.earlier);
-        self.earlier.push(other.last);
-    }
-
-    /// The bytes to write at `start`, with every checksum filled in.
-    pub(crate) fn seal(self, salt: u64, start: Position) -> Vec<u8> {
-        match <[_; 1]>::try_from(self.seal_in_parts(salt, start)) {
-            Ok([bytes]) => bytes,
-            Err(parts) => parts.concat(),
-        }
-    }
-
-    /// The same, in parts that follow each other.
-    pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Vec<u8>> {
-        let mut parts = self.earlier;
-        parts.push(self.last);
-        for part in &mut parts {
-            let mut rest = &mut part[..];
-            while let Some(len) = rest.first_chunk().copied().map(u32::from_le_bytes) {
-                let check = place_check(salt, start, len);
-                let frame = &mut rest[..FRAME_BYTES];
-                frame[4..8].copy_from_slice(&(check as u32).to_le_bytes());
-                for (byte, mask) in frame[8..].iter_mut().zip(check.to_le_bytes()) {
-                    *byte ^= mask;
-                }
-                start = start.after(len.into());
-                rest = &mut rest[len as usize..];
-            }
-        }
-        parts
-    }
+    len as usize
 }
 
 /// The size of a record whose body has `body_bytes`.
@@ -284,6 +193,7 @@ pub(super) fn open(salt: u64, at: Position, bytes: &[u8]) -> Option<(RecordKind,
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::files::Records;
 
     const AT: Position = Position { file: 3, offset: 48 };
 

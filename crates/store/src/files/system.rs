@@ -11,6 +11,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::records::Part;
+
 /// A device fails to read whole sectors, which are at most this large.
 pub(crate) const SECTOR_BYTES: usize = 4 << 10;
 
@@ -100,8 +102,8 @@ pub trait File: Send + Sync {
 
     /// Writes `parts` one after another at `offset`. Joining them first would double the memory that a
     /// large block takes.
-    fn write_parts(&self, parts: Vec<Vec<u8>>, mut offset: u64) -> io::Result<()> {
-        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+    fn write_parts(&self, parts: Vec<Part>, mut offset: u64) -> io::Result<()> {
+        for part in parts.into_iter().map(Part::into_vec).filter(|part| !part.is_empty()) {
             self.write_at(&part, offset)?;
             offset += part.len() as u64;
         }
@@ -110,7 +112,7 @@ pub trait File: Send + Sync {
 
     /// Appends large `parts` that need not be kept in the page cache. `offset` is the end of the file,
     /// which must not have been renamed, since it may be opened a second time.
-    fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
+    fn append_uncached(&self, parts: Vec<Part>, offset: u64) -> io::Result<()> {
         self.write_parts(parts, offset)
     }
 

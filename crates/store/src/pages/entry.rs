@@ -8,7 +8,6 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use larkspur_trie::{Kind, Leaves, Malformed, Packer, Path, Unpacker, Value, head, precedes};
 
-use super::page::Edit;
 use crate::codec::{put_bytes, put_bytes_with, put_number, require, take_bytes};
 
 /// A low guess at the size of a packed leaf, for sizing the list that leaves are decoded into.
@@ -174,15 +173,15 @@ pub(super) fn pack_accounts<'a>(
     path: &Path,
     accounts: &Leaves,
     at: Range<usize>,
-    mut inline: impl FnMut(usize) -> Option<&'a Edit<'a>>,
+    mut inline: impl FnMut(usize) -> Option<(&'a Leaves, Range<usize>)>,
     out: &mut Vec<u8>,
 ) {
     let mut packer = Packer::after(Kind::Account, path.first_key());
     for index in at {
         packer.pack(&accounts.keys()[index], accounts.value_within(index), out);
         match inline(index) {
-            Some(Edit { leaves, at, .. }) => {
-                put_bytes_with(out, |out| pack_slots(&Path::ROOT, leaves, at.clone(), out));
+            Some((slots, at)) => {
+                put_bytes_with(out, |out| pack_slots(&Path::ROOT, slots, at, out));
             }
             None => put_number(0, out),
         }

@@ -12,6 +12,7 @@ use larkspur_trie::{
 
 use super::changes::apply_changes;
 use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
+use crate::packed::PackedPages;
 
 /// A statement that a span of a tree holds exactly these leaves. Every write is made of them.
 #[derive(Clone, Debug)]
@@ -25,51 +26,38 @@ pub(crate) struct Edit<'a> {
     pub subtrees: &'a [ProvenSubtree],
     /// The root that it was verified against.
     pub root: Option<B256>,
-    /// If it is a range of accounts that came with their storage, what proved both.
-    pub inline: Option<&'a Proven>,
+    /// Its leaves, if they are in finished pages and not in `leaves`.
+    pub packed: Option<&'a PackedPages>,
     /// If it changes only some fields of one account, those. Its leaf then only keeps the place.
     pub patch: Option<&'a AccountPatch>,
 }
 
 impl<'a> Edit<'a> {
+    /// One of which no hash is known.
+    pub(crate) fn new(tree: Tree, span: Span, leaves: &'a Leaves, at: Range<usize>) -> Self {
+        Self { tree, span, leaves, at, subtrees: &[], root: None, packed: None, patch: None }
+    }
+
     /// One of the ranges of `proven`.
     pub(crate) fn of(proven: &'a Proven, range: &'a ProvenRange) -> Self {
         let ProvenRange { tree, span, at, root, subtrees, .. } = range;
-        let leaves = proven.leaves(*tree);
-        let at = at.clone();
-        Self {
-            tree: *tree,
-            span: *span,
-            leaves,
-            at,
-            subtrees,
-            root: *root,
-            inline: None,
-            patch: None,
-        }
+        Self { subtrees, root: *root, ..Self::new(*tree, *span, proven.leaves(*tree), at.clone()) }
     }
 
-    /// The storage that came with its accounts in `span`.
-    pub(crate) fn inline_within(&self, span: Span) -> &'a [ProvenRange] {
-        let (Some(proven), Some(span)) = (self.inline, self.span.intersection(&span)) else {
-            return &[];
-        };
-        let ranges = proven.ranges();
-        let start = ranges.partition_point(|range| range.tree < Tree::Storage(span.first));
-        &ranges[start..ranges.partition_point(|range| range.tree <= Tree::Storage(span.last))]
-    }
-
-    /// The size of its leaves.
+    /// The size of its leaves. Packed pages count whole, even if it has been narrowed.
     pub(crate) fn bytes(&self) -> usize {
+        self.loose_bytes() + self.packed.map_or(0, |pages| pages.bytes)
+    }
+
+    /// The size of those of its leaves that are not packed.
+    pub(crate) fn loose_bytes(&self) -> usize {
         self.leaves.bytes_at(self.at.clone())
     }
 
-    /// The indexes of its leaves in `span`.
+    /// The indexes of those of them that are in `span`.
     #[inline]
     pub(crate) fn within(&self, span: Span) -> Range<usize> {
-        let keys = &self.leaves.keys()[self.at.clone()];
-        self.at.start + keys.partition_point(|key| precedes(key, &span.first))
-            ..self.at.start + keys.partition_point(|key| !precedes(&span.last, key))
+        self.leaves.within(self.at.clone(), span)
     }
 
     /// What it says of `span`, which is the end of its own.
@@ -208,6 +196,13 @@ impl Page {
     /// Makes ascending `edits` true of its part of the tree, and returns the entries before them.
     /// An account that stays keeps its inline storage.
     pub(crate) fn edit(&mut self, edits: &[Edit<'_>]) -> Vec<Entry> {
+        if edits.iter().any(|edit| edit.packed.is_some()) {
+            let mut loose = Vec::new();
+            for edit in edits {
+                edit.unpack(&self.path, &mut loose);
+            }
+            return self.edit(&loose);
+        }
         let old = mem::take(&mut self.entries);
         let own = self.path.span();
         self.entries.reserve(old.len() + edits.len());

@@ -28,7 +28,7 @@ use super::changes::apply_changes;
 use super::entry::{TYPICAL_LEAF_BYTES, lie_under, pack_accounts, pack_slots, unpack};
 use super::hashes::Piece;
 use super::holes::Holes;
-use super::page::{Edit, Page};
+use super::page::Page;
 use super::reshape::{Base, overlay};
 use super::stored::{IndexedPage, Stored};
 use crate::codec::{
@@ -180,7 +180,7 @@ pub(crate) fn put_new_base<'a>(
     heading: &Heading,
     subtrees: &[ProvenSubtree],
     leaves: &Leaves,
-    mut inline: impl FnMut(usize) -> Option<&'a Edit<'a>>,
+    mut inline: impl FnMut(usize) -> Option<(&'a Leaves, Range<usize>)>,
     records: &mut Records,
 ) -> Range<usize> {
     records.push(RecordKind::Page, |out| {
@@ -243,6 +243,11 @@ impl RawPage {
     pub(crate) fn read_by_node(log: &Log, node: NodeRef, stored: &Stored) -> Result<Self> {
         let raw = Self::read_unchecked(log, stored)?;
         raw.check_node(node, stored).map(|_| raw)
+    }
+
+    /// The page whose base has this body.
+    pub(crate) fn of_base(body: &[u8]) -> Self {
+        Self { buffer: body.to_vec(), base: 0..body.len(), delta: None }
     }
 
     /// Reads whichever page is there.

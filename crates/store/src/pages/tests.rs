@@ -43,7 +43,7 @@ fn edits_keep_no_stale_hash_and_can_be_reverted() {
             at,
             subtrees: &[],
             root: None,
-            inline: None,
+            packed: None,
             patch: None,
         }]);
         assert_eq!(leaves_of(&page), Leaves::from_iter(model.clone()));

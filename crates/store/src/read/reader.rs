@@ -17,7 +17,7 @@ use crate::files::{Name, Position};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
-use crate::{DiskUse, Result, SavedBlock};
+use crate::{DiskUse, Options, Packed, Result, SavedBlock};
 
 /// Pages that are measured under one lock of the index.
 const MEASURED_TOGETHER: usize = 192;
@@ -27,6 +27,7 @@ const MEASURED_TOGETHER: usize = 192;
 pub struct Reader {
     shared: Arc<Shared>,
     published: Arc<RwLock<Published>>,
+    options: Arc<Options>,
 }
 
 /// What the writer has made visible.
@@ -68,7 +69,7 @@ impl std::fmt::Debug for Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(shared: Arc<Shared>, working: View) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, working: View, options: Options) -> Self {
         let published = Published {
             held: VecDeque::new(),
             given_up: VecDeque::new(),
@@ -77,7 +78,12 @@ impl Reader {
             checked: Default::default(),
             working,
         };
-        Self { shared, published: Arc::new(RwLock::new(published)) }
+        Self { shared, published: Arc::new(RwLock::new(published)), options: Arc::new(options) }
+    }
+
+    /// Packs `proven` into this store's pages, for [`Store::write_packed`](crate::Store::write_packed). It reads nothing.
+    pub fn pack(&self, proven: &larkspur_trie::Proven) -> Packed {
+        Packed::new(proven, &self.options)
     }
 
     pub(crate) fn publish(&self, working: View) {

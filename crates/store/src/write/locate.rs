@@ -3,9 +3,11 @@
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 
+use super::graft::Graft;
 use super::planner::Planner;
 use super::set::sort_and_merge;
 use crate::index::{Cell, pages_under};
+use crate::packed::PackedPage;
 use crate::pages::{Edit, Stored};
 
 /// An empty cell that gets this many pages' worth of leaves is certain to become a branch. Its
@@ -56,44 +58,43 @@ impl<'a> Target<'a> {
 
     /// About how much its edits add to its page.
     pub(super) fn new_bytes(&self) -> usize {
-        self.edits.iter().map(Edit::bytes).sum::<usize>() + self.new_storage_bytes()
+        let packed_bytes: usize = self.packed_pages().map(|page| page.bytes).sum();
+        self.edits.iter().map(Edit::loose_bytes).sum::<usize>()
+            + packed_bytes
+            + self.new_storage_bytes()
     }
 
-    /// The size of the leaves of its edits that lie under its path.
+    /// The packed pages of its edits that reach under its path.
+    fn packed_pages(&self) -> impl Iterator<Item = &'a PackedPage> {
+        self.edits.iter().filter_map(|edit| edit.packed).flat_map(|it| it.within(self.path.span()))
+    }
+
+    /// The size of the loose leaves of its edits that lie under its path.
     fn own_bytes(&self) -> usize {
         let span = self.path.span();
         self.edits.iter().map(|edit| edit.leaves.bytes_at(edit.within(span))).sum()
     }
 
-    /// The size of all leaves that it brings, those of storage included.
+    /// The size of all loose leaves that it brings, those of storage included.
     pub(super) fn brought_bytes(&self) -> usize {
-        let inline_bytes = |edit: &Edit<'_>| {
-            let ranges = edit.inline_within(self.path.span());
-            let first = ranges.first()?;
-            let last = ranges.last()?;
-            Some(edit.inline?.leaves(first.tree).bytes_at(first.at.start..last.at.end))
-        };
-        let storage = self.storage.iter().map(Edit::bytes);
-        self.own_bytes() + storage.chain(self.edits.iter().filter_map(inline_bytes)).sum::<usize>()
+        self.own_bytes() + self.storage.iter().map(Edit::loose_bytes).sum::<usize>()
     }
 
-    /// Its edits of storage, and with them the storage that came with its accounts.
+    /// Its edits of storage, and with them the storage that lies inline in its packed pages.
     pub(super) fn all_storage(&self) -> Vec<Edit<'a>> {
         let mut all = self.storage.to_vec();
         for edit in self.edits {
-            let Some(proven) = edit.inline else { continue };
-            let ranges = edit.inline_within(self.path.span());
-            all.extend(ranges.iter().map(|range| Edit::of(proven, range)));
+            edit.unpack_inline(&self.path, &mut all);
         }
-        if !self.storage.is_empty() {
+        if all.len() > self.storage.len() {
             sort_and_merge(&mut all);
         }
         all
     }
 
-    /// The size of the whole storage trees that it brings, most of which will lie inline.
+    /// The size of the whole storage trees that it brings loose, most of which will lie inline.
     pub(super) fn new_storage_bytes(&self) -> usize {
-        self.storage.iter().filter(|edit| edit.span == Span::ALL).map(Edit::bytes).sum()
+        self.storage.iter().filter(|edit| edit.span == Span::ALL).map(Edit::loose_bytes).sum()
     }
 
     /// Tells whether it edits a key under a path, or the storage of an account there. The paths that
@@ -131,15 +132,22 @@ impl<'a> Target<'a> {
         if planner.merges.contains(&(self.tree, self.path)) {
             return None;
         }
-        let least = SPLIT_PAGES * planner.options.page_limit(self.path.depth());
         match self.cell {
             Cell::Branch { .. } if self.edits.len() == 1 && self.discards(&self.path) => None,
             Cell::Branch { id, .. } => Some(planner.index.cells(id)),
-            Cell::Empty if self.inline.is_empty() && self.own_bytes() > least => {
+            Cell::Empty if self.inline.is_empty() && self.becomes_branch(planner) => {
                 Some(&[Cell::Empty; 16][..])
             }
             Cell::Empty | Cell::Page { .. } => None,
         }
+    }
+
+    /// Whether its cell, which is empty, has pages below it that are not all grafted at once.
+    fn becomes_branch(&self, planner: &Planner<'_>) -> bool {
+        if self.packed_pages().any(|page| page.path.depth() > self.path.depth()) {
+            return Graft::of(planner, self).is_none();
+        }
+        self.own_bytes() > SPLIT_PAGES * planner.options.page_limit(self.path.depth())
     }
 
     /// Goes down to the pages and empty cells that its edits reach, and adds those to `targets` in

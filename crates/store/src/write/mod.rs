@@ -4,7 +4,7 @@
 //!    Large blocks become several (`portions`).
 //! 2. `plan`: the pages under those spans are read and edited (`draft`), each account's storage and
 //!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). Where the store
-//!    has nothing yet, there is a shorter way (`fresh`). This changes nothing, and yields [`Changes`].
+//!    has nothing yet, pages that came packed are taken as they are (`graft`). This changes nothing, and yields [`Changes`].
 //! 3. `writer`: the changes are appended to the log under one commit record, and become the next
 //!    version of the index.
 //!
@@ -15,8 +15,9 @@ mod changes;
 mod deletions;
 mod draft;
 mod flat;
-mod fresh;
+mod graft;
 mod holes;
+mod known_codes;
 mod locate;
 mod loss;
 mod plan;

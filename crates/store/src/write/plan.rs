@@ -182,7 +182,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let mut changes = Changes::default();
     let mut targets = Vec::new();
     // A larger write is made in parts.
-    let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
+    let bytes = set.edits.iter().map(|edit| edit.loose_bytes() * 5 / 4 + EDIT_BYTES);
     changes.records.reserve(bytes.sum::<usize>().min(2 * planner.options.parallel_bytes()));
     let (edits, storage) = set.split();
     if set.roots != StorageRoots::Named {

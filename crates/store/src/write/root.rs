@@ -226,7 +226,7 @@ impl Walk<'_> {
             at: at..at + usize::from(!value.is_empty()),
             subtrees: &[],
             root: None,
-            inline: None,
+            packed: None,
             patch: None,
         };
         page.edit(&Vec::from_iter(leaves.iter().enumerate().map(edit)));

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{AccountPatch, AccountState};
-use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree, precedes};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, Span, Tree, precedes};
 
+use crate::Packed;
 use crate::pages::Edit;
 
 /// Where the storage roots of a write set's accounts come from.
@@ -43,20 +44,21 @@ pub(crate) struct WriteSet<'a> {
 }
 
 impl<'a> WriteSet<'a> {
-    /// What was proven against one root, with overlaps removed.
+    /// What was proven against one root.
     pub(crate) fn of_proven(all: &'a [Proven]) -> Self {
-        let mut edits = Vec::new();
-        for proven in all {
-            match proven.ranges() {
-                // Its storage is thousands of tiny trees. They become edits later, on all cores.
-                [accounts @ ProvenRange { tree: Tree::Accounts, root: Some(_), .. }, ..] => {
-                    edits.push(Edit { inline: Some(proven), ..Edit::of(proven, accounts) });
-                }
-                ranges => edits.extend(ranges.iter().map(|range| Edit::of(proven, range))),
-            }
-        }
+        let edits =
+            all.iter().flat_map(|it| it.ranges().iter().map(move |range| Edit::of(it, range)));
+        Self::named(edits.collect(), all.iter().flat_map(Proven::codes).collect())
+    }
+
+    /// The same, once it has been packed.
+    pub(crate) fn of_packed(all: &'a [Packed]) -> Self {
+        let edits = all.iter().flat_map(Packed::edits);
+        Self::named(edits.collect(), all.iter().flat_map(Packed::codes).collect())
+    }
+
+    fn named(mut edits: Vec<Edit<'a>>, codes: Vec<&'a (B256, Bytes)>) -> Self {
         sort_and_merge(&mut edits);
-        let codes = all.iter().flat_map(Proven::codes).collect();
         Self { edits, codes, roots: StorageRoots::Named, layout: Layout::Usual }
     }
 
@@ -181,7 +183,7 @@ impl Batch {
             at: at.clone(),
             subtrees: &[],
             root: None,
-            inline: None,
+            packed: None,
             patch: None,
         };
         let mut edits = Vec::from_iter(self.account_spans.iter().chain(&self.slot_spans).map(edit));

@@ -1,12 +1,12 @@
 //! The writes that the store has yet to be given.
 //!
-//! Replies that come faster than they are handled are gathered into one write. The store spreads
-//! that over the cores, and writes the pages where they meet only once. A reply that finds the node
+//! Replies that come faster than they are handled are gathered into one write. The store makes
+//! one commit for them, and writes the pages where they meet only once. A reply that finds the node
 //! idle waits for nothing.
 
 use std::time::Duration;
 
-use larkspur_trie::Proven;
+use larkspur_store::Packed;
 
 use super::{Backlog, Change, Write};
 use crate::clock::TICK;
@@ -28,7 +28,7 @@ pub(crate) struct Outbox {
 #[derive(Debug)]
 struct OpenWrite {
     pivot: Pivot,
-    proven: Vec<Proven>,
+    proven: Vec<Packed>,
     bytes: usize,
     since: Duration,
 }
@@ -43,7 +43,7 @@ impl Outbox {
     /// Adds ranges or code that were verified against `pivot`.
     pub(crate) fn push_proven(
         &mut self,
-        proven: Proven,
+        proven: Packed,
         pivot: Pivot,
         backlog: &mut Backlog,
         now: Duration,
@@ -89,6 +89,8 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_trie::Proven;
+
     use super::*;
 
     const START: Duration = Duration::ZERO;
@@ -106,7 +108,12 @@ mod tests {
             let pivot = Pivot { number, ..Pivot::default() };
             let write = self.0.write_for(pivot, &self.1);
             let proven = Proven::from_codes(vec![vec![0; bytes].into()]);
-            self.0.push_proven(proven, pivot, &mut self.1, START);
+            self.0.push_proven(
+                Packed::new(&proven, &Default::default()),
+                pivot,
+                &mut self.1,
+                START,
+            );
             write
         }
 

@@ -1,4 +1,4 @@
-//! Verifying a reply against its request. This is where hashing happens, off the engine's thread.
+//! Verifying a reply against its request. This is where leaves are hashed and packed into pages, off the engine's thread.
 //!
 //! A peer that lied ([`Verdict::Lie`]) stays apart from one that lacks the data ([`Verdict::Refusal`]),
 //! and from a fault in our own memory ([`Verdict::OwnFault`]). The store is not read.
@@ -9,6 +9,7 @@ use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
+use larkspur_store::{Packed, Reader};
 use larkspur_trie::{
     Forgery, Proven, VerifiedNodes, keccak_all, verify_accounts, verify_piece, verify_storage,
     verify_storage_piece, verify_trees,
@@ -54,7 +55,7 @@ pub(crate) enum Verdict {
     /// The peer says that it lacks the root, the code or the blocks.
     Refusal,
     /// Ranges or code.
-    Proven(Proven),
+    Proven(Packed),
     Healed(HealReply),
     /// Trie nodes that nothing has named yet, each with its hash. They prove nothing so far.
     Guessed(Vec<(B256, Bytes)>),
@@ -89,13 +90,13 @@ impl Verify {
         self.reply.payload.len()
     }
 
-    /// Verifies the reply.
-    pub fn run(self) -> Verified {
+    /// Verifies the reply, and packs what it proves for the store of `reader`.
+    pub fn run(self, reader: &Reader) -> Verified {
         let verified = || {
             let mut reply = Response::decode(&self.reply)?;
             let proof = self.complete_proof(&mut reply);
             let nodes = self.nodes_to_keep(&reply);
-            let verdict = self.verify(reply)?;
+            let verdict = self.verify(reply, reader)?;
             if verdict.bytes() > 0 || matches!(verdict, Verdict::Proven(_)) {
                 self.nodes.insert(nodes);
             }
@@ -157,7 +158,8 @@ impl Verify {
         keccak_all(&nodes).into_iter().zip(nodes.into_iter().map(Bytes::copy_from_slice)).collect()
     }
 
-    fn verify(&self, reply: Response) -> Result<Verdict, Forgery> {
+    fn verify(&self, reply: Response, reader: &Reader) -> Result<Verdict, Forgery> {
+        let pack = |proven: Proven| Verdict::Proven(reader.pack(&proven));
         match (&self.assignment.task, reply) {
             (_, reply) if reply.is_refusal() => Ok(Verdict::Refusal),
             (
@@ -168,17 +170,17 @@ impl Verify {
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
                 if let Asked::Under(anchor) = &self.asked {
                     return verify_piece(anchor, *span, &accounts, &inline, slots, &proof)
-                        .map(Verdict::Proven);
+                        .map(pack);
                 }
                 let root = self.assignment.pivot.root;
                 let proven = verify_accounts(root, *span, &accounts, &inline, slots, &proof)?;
                 refuse_surplus(&proven, *span, &proof)?;
-                Ok(Verdict::Proven(proven))
+                Ok(pack(proven))
             }
             (
                 Task::StorageRanges { trees, span },
                 Response::StorageRanges { slots, counts, proof },
-            ) => Ok(Verdict::Proven(match &self.asked {
+            ) => Ok(pack(match &self.asked {
                 Asked::Under(anchor) => {
                     verify_storage_piece(anchor, *span, slots, &counts, &proof)?
                 }
@@ -190,7 +192,9 @@ impl Verify {
                     proven
                 }
             })),
-            (Task::ByteCodes(asked), Response::ByteCodes(codes)) => verify_codes(asked, codes),
+            (Task::ByteCodes(asked), Response::ByteCodes(codes)) => {
+                verify_codes(asked, codes).map(pack)
+            }
             (Task::Heal { nodes, .. }, Response::TrieDiffs(diffs)) => {
                 HealReply::of_diffs(nodes, &diffs).map(Verdict::Healed)
             }
@@ -216,7 +220,7 @@ impl Verify {
     }
 }
 
-fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {
+fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Proven, Forgery> {
     if codes.len() > asked.len() {
         return Err(Forgery::Surplus);
     }
@@ -226,7 +230,7 @@ fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {
     if proven.codes().iter().any(|(hash, _)| !asked.remove(hash)) {
         return Err(Forgery::Mismatch);
     }
-    Ok(Verdict::Proven(proven))
+    Ok(proven)
 }
 
 impl Verdict {

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
-    Applied, CheckedBlocks, Debt, DebtChange, NextBlock, Position, Reader, Result, Sender, Store,
-    Submitted, Written, decode_block,
+    Applied, CheckedBlocks, Debt, DebtChange, NextBlock, Packed, Position, Reader, Result, Sender,
+    Store, Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -20,7 +20,7 @@ pub struct Write(pub(crate) Change);
 #[derive(Debug)]
 pub(crate) enum Change {
     /// Ranges and code that were verified against the pivot with this number.
-    Proven(Vec<Proven>, u64),
+    Proven(Vec<Packed>, u64),
     /// Leaves and empty spans that healing has found, and the number of its pivot.
     Healed(Vec<HealedSpan>, u64),
     /// The store gets the state of its newest held root again.
@@ -149,7 +149,7 @@ impl Write {
             store.reader().leave_pivots_before(number);
         }
         let outcome = match self.0 {
-            Change::Proven(proven, pivot) => Outcome::Stored(store.write_toward(pivot, &proven)?),
+            Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),
             Change::Healed(spans, pivot) => {
                 store.make_room_to_heal_to(pivot)?;
                 Outcome::Stored(store.write_toward(pivot, &[Proven::from_healed(spans)])?)

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use larkspur_chain::Untrusted;
-use larkspur_trie::{Path, Proven, Span, Tree};
+use larkspur_store::Packed;
+use larkspur_trie::{Path, Span};
 
 use super::types::{Cell, Giant, PeerReport, Phase, Progress, Report};
 use crate::peers::Peers;
@@ -62,17 +63,12 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    pub(crate) fn of(proven: &Proven) -> Self {
-        let leaves = |of_accounts: bool| {
-            let ranges = proven.ranges().iter();
-            let ranges = ranges.filter(|range| (range.tree == Tree::Accounts) == of_accounts);
-            ranges.map(|range| range.at.len()).sum()
-        };
+    pub(crate) fn of(proven: &Packed) -> Self {
         Self {
             span: proven.ranges().first().map(|range| range.span),
             bytes: proven.bytes(),
-            accounts: leaves(true),
-            slots: leaves(false),
+            accounts: proven.ranges().iter().map(|range| range.accounts).sum(),
+            slots: proven.ranges().iter().map(|range| range.slots).sum(),
             codes: proven.codes().len(),
         }
     }

@@ -195,7 +195,7 @@ fn busy_is_a_failure_if_it_comes_late_and_a_lie_if_the_request_does_not_allow_it
     let [(peer, id), _] = bench.next_round()[..] else { panic!("the round is no wider") };
     bench.scheduler.on_reply((peer, &mut bench.peers[peer]), id, Raw::busy(id), bench.now).unwrap();
     let job = bench.scheduler.next_to_verify(Backlog::new(1, TICK).usage()).unwrap();
-    assert!(matches!(job.run().verdict, Verdict::Lie(_)));
+    assert!(matches!(job.run(&reader()).verdict, Verdict::Lie(_)));
 }
 
 #[test]
@@ -293,10 +293,14 @@ fn a_node_that_is_damaged_in_the_cache_of_proofs_gets_no_peer_blamed_and_is_drop
         let raw = response.encode(id, Encoding::Snap);
         bench.scheduler.on_reply((peer, &mut bench.peers[peer]), id, raw, bench.now).unwrap();
         let job = bench.scheduler.next_to_verify(Backlog::new(1, TICK).usage()).unwrap();
-        let verdict = job.run().verdict;
+        let verdict = job.run(&reader()).verdict;
         bench.scheduler.on_verified(id, &verdict, &mut bench.peers, bench.now).unwrap();
         verdict
     };
     assert!(matches!(verdict_of_a_proof_without_its_top(), Verdict::OwnFault));
     assert!(matches!(verdict_of_a_proof_without_its_top(), Verdict::Lie(_)));
+}
+
+fn reader() -> larkspur_store::Reader {
+    larkspur_simfs::SimFs::default().open_store(Default::default()).unwrap().reader()
 }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Proven, Tree};
+use larkspur_store::Packed;
 
 use super::ranges::Ranges;
 use crate::ewma::Ewma;
@@ -48,20 +48,9 @@ impl DebtLimit {
     }
 
     /// Notes a range of accounts that goes into write number `write`.
-    pub(super) fn on_accepted(&mut self, proven: &Proven, write: u64) {
-        let Some((range, storage)) = proven.ranges().split_first() else { return };
-        let has_come =
-            |key| storage.binary_search_by_key(&Some(key), |it| it.tree.account()).is_ok();
-        let accounts = proven.leaves(Tree::Accounts).slice(range.at.clone());
-        let owing = accounts.filter(|(key, slim)| {
-            // Most accounts are too short to name a hash.
-            if slim.len() <= key.len() {
-                return false;
-            }
-            let (storage_root, code) = Account::links(slim);
-            code != EMPTY_CODE || (storage_root != EMPTY_ROOT && !has_come(**key))
-        });
-        let debts = owing.count();
+    pub(super) fn on_accepted(&mut self, packed: &Packed, write: u64) {
+        let Some(range) = packed.ranges().first() else { return };
+        let debts = packed.possible_debts();
         self.unwritten.push_back((write, debts));
         self.density.add(debts as f64, range.span.share());
     }

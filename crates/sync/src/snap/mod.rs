@@ -23,8 +23,8 @@ use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
-use larkspur_trie::{EMPTY_ROOT, Proven, ProvenDiff, Tree, VerifiedNodes};
+use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Packed, Written};
+use larkspur_trie::{EMPTY_ROOT, ProvenDiff, Tree, VerifiedNodes};
 use larkspur_wire::PeerId;
 
 use self::debt_limit::DebtLimit;
@@ -234,9 +234,9 @@ impl SnapSync {
     pub(crate) fn accept(
         &mut self,
         assignment: &Assignment,
-        mut proven: Proven,
+        mut proven: Packed,
         write: u64,
-    ) -> Option<Proven> {
+    ) -> Option<Packed> {
         let bytes = proven.bytes();
         self.debts.measure(&assignment.task, proven.ranges().len() + proven.codes().len(), bytes);
         // A range from an old pivot could overwrite healed leaves, so it must lie inside a gap.
@@ -272,7 +272,7 @@ impl SnapSync {
     }
 
     /// Notes that the ranges of `proven`, which go into write number `write`, answer `assignment`.
-    fn note_origin(&mut self, proven: &Proven, assignment: &Assignment, write: u64) {
+    fn note_origin(&mut self, proven: &Packed, assignment: &Assignment, write: u64) {
         let pivot = assignment.pivot;
         // Only a piece has its proof kept, without which it could not be passed on.
         let is_of_pivot = self.pivot == Some(pivot) && !assignment.pieces.is_empty();

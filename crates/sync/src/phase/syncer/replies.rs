@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::Proven;
+use larkspur_store::Packed;
 use larkspur_wire::PeerId;
 
 use super::{Mode, Syncer};
@@ -47,7 +47,7 @@ impl Syncer {
     pub(crate) fn accept(
         &mut self,
         assignment: &Assignment,
-        proven: Proven,
+        proven: Packed,
         now: Duration,
     ) -> bool {
         self.follower.on_served(self.held.position.has_lost_records(), now);
