@@ -12,16 +12,21 @@ impl Branches {
     /// Adds the branch that has these children, each with its nibble, ascending.
     #[inline]
     pub fn add<'a>(&mut self, children: impl Iterator<Item = (u8, &'a NodeRef)>) {
-        self.0.push(|out, _| {
-            let mut branch = encode::Branch::new(out);
-            children.for_each(|(nibble, child)| branch.add(nibble, child));
-            branch.finish()
-        });
+        let id = self.0.begin();
+        let out = self.0.buffer(id);
+        let mut branch = encode::Branch::new(out);
+        for (nibble, child) in children {
+            branch.add(nibble, child, out);
+        }
+        let encoded = branch.finish(out);
+        self.0.seal_top(id, encoded);
     }
 
     /// Adds the extension that leads from `depth` to the `branch` at `path`.
     pub fn add_extension(&mut self, depth: usize, path: &Path, branch: &NodeRef) {
-        self.0.push(|out, _| encode::extension(depth, path, branch, out));
+        let id = self.0.begin();
+        let encoded = encode::extension(depth, path, branch, self.0.buffer(id));
+        self.0.seal_top(id, encoded);
     }
 
     /// The references to all nodes so far.

@@ -28,7 +28,7 @@ pub(crate) fn slot(leaves: &Leaves, index: usize, depth: usize, out: &mut Buffer
     let at = VALUE_AT + 2 * usize::from((len > 1) | (value[0] >= STRING));
     match within.padded() {
         Some(padded) => out[at..][..32].copy_from_slice(padded),
-        None => out[at..][..len].copy_from_slice(value),
+        None => copy_exactly(value, &mut out[at..]),
     }
     leaf(&leaves.keys()[index], depth, at + len, out)
 }
@@ -45,7 +45,11 @@ pub(crate) fn account(
     let Fields { numbers, storage_root, code_hash } = Fields::of(leaves.value(index));
     let len = numbers.len() as u8 + 2 * 33;
     out[VALUE_AT..][..4].copy_from_slice(&[LONG_STRING, len + 2, LONG_LIST, len]);
-    out[VALUE_AT + 4..][..numbers.len()].copy_from_slice(numbers);
+    let slim = leaves.value_within(index).with_rest();
+    match slim[1 + usize::from(slim[0] >= LONG_LIST)..].first_chunk::<48>() {
+        Some(padded) => out[VALUE_AT + 4..][..48].copy_from_slice(padded),
+        None => copy_exactly(numbers, &mut out[VALUE_AT + 4..]),
+    }
     let mut end = VALUE_AT + 4 + numbers.len();
     for hash in [storage_root, code_hash] {
         out[end] = HASH;
@@ -53,6 +57,14 @@ pub(crate) fn account(
         end += 33;
     }
     leaf(&leaves.keys()[index], depth, end, out)
+}
+
+/// For the last values of a list. If it were inlined, the compiler would join it with the copy of
+/// fixed length beside it, and make one call of both.
+#[cold]
+#[inline(never)]
+fn copy_exactly(bytes: &[u8], out: &mut [u8]) {
+    out[..bytes.len()].copy_from_slice(bytes);
 }
 
 /// Finishes a leaf whose value lies between [`VALUE_AT`] and `end`.
@@ -80,37 +92,53 @@ pub(crate) fn extension(
     0..encoded.len()
 }
 
-/// A branch that is given its children in ascending order.
-pub(crate) struct Branch<'a> {
-    out: &'a mut Buffer,
+/// A branch that is given its children in ascending order. Each is followed at once by empty slots,
+/// so that the branch is complete whichever is the last.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Branch {
     /// Where the slot of nibble zero would be, if all slots so far were empty and took one byte.
-    base: usize,
-    end: usize,
+    base: u16,
 }
 
-impl<'a> Branch<'a> {
+impl Branch {
     #[inline(always)]
-    pub(crate) fn new(out: &'a mut Buffer) -> Self {
-        Self { out, base: CONTENTS_AT, end: CONTENTS_AT }
+    pub(crate) fn new(out: &mut Buffer) -> Self {
+        out[CONTENTS_AT..][..16].fill(STRING);
+        Self { base: CONTENTS_AT as u16 }
     }
 
+    /// Leaves room for the hash of a child, and returns where.
     #[inline(always)]
-    pub(crate) fn add(&mut self, nibble: u8, child: &NodeRef) {
-        self.out[self.end..][..16].fill(STRING);
-        let at = self.base + usize::from(nibble);
+    pub(crate) fn reserve(&mut self, nibble: u8, out: &mut Buffer) -> u16 {
+        let at = usize::from(self.base) + usize::from(nibble);
+        let slots = &mut out[at..at + 33 + 16];
+        slots[0] = HASH;
+        slots[33..].fill(STRING);
+        self.base += 32;
+        at as u16 + 1
+    }
+
+    /// Adds a child whose reference is known, and returns where that is.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, nibble: u8, child: &NodeRef, out: &mut Buffer) -> u16 {
         let (bytes, len) = child.padded();
-        let is_hash = usize::from(len == 32);
-        self.out[at] = HASH;
-        self.out[at + is_hash..][..32].copy_from_slice(bytes);
-        self.base += is_hash + len - 1;
-        self.end = at + is_hash + len;
+        if len == 32 {
+            let at = self.reserve(nibble, out);
+            out[at.into()..][..32].copy_from_slice(bytes);
+            return at;
+        }
+        let at = usize::from(self.base) + usize::from(nibble);
+        out[at..][..32].copy_from_slice(bytes);
+        out[at + len..][..16].fill(STRING);
+        self.base += len as u16;
+        self.base -= 1;
+        at as u16
     }
 
-    /// Adds the empty slots that are left, and the value that no branch here has.
+    /// Ends it with the value that no branch here has. It must have a child.
     #[inline(always)]
-    pub(crate) fn finish(self) -> Range<usize> {
-        self.out[self.end..][..16].fill(STRING);
-        list(CONTENTS_AT..self.base + 17, self.out)
+    pub(crate) fn finish(self, out: &mut Buffer) -> Range<usize> {
+        list(CONTENTS_AT..usize::from(self.base) + 17, out)
     }
 }
 

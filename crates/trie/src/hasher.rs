@@ -1,22 +1,26 @@
 //! Hashing trees, many nodes at a time.
 //!
 //! In a sorted list of keys, a branch at depth `d` is a run of neighbours that share exactly `d`
-//! nibbles. So nothing is searched for: each leaf is hashed as it is added, and then the branches of
-//! all trees are hashed a depth at a time, from the deepest up. That keeps the processor's lanes
-//! full even when each tree has three leaves.
+//! nibbles. So nothing is searched for: one pass over the keys opens a branch where the next key
+//! shares more with this one, and ends those that it leaves. Nodes are only encoded here. The batch
+//! hashes each when its children are done, beside nodes of any other tree. That keeps the processor's
+//! lanes full even when each tree has three leaves.
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 
 use crate::encode;
-use crate::keccak::{Buffer, NodeBatch};
+use crate::keccak::{NodeBatch, NodeId, Place};
 use crate::path::{nibble, precedes, shared_nibbles};
 use crate::{EMPTY_ROOT, Kind, Leaves, NodeRef, Path};
 
 /// The most leaves of a *small subtree*, which is rehashed from its leaves whenever one of them
 /// changes. The store keeps the hash of each, which costs about 5 bytes a leaf.
 pub const SMALL_SUBTREE: usize = 32;
+
+/// A few leaves with hashed keys seldom need more levels than this.
+const USUAL_LEVELS: usize = 6;
 
 /// The root of the tree of these leaves, which must be well formed and in ascending order.
 pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
@@ -54,262 +58,331 @@ impl<'a> Parts<'a> {
     pub fn of(kind: Kind, leaves: &'a Leaves) -> Self {
         Self { kind, leaves, at: 0..leaves.len(), subtrees: &[] }
     }
-
-    /// Its parts in order: runs of leaves, each with the subtree that follows it.
-    fn runs(&self) -> impl Iterator<Item = (Range<usize>, Option<&'a Subtree>)> {
-        let (keys, mut rest) = (self.leaves.keys(), self.at.clone());
-        self.subtrees.iter().map(Some).chain([None]).map(move |subtree| {
-            let len = subtree.map_or(rest.len(), |subtree| {
-                keys[rest.clone()].partition_point(|key| precedes(key, subtree.path.first_key()))
-            });
-            rest.start += len;
-            (rest.start - len..rest.start, subtree)
-        })
-    }
 }
 
-/// A leaf or a given subtree. Neighbouring parts are joined into *groups*, each under one node.
-#[derive(Clone, Copy, Debug)]
-struct Part {
-    /// The depth just below the branch at which it parts from the one before. Zero if it is the
-    /// first of its tree.
-    parting: u8,
-    /// The depth of its tree's top node.
-    top: u8,
-    /// At the start of a group: whether that has a given subtree.
+/// What a branch knows of one of its children.
+#[derive(Clone, Copy, Debug, Default)]
+struct Child {
+    /// The index of its first leaf, or of the next if it has none.
+    first_leaf: u32,
+    /// Its own children among [`Hasher::noted`], if it is not small.
+    first_noted: u32,
+    noted_count: u8,
     has_subtree: bool,
-    /// At either end of a group: the index of the other end.
-    other_end: u32,
-    /// At the start of a group: the index of its node's reference.
-    node: u32,
+    /// The length of its reference, and where that is in the branch's buffer.
+    ref_len: u8,
+    ref_at: u16,
 }
 
-/// A subtree whose hash [`Hashed::subtrees`] reports. It contains no given subtree, and either it
-/// or its parent is too large to be small.
+/// A child of a branch that is not small, or has a given subtree under it.
 #[derive(Clone, Copy, Debug)]
 struct Noted {
-    first_part: u32,
-    last_part: u32,
+    child: Child,
     depth: u8,
-    node: u32,
+    /// Where its reference is among the batch's kept nodes.
+    kept_at: u32,
 }
 
-impl Noted {
-    /// The group that starts with `part`, whose index is `first`.
-    fn new(first: usize, part: &Part, depth: u8) -> Self {
-        Self { first_part: first as u32, last_part: part.other_end, depth, node: part.node }
-    }
+/// A branch on the way to the present key. Those past the deepest are ready for use, which spares a
+/// decision that cannot be predicted.
+#[derive(Debug)]
+struct Level {
+    /// The depth of its children. The first level stands for the tree itself, and has zero.
+    parting: usize,
+    node: NodeId,
+    branch: encode::Branch,
+    has_subtree: bool,
+    count: usize,
+    children: [Child; 16],
+}
+
+/// A node that has been encoded, and has no parent yet.
+type Encoded = (NodeId, Range<usize>);
+
+/// A tree that is not empty.
+#[derive(Debug)]
+struct Top {
+    child: Child,
+    depth: usize,
+    end_leaf: u32,
+    /// The index of its reference.
+    node: u32,
 }
 
 /// Hashes any number of trees together.
 #[derive(Debug, Default)]
 pub struct Hasher {
     batch: NodeBatch,
-    /// The parts of all trees, and the first key of each.
-    parts: Vec<Part>,
-    keys: Vec<B256>,
-    /// The indexes of each tree's parts.
-    trees: Vec<Range<usize>>,
+    levels: Vec<Level>,
+    trees: Vec<Option<Top>>,
     noted: Vec<Noted>,
-    /// Every node, if it is tracing.
-    trace: Option<Trace>,
+    /// If it is tracing, the path of every node, and where the batch keeps that.
+    trace: Option<Vec<(Path, Range<usize>)>>,
 }
 
-/// Encoded nodes, each with its path.
-#[derive(Debug, Default)]
-struct Trace {
-    bytes: Vec<u8>,
-    nodes: Vec<(Path, Range<usize>)>,
+/// A pass over the parts of one tree.
+struct Pass<'a> {
+    hasher: &'a mut Hasher,
+    /// The depth of its top node, and the index after its last leaf.
+    top_depth: usize,
+    end_leaf: usize,
+    /// The deepest level that is in use.
+    level: usize,
 }
 
 impl Hasher {
     /// A hasher with room for trees of about this many leaves.
     pub fn with_capacity(leaves: usize) -> Self {
-        Self {
-            // Hashed keys make about three branches for every eight leaves.
-            batch: NodeBatch::with_capacity(leaves + leaves / 2),
-            parts: Vec::with_capacity(leaves),
-            keys: Vec::with_capacity(leaves),
-            ..Self::default()
-        }
+        // Hashed keys make about three branches for every eight leaves, and each level has one.
+        let batch = NodeBatch::with_capacity(leaves + leaves / 2 + USUAL_LEVELS);
+        Self { batch, levels: Vec::with_capacity(USUAL_LEVELS), ..Self::default() }
     }
 
     /// A hasher that also remembers every node, for [`Hashed::nodes`].
     pub fn tracing(leaves: usize) -> Self {
-        Self { trace: Some(Trace::default()), ..Self::with_capacity(leaves) }
+        Self { trace: Some(Vec::new()), ..Self::with_capacity(leaves) }
     }
 
     /// Adds a tree, or a subtree `depth` nibbles down. Trees are numbered from zero as added.
     pub fn add(&mut self, parts: Parts<'_>, depth: usize) {
-        let (first, keys) = (self.keys.len(), parts.leaves.keys());
-        for (run, subtree) in parts.runs() {
-            self.keys.extend_from_slice(&keys[run]);
-            if let Some(subtree) = subtree {
-                self.keys.push(*subtree.path.first_key());
+        let Parts { kind, leaves, at: mut rest, mut subtrees } = parts;
+        self.trees.push(None);
+        let mut pass = Pass { hasher: self, top_depth: depth, end_leaf: rest.end, level: 0 };
+        let mut last_subtree = None::<&Subtree>;
+        loop {
+            let subtree = subtrees.split_off_first();
+            let next_key = subtree.map(|it| it.path.first_key());
+            let keys = &leaves.keys()[rest.clone()];
+            let len =
+                next_key.map_or(keys.len(), |next| keys.partition_point(|key| precedes(key, next)));
+            if let Some(last) = last_subtree {
+                pass.add_subtree(last, rest.start, keys[..len].first().or(next_key));
             }
-        }
-        self.trees.push(first..self.keys.len());
-        self.parts.extend((first..self.keys.len()).map(|index| {
-            let parting = match index == first {
-                true => 0,
-                false => shared_nibbles(&self.keys[index - 1], &self.keys[index]) as u8 + 1,
-            };
-            Part { parting, top: depth as u8, has_subtree: false, other_end: index as u32, node: 0 }
-        }));
-
-        let mut index = first;
-        for (run, subtree) in parts.runs() {
-            for leaf in run {
-                let depth = self.depth_of(index, index);
-                self.add_node(index, depth, |out, _| match parts.kind {
-                    Kind::Slot => encode::slot(parts.leaves, leaf, depth, out),
-                    Kind::Account => encode::account(parts.leaves, leaf, depth, out),
-                });
-                index += 1;
+            let run = rest.start..rest.start + len;
+            match kind {
+                Kind::Slot => pass.add_leaves::<false>(leaves, run, next_key),
+                Kind::Account => pass.add_leaves::<true>(leaves, run, next_key),
             }
-            if let Some(subtree) = subtree {
-                self.parts[index].has_subtree = true;
-                self.parts[index].node = self.batch.push_ref(subtree.node);
-                if self.depth_of(index, index) < subtree.path.depth() {
-                    self.add_extension(index, subtree.path.depth());
-                }
-                index += 1;
+            rest.start += len;
+            last_subtree = subtree;
+            if subtree.is_none() {
+                return;
             }
         }
     }
 
     /// Computes all hashes.
     pub fn finish(mut self) -> Hashed {
-        let partings = self.partings_by_depth();
-        let mut rest = &partings[..];
-        // The first part of each branch at the last depth that needs an extension above it.
-        let mut extended = Vec::new();
-        let deepest = rest.first().map_or(0, |part| self.parts[*part as usize].parting.into());
-        for depth in (0..deepest).rev() {
-            self.batch.flush();
-            for first in extended.drain(..) {
-                self.add_extension(first, depth + 1);
-            }
-            while let Some(&second) = rest.first()
-                && usize::from(self.parts[second as usize].parting) == depth + 1
-            {
-                let first = self.parts[second as usize - 1].other_end as usize;
-                rest = &rest[self.add_branch(first, depth) - 1..];
-                if self.depth_of(first, self.parts[first].other_end as usize) < depth {
-                    extended.push(first);
-                }
-            }
-        }
         self.batch.flush();
-        for tree in self.trees.iter().filter(|tree| tree.len() > SMALL_SUBTREE) {
-            let top = &self.parts[tree.start];
-            if !top.has_subtree {
-                self.noted.push(Noted::new(tree.start, top, top.top));
-            }
-        }
-        self.noted.sort_by_key(|it| u64::from(it.first_part) << 8 | u64::from(it.depth));
         Hashed(self)
     }
 
-    /// The index of each part but the first of a tree: the deepest partings first, and ascending.
-    fn partings_by_depth(&self) -> Vec<u32> {
-        let mut starts = [0; 66];
-        self.parts.iter().for_each(|part| starts[usize::from(part.parting)] += 1);
-        let mut total = 0;
-        for start in starts.iter_mut().rev() {
-            total += std::mem::replace(start, total);
-        }
-        let (inner, mut sorted) = (starts[0], vec![0; total]);
-        for (index, part) in (0..).zip(&self.parts) {
-            let next = &mut starts[usize::from(part.parting)];
-            sorted[*next] = index;
-            *next += 1;
-        }
-        sorted.truncate(inner);
-        sorted
-    }
-
-    /// The depth at which the top node of the parts `first..=last` starts.
-    #[inline(always)]
-    fn depth_of(&self, first: usize, last: usize) -> usize {
-        let after = self.parts.get(last + 1).map_or(0, |next| next.parting);
-        self.parts[first].parting.max(self.parts[first].top).max(after).into()
-    }
-
-    /// Encodes a node with `encode`, and makes it the top node of the group that starts at `first`.
-    #[inline(always)]
-    fn add_node(
-        &mut self,
-        first: usize,
-        depth: usize,
-        encode: impl FnOnce(&mut Buffer, &[NodeRef]) -> Range<usize>,
-    ) {
-        let (trace, key) = (&mut self.trace, &self.keys[first]);
-        self.parts[first].node = self.batch.push(|out, refs| {
-            let encoded = encode(out, refs);
-            if let Some(trace) = trace {
-                trace.add(Path::new(key, depth), &out[encoded.clone()]);
-            }
-            encoded
-        });
-    }
-
-    /// Puts an extension above the node of the group at `first`, which starts at depth `below`.
-    fn add_extension(&mut self, first: usize, below: usize) {
-        let Part { other_end, node, .. } = self.parts[first];
-        let depth = self.depth_of(first, other_end as usize);
-        let path = Path::new(&self.keys[first], below);
-        self.add_node(first, depth, |out, refs| {
-            encode::extension(depth, &path, &refs[node as usize], out)
-        });
-    }
-
-    /// Joins the groups from `first` on that part at `depth` under a branch, and counts them.
-    #[inline(always)]
-    fn add_branch(&mut self, first: usize, depth: usize) -> usize {
-        let (mut count, mut last, mut has_subtree) = (0, first, false);
-        let (parts, keys, trace) = (&self.parts, &self.keys, &mut self.trace);
-        let node = self.batch.push(|out, refs| {
-            let mut branch = encode::Branch::new(out);
-            for (index, child) in children(parts, first, depth) {
-                branch.add(nibble(&keys[index], depth), &refs[child.node as usize]);
-                count += 1;
-                last = child.other_end as usize;
-                has_subtree |= child.has_subtree;
-            }
-            let encoded = branch.finish();
-            if let Some(trace) = trace {
-                trace.add(Path::new(&keys[first], depth), &out[encoded.clone()]);
-            }
-            encoded
-        });
-        if has_subtree || last - first >= SMALL_SUBTREE {
-            for (index, child) in children(parts, first, depth) {
-                if !child.has_subtree {
-                    self.noted.push(Noted::new(index, child, depth as u8 + 1));
-                }
-            }
-        }
-        self.parts[first] = Part { has_subtree, other_end: last as u32, node, ..parts[first] };
-        self.parts[last].other_end = first as u32;
-        count
-    }
-}
-
-/// The first part of each group from `first` on that parts from the others at `depth`.
-#[inline(always)]
-fn children(parts: &[Part], first: usize, depth: usize) -> impl Iterator<Item = (usize, &Part)> {
-    std::iter::successors(Some((first, &parts[first])), move |(_, child)| {
-        let next = child.other_end as usize + 1;
-        parts.get(next).filter(|part| usize::from(part.parting) == depth + 1).map(|it| (next, it))
-    })
-}
-
-impl Trace {
     #[cold]
-    fn add(&mut self, path: Path, node: &[u8]) {
-        self.nodes.push((path, self.bytes.len()..self.bytes.len() + node.len()));
-        self.bytes.extend_from_slice(node);
+    fn add_levels(&mut self, len: usize) {
+        self.levels.resize_with(len, || {
+            let node = self.batch.begin();
+            let branch = encode::Branch::new(self.batch.buffer(node));
+            Level {
+                parting: 0,
+                node,
+                branch,
+                has_subtree: false,
+                count: 0,
+                children: [Child::default(); 16],
+            }
+        });
+    }
+
+    /// Notes the children of the branch at `level`, which is `encoded` there.
+    #[inline(never)]
+    fn note_children(&mut self, level: usize, encoded: Range<usize>) {
+        let Level { parting, node, count, children, .. } = &self.levels[level];
+        let kept = self.batch.keep(*node, encoded.clone());
+        self.noted.extend(children[..*count].iter().map(|child| {
+            let kept_at = (kept.start + usize::from(child.ref_at) - encoded.start) as u32;
+            Noted { child: *child, depth: *parting as u8, kept_at }
+        }));
+    }
+
+    #[cold]
+    fn add_to_trace(&mut self, key: &B256, depth: usize, (id, encoded): Encoded) {
+        if let Some(trace) = &mut self.trace {
+            trace.push((Path::new(key, depth), self.batch.keep(id, encoded)));
+        }
+    }
+
+    /// The extension from `depth` to a branch at `path`.
+    #[cold]
+    fn extend(&mut self, depth: usize, path: &Path, (id, encoded): Encoded) -> Encoded {
+        self.add_to_trace(path.first_key(), path.depth(), (id, encoded.clone()));
+        if encoded.len() < 32 {
+            let embedded = self.batch.embed(id, encoded);
+            return self.extend_known(depth, path, &embedded);
+        }
+        let extension = self.extend_known(depth, path, &B256::ZERO.into());
+        self.batch.seal(id, encoded, Place::Parent(extension.0, extension.1.end as u16 - 32));
+        extension
+    }
+
+    fn extend_known(&mut self, depth: usize, path: &Path, branch: &NodeRef) -> Encoded {
+        let id = self.batch.begin();
+        (id, encode::extension(depth, path, branch, self.batch.buffer(id)))
+    }
+}
+
+/// The depth just below the branch at which `key` parts from the `next`. Zero if it is the last.
+#[inline(always)]
+fn parting(key: &B256, next: Option<&B256>) -> usize {
+    next.map_or(0, |next| shared_nibbles(key, next) + 1)
+}
+
+impl Pass<'_> {
+    /// Adds the leaves of `run`, after which comes a subtree with `next_key`, or nothing.
+    #[inline(never)]
+    fn add_leaves<const ARE_ACCOUNTS: bool>(
+        &mut self,
+        leaves: &Leaves,
+        run: Range<usize>,
+        next_key: Option<&B256>,
+    ) {
+        let keys = &leaves.keys()[..run.end];
+        for index in run {
+            let key = &keys[index];
+            let after = parting(key, keys.get(index + 1).or(next_key));
+            let depth = self.descend(after);
+            let id = self.hasher.batch.begin();
+            let out = self.hasher.batch.buffer(id);
+            let encoded = match ARE_ACCOUNTS {
+                true => encode::account(leaves, index, depth, out),
+                false => encode::slot(leaves, index, depth, out),
+            };
+            self.attach(
+                key,
+                depth,
+                (id, encoded),
+                Child { first_leaf: index as u32, ..Child::default() },
+            );
+            self.end_branches(key, after, index + 1);
+        }
+    }
+
+    /// Adds a subtree that comes before the leaf `next_leaf`.
+    fn add_subtree(
+        &mut self,
+        Subtree { path, node }: &Subtree,
+        next_leaf: usize,
+        next_key: Option<&B256>,
+    ) {
+        let key = path.first_key();
+        let after = parting(key, next_key);
+        let depth = self.descend(after);
+        let child = Child { first_leaf: next_leaf as u32, has_subtree: true, ..Child::default() };
+        if depth < path.depth() {
+            let extension = self.hasher.extend_known(depth, path, node);
+            self.attach(key, depth, extension, child);
+        } else {
+            self.attach_known(key, node, child);
+        }
+        self.end_branches(key, after, next_leaf);
+    }
+
+    /// Opens the branch at which the next key parts, if that is deeper than the deepest. Returns the
+    /// depth at which the next node starts.
+    #[inline(always)]
+    fn descend(&mut self, after: usize) -> usize {
+        if self.hasher.levels.len() < self.level + 2 {
+            self.hasher.add_levels(self.level + 2);
+        }
+        let levels = &mut self.hasher.levels;
+        levels[self.level + 1].parting = after;
+        let before = levels[self.level].parting;
+        self.level += usize::from(after > before);
+        before.max(after).max(self.top_depth)
+    }
+
+    /// Ends the branches above `key` that the next key, which parts at `after`, is not under.
+    #[inline(always)]
+    fn end_branches(&mut self, key: &B256, after: usize, next_leaf: usize) {
+        loop {
+            let Hasher { batch, levels, noted, .. } = &mut *self.hasher;
+            let level = &mut levels[self.level];
+            if level.parting <= after {
+                return;
+            }
+            let below = level.parting - 1;
+            let mut node = (level.node, level.branch.finish(batch.buffer(level.node)));
+            let first_leaf = level.children[0].first_leaf;
+            let mut child =
+                Child { first_leaf, has_subtree: level.has_subtree, ..Child::default() };
+            if child.has_subtree || next_leaf - first_leaf as usize > SMALL_SUBTREE {
+                child.first_noted = noted.len() as u32;
+                child.noted_count = level.count as u8;
+                self.hasher.note_children(self.level, node.1.clone());
+            }
+            let Hasher { batch, levels, .. } = &mut *self.hasher;
+            let level = &mut levels[self.level];
+            level.node = batch.begin();
+            level.branch = encode::Branch::new(batch.buffer(level.node));
+            level.has_subtree = false;
+            level.count = 0;
+            self.level -= 1;
+
+            let depth = self.descend(after);
+            if depth < below {
+                node = self.hasher.extend(depth, &Path::new(key, below), node);
+            }
+            self.attach(key, depth, node, child);
+        }
+    }
+
+    /// Gives the deepest branch its next child, which starts `depth` nibbles down `key`.
+    #[inline(always)]
+    fn attach(&mut self, key: &B256, depth: usize, (id, encoded): Encoded, child: Child) {
+        if self.hasher.trace.is_some() {
+            self.hasher.add_to_trace(key, depth, (id, encoded.clone()));
+        }
+        let Hasher { batch, levels, .. } = &mut *self.hasher;
+        if self.level == 0 {
+            let node = batch.seal_top(id, encoded);
+            return self.end_tree(node, child);
+        }
+        if encoded.end - encoded.start < 32 {
+            let embedded = batch.embed(id, encoded);
+            return self.attach_known(key, &embedded, child);
+        }
+        let level = &mut levels[self.level];
+        let ref_at = level.branch.reserve(nibble(key, level.parting - 1), batch.buffer(level.node));
+        level.push(Child { ref_at, ref_len: 32, ..child });
+        batch.seal(id, encoded, Place::Parent(level.node, ref_at));
+    }
+
+    /// The same for a child whose reference is known.
+    #[cold]
+    fn attach_known(&mut self, key: &B256, node: &NodeRef, child: Child) {
+        let Hasher { batch, levels, .. } = &mut *self.hasher;
+        if self.level == 0 {
+            let node = batch.push_ref(*node);
+            return self.end_tree(node, child);
+        }
+        let level = &mut levels[self.level];
+        let ref_at =
+            level.branch.add(nibble(key, level.parting - 1), node, batch.buffer(level.node));
+        level.push(Child { ref_at, ref_len: node.as_slice().len() as u8, ..child });
+    }
+
+    #[inline]
+    fn end_tree(&mut self, node: u32, child: Child) {
+        let top = Top { child, depth: self.top_depth, end_leaf: self.end_leaf as u32, node };
+        *self.hasher.trees.last_mut().expect("a tree has been begun") = Some(top);
+    }
+}
+
+impl Level {
+    #[inline(always)]
+    fn push(&mut self, child: Child) {
+        self.children[self.count % 16] = child;
+        self.count += 1;
+        self.has_subtree |= child.has_subtree;
     }
 }
 
@@ -319,32 +392,58 @@ pub struct Hashed(Hasher);
 
 impl Hashed {
     /// The top node of a tree, unless it is empty.
+    #[inline]
     pub fn top(&self, tree: usize) -> Option<NodeRef> {
-        let first = self.0.parts[self.0.trees[tree].clone()].first()?;
-        Some(self.0.batch.refs()[first.node as usize])
+        Some(self.0.batch.refs()[self.0.trees[tree].as_ref()?.node as usize])
     }
 
     /// The root of a tree.
+    #[inline]
     pub fn root(&self, tree: usize) -> B256 {
         self.top(tree).map_or(EMPTY_ROOT, |top| top.hash())
     }
 
-    /// The subtrees of a tree that have no given subtree in them, and are large or have a parent that
-    /// is not small. They ascend by path, and each comes with its number of leaves.
-    pub(crate) fn subtrees(&self, tree: usize) -> impl ExactSizeIterator<Item = (Subtree, u32)> {
-        let Hasher { batch, keys, trees, noted, .. } = &self.0;
-        let before = |part| noted.partition_point(|it| (it.first_part as usize) < part);
-        noted[before(trees[tree].start)..before(trees[tree].end)].iter().map(|it| {
-            let path = Path::new(&keys[it.first_part as usize], it.depth.into());
-            let node = batch.refs()[it.node as usize];
-            (Subtree { path, node }, it.last_part - it.first_part + 1)
-        })
+    /// Shows `visit` the subtrees of a tree that have no given subtree in them, and are large or have a parent
+    /// that is not small. They ascend by path, and each comes with the indexes of its leaves among `keys`.
+    pub(crate) fn for_each_subtree(
+        &self,
+        tree: usize,
+        keys: &[B256],
+        mut visit: impl FnMut(Subtree, Range<u32>),
+    ) {
+        let (Some(top), Some(node)) = (&self.0.trees[tree], self.top(tree)) else { return };
+        if top.child.noted_count > 0 && !top.child.has_subtree {
+            let path = Path::new(&keys[top.child.first_leaf as usize], top.depth);
+            visit(Subtree { path, node }, top.child.first_leaf..top.end_leaf);
+        }
+        self.visit_under(&top.child, top.end_leaf, keys, &mut visit);
+    }
+
+    fn visit_under(
+        &self,
+        parent: &Child,
+        end_leaf: u32,
+        keys: &[B256],
+        visit: &mut impl FnMut(Subtree, Range<u32>),
+    ) {
+        let children = &self.0.noted[parent.first_noted as usize..][..parent.noted_count.into()];
+        for (index, Noted { child, depth, kept_at }) in children.iter().enumerate() {
+            let end_leaf = children.get(index + 1).map_or(end_leaf, |next| next.child.first_leaf);
+            if !child.has_subtree {
+                let path = Path::new(&keys[child.first_leaf as usize], (*depth).into());
+                let node = NodeRef::from_slice(
+                    &self.0.batch.kept()[*kept_at as usize..][..child.ref_len.into()],
+                );
+                visit(Subtree { path, node }, child.first_leaf..end_leaf);
+            }
+            if child.noted_count > 0 {
+                self.visit_under(child, end_leaf, keys, visit);
+            }
+        }
     }
 
     /// Every node that a [`Hasher::tracing`] built, children first.
     pub fn nodes(&self) -> impl DoubleEndedIterator<Item = (&Path, &[u8])> {
-        self.0.trace.iter().flat_map(|Trace { bytes, nodes }| {
-            nodes.iter().map(|(path, at)| (path, &bytes[at.clone()]))
-        })
+        self.0.trace.iter().flatten().map(|(path, at)| (path, &self.0.batch.kept()[at.clone()]))
     }
 }

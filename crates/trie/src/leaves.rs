@@ -71,7 +71,7 @@ pub enum Kind {
 
 impl Kind {
     /// Whether `value` is well formed. An empty value never is: it would act as a deletion.
-    #[inline]
+    #[inline(always)]
     pub fn admits(self, value: &[u8]) -> bool {
         match self {
             Self::Account => Account::is_slim(value),
@@ -256,6 +256,17 @@ impl Leaves {
     pub fn lengths(&self, at: Range<usize>) -> impl Iterator<Item = u32> {
         let mut start = self.start(at.start) as u32;
         self.ends[at].iter().map(move |end| end - std::mem::replace(&mut start, *end))
+    }
+
+    /// Whether `test` holds of each of the values at these indexes.
+    #[inline]
+    pub(crate) fn all_values(&self, at: Range<usize>, test: impl Fn(&[u8]) -> bool) -> bool {
+        let mut start = self.start(at.start);
+        self.ends[at].iter().all(|end| {
+            let value = &self.values[start..*end as usize];
+            start = *end as usize;
+            test(value)
+        })
     }
 
     /// The values at these indexes, one after another.

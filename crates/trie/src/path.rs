@@ -69,7 +69,7 @@ impl Path {
     pub const ROOT: Self = Self { bits: B256::ZERO, len: 0 };
 
     /// The first `len` nibbles of `key`, 64 at most.
-    #[inline]
+    #[inline(always)]
     pub fn new(key: &B256, len: usize) -> Self {
         Self { bits: *key & !AFTER[len], len: len as u8 }
     }

@@ -1,6 +1,8 @@
 //! Hashing trie nodes as they are encoded, while they are still in the processor's first cache.
 //!
-//! Nodes wait until eight have the same number of blocks, and then fill the lanes in step.
+//! A node's length is known before its children's hashes are. So it is encoded with room for them,
+//! and each hash is written straight into its parent. A node is *ready* once it has them all. Ready
+//! nodes wait until eight have the same number of blocks, and then fill the lanes in step.
 
 use std::ops::Range;
 
@@ -12,115 +14,255 @@ use crate::NodeRef;
 /// The longest node, a full branch, has 532 bytes.
 const MAX_BLOCKS: usize = 4;
 
-/// A node is encoded anywhere in the first 600 bytes. The rest is for its padding.
-pub(crate) type Buffer = [u8; 768];
+/// Nodes that are sealed between two turns of hashing. Their buffers fit the first cache.
+const TURN_NODES: usize = 64;
 
-/// An encoded node, and the index of its reference.
+/// More than can be ready: those of one turn, and the few that earlier turns have left.
+const MAX_READY: usize = 2 * TURN_NODES;
+
+/// A node is encoded anywhere in the first 540 bytes. The rest is for its padding.
+pub(crate) type Buffer = [u8; 680];
+
+/// Names a node until it is sealed or discarded.
 #[derive(Clone, Copy, Debug, Default)]
-struct Waiting {
-    buffer: usize,
-    start: usize,
-    len: usize,
-    index: usize,
+pub(crate) struct NodeId(u32);
+
+/// Where a node's hash goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Place {
+    /// At this offset of its parent's buffer.
+    Parent(NodeId, u16),
+    /// At this index of [`NodeBatch::refs`].
+    Ref(u32),
 }
 
-/// The nodes that have been encoded, and not all of them hashed.
+#[derive(Debug)]
+#[repr(C, align(64))]
+struct Node {
+    place: Place,
+    /// Where in [`NodeBatch::kept`] a copy of it goes.
+    kept_at: Option<u32>,
+    start: u16,
+    len: u16,
+    /// Its number of blocks, less one.
+    queue: u16,
+    /// The hashes that it waits for, and one more until it is sealed.
+    missing: u16,
+    bytes: Buffer,
+}
+
+impl Node {
+    fn encoded(&self) -> &[u8] {
+        &self.bytes[self.start.into()..][..self.len.into()]
+    }
+}
+
+/// The ready nodes, by their number of blocks, less one.
+#[derive(Debug)]
+struct Ready {
+    nodes: [[NodeId; MAX_READY]; MAX_BLOCKS],
+    counts: [usize; MAX_BLOCKS],
+}
+
+impl Default for Ready {
+    fn default() -> Self {
+        Self { nodes: [[NodeId(0); _]; _], counts: [0; _] }
+    }
+}
+
+impl Ready {
+    /// Notes that `node` misses one thing less. Whether that was the last cannot be predicted, so this has no branch.
+    #[inline(always)]
+    fn count_down(&mut self, id: NodeId, node: &mut Node) {
+        node.missing -= 1;
+        let queue = usize::from(node.queue) % MAX_BLOCKS;
+        self.nodes[queue][self.counts[queue]] = id;
+        self.counts[queue] += usize::from(node.missing == 0);
+    }
+}
+
+/// The nodes that have been begun and not yet hashed.
 #[derive(Debug, Default)]
 pub(crate) struct NodeBatch {
-    buffers: Vec<Buffer>,
-    free: Vec<usize>,
-    /// By their number of blocks, less one.
-    waiting: [[Waiting; LANES]; MAX_BLOCKS],
-    counts: [usize; MAX_BLOCKS],
-    /// A reference to every node. Those of the waiting ones are wrong until [`Self::flush`].
+    nodes: Vec<Node>,
+    free: Vec<NodeId>,
+    ready: Ready,
+    sealed_in_turn: usize,
+    /// Both of these are complete only after [`Self::flush`].
     refs: Vec<NodeRef>,
+    kept: Vec<u8>,
 }
 
 impl NodeBatch {
     pub(crate) fn with_capacity(nodes: usize) -> Self {
-        let buffers = nodes.min(MAX_BLOCKS * LANES);
+        let nodes = nodes.min(MAX_READY);
         Self {
-            buffers: Vec::with_capacity(buffers),
-            free: Vec::with_capacity(buffers),
-            refs: Vec::with_capacity(nodes),
+            nodes: Vec::with_capacity(nodes),
+            free: Vec::with_capacity(nodes),
             ..Self::default()
         }
     }
 
+    /// The references to the nodes that have no parent.
     pub(crate) fn refs(&self) -> &[NodeRef] {
         &self.refs
     }
 
-    /// Adds a node whose reference is known, and returns the index of that.
+    /// Adds one of those, and returns its index.
     #[inline]
     pub(crate) fn push_ref(&mut self, node: NodeRef) -> u32 {
         self.refs.push(node);
         self.refs.len() as u32 - 1
     }
 
-    /// Adds a node, and returns the index of its reference. `encode` is given a buffer and the
-    /// references so far, and says where in the buffer it has put the node.
+    /// The copies that [`Self::keep`] has made.
+    pub(crate) fn kept(&self) -> &[u8] {
+        &self.kept
+    }
+
+    /// Begins a node. Its buffer has whatever the last one left there.
     #[inline(always)]
-    pub(crate) fn push(
-        &mut self,
-        encode: impl FnOnce(&mut Buffer, &[NodeRef]) -> Range<usize>,
-    ) -> u32 {
-        let buffer = self.free.pop().unwrap_or_else(|| self.new_buffer());
-        let bytes = &mut self.buffers[buffer];
-        let Range { start, end } = encode(bytes, &self.refs);
-        let len = end - start;
-        if len < 32 {
-            let embedded = NodeRef::from_slice(&bytes[start..end]);
-            self.free.push(buffer);
-            return self.push_ref(embedded);
-        }
-        let queue = len / RATE;
-        bytes[end..][..RATE].fill(0);
-        bytes[end] = 0x01;
-        bytes[start + queue * RATE + RATE - 1] |= 0x80;
-        let index = self.push_ref(B256::ZERO.into());
-        let count = &mut self.counts[queue];
-        self.waiting[queue][*count] = Waiting { buffer, start, len, index: index as usize };
-        *count += 1;
-        if *count == LANES {
-            self.hash_queue(queue);
-        }
-        index
+    pub(crate) fn begin(&mut self) -> NodeId {
+        let id = self.free.pop().unwrap_or_else(|| self.new_node());
+        let node = &mut self.nodes[id.0 as usize];
+        node.missing = 1;
+        node.kept_at = None;
+        id
     }
 
     #[cold]
-    fn new_buffer(&mut self) -> usize {
-        self.buffers.push([0; _]);
-        self.buffers.len() - 1
-    }
-
-    fn hash_queue(&mut self, queue: usize) {
-        let waiting = &self.waiting[queue];
-        let padded = std::array::from_fn(|lane| {
-            let Waiting { buffer, start, .. } = waiting[lane];
-            &self.buffers[buffer][start..].as_chunks().0[..=queue]
+    fn new_node(&mut self) -> NodeId {
+        let place = Place::Ref(0);
+        self.nodes.push(Node {
+            place,
+            kept_at: None,
+            start: 0,
+            len: 0,
+            queue: 0,
+            missing: 0,
+            bytes: [0; _],
         });
-        for (node, hash) in waiting.iter().zip(keccak_padded(padded)) {
-            self.refs[node.index] = hash.into();
-        }
-        self.free.extend(waiting.iter().map(|node| node.buffer));
-        self.counts[queue] = 0;
+        NodeId(self.nodes.len() as u32 - 1)
     }
 
-    /// Hashes the nodes that are still waiting.
-    pub(crate) fn flush(&mut self) {
-        if self.counts == [0; MAX_BLOCKS] {
-            return;
+    #[inline(always)]
+    pub(crate) fn buffer(&mut self, id: NodeId) -> &mut Buffer {
+        &mut self.nodes[id.0 as usize].bytes
+    }
+
+    /// Has a node copied once it is complete, and returns where in [`Self::kept`] it will be.
+    pub(crate) fn keep(&mut self, id: NodeId, encoded: Range<usize>) -> Range<usize> {
+        let node = &mut self.nodes[id.0 as usize];
+        let start = *node.kept_at.get_or_insert_with(|| {
+            self.kept.extend_from_slice(&node.bytes[encoded.clone()]);
+            u32::try_from(self.kept.len() - encoded.len()).expect("the kept nodes are under 4 GiB")
+        });
+        start as usize..start as usize + encoded.len()
+    }
+
+    /// Ends a node that is too short to be hashed, and returns the reference that embeds it.
+    #[cold]
+    pub(crate) fn embed(&mut self, id: NodeId, encoded: Range<usize>) -> NodeRef {
+        self.free.push(id);
+        NodeRef::from_slice(&self.buffer(id)[encoded])
+    }
+
+    /// Ends a node that has no parent, and returns the index of its reference.
+    #[inline(never)]
+    pub(crate) fn seal_top(&mut self, id: NodeId, encoded: Range<usize>) -> u32 {
+        if encoded.len() < 32 {
+            let embedded = self.embed(id, encoded);
+            return self.push_ref(embedded);
         }
-        // The longest go first, so that the lanes finish together.
-        let queues = self.waiting.iter().zip(std::mem::take(&mut self.counts)).rev();
-        let waiting = queues.flat_map(|(queue, count)| &queue[..count]);
-        let encoded = |node: &Waiting| &self.buffers[node.buffer][node.start..][..node.len];
+        let index = self.push_ref(B256::ZERO.into());
+        self.seal(id, encoded, Place::Ref(index));
+        index
+    }
+
+    /// Ends a node of 32 bytes or more, which is `encoded` at these offsets of its buffer.
+    #[inline(always)]
+    pub(crate) fn seal(&mut self, id: NodeId, encoded: Range<usize>, place: Place) {
+        if let Place::Parent(parent, _) = place {
+            self.nodes[parent.0 as usize].missing += 1;
+        }
+        let Range { start, end } = encoded;
+        let node = &mut self.nodes[id.0 as usize];
+        node.place = place;
+        node.start = start as u16;
+        node.len = (end - start) as u16;
+        node.queue = node.len / RATE as u16;
+        node.bytes[end..end + RATE].fill(0);
+        node.bytes[start + usize::from(node.queue) * RATE + RATE - 1] = 0x80;
+        node.bytes[end] = if usize::from(node.len) % RATE == RATE - 1 { 0x81 } else { 0x01 };
+        self.ready.count_down(id, node);
+        self.sealed_in_turn += 1;
+        if self.sealed_in_turn == TURN_NODES {
+            self.hash_full_lanes();
+        }
+    }
+
+    /// Hashes ready nodes for as long as eight are alike.
+    #[inline(never)]
+    fn hash_full_lanes(&mut self) {
+        self.sealed_in_turn = 0;
+        let mut hashes = [B256::ZERO; LANES];
+        while let Some(queue) = self.ready.counts.iter().position(|count| *count >= LANES) {
+            self.ready.counts[queue] -= LANES;
+            let ids: [NodeId; LANES] = *self.ready.nodes[queue][self.ready.counts[queue]..]
+                .first_chunk()
+                .expect("there are eight");
+            let mut padded = [&[][..]; LANES];
+            for (message, id) in padded.iter_mut().zip(ids) {
+                let node = &self.nodes[id.0 as usize];
+                *message = &node.bytes[node.start.into()..];
+            }
+            keccak_padded(&padded, queue + 1, &mut hashes);
+            for (id, hash) in ids.into_iter().zip(&hashes) {
+                self.deliver(id, hash);
+            }
+            self.free.extend_from_slice(&ids);
+        }
+    }
+
+    /// Puts the hash of a node in its place.
+    #[inline(always)]
+    fn deliver(&mut self, id: NodeId, hash: &B256) {
+        let node = &self.nodes[id.0 as usize];
+        if let Some(at) = node.kept_at {
+            self.kept[at as usize..][..node.len.into()].copy_from_slice(node.encoded());
+        }
+        match node.place {
+            Place::Ref(index) => self.refs[index as usize] = (*hash).into(),
+            Place::Parent(id, at) => {
+                let parent = &mut self.nodes[id.0 as usize];
+                parent.bytes[usize::from(at)..usize::from(at) + 32].copy_from_slice(&hash.0);
+                self.ready.count_down(id, parent);
+            }
+        }
+    }
+
+    /// Hashes all nodes that have been sealed.
+    pub(crate) fn flush(&mut self) {
         let mut hashes = [B256::ZERO; MAX_BLOCKS * LANES];
-        keccak_each(waiting.clone().map(encoded), &mut hashes);
-        for (node, hash) in waiting.zip(hashes) {
-            self.refs[node.index] = hash.into();
-            self.free.push(node.buffer);
+        loop {
+            self.hash_full_lanes();
+            if self.ready.counts == [0; MAX_BLOCKS] {
+                return;
+            }
+            // The longest go first, so that the lanes finish together.
+            let first = self.free.len();
+            for (queue, count) in
+                self.ready.nodes.iter().zip(std::mem::take(&mut self.ready.counts)).rev()
+            {
+                self.free.extend_from_slice(&queue[..count]);
+            }
+            keccak_each(
+                self.free[first..].iter().map(|id| self.nodes[id.0 as usize].encoded()),
+                &mut hashes,
+            );
+            for (index, hash) in (first..self.free.len()).zip(&hashes) {
+                self.deliver(self.free[index], hash);
+            }
         }
     }
 }

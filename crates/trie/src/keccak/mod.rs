@@ -7,7 +7,7 @@ mod wide;
 use alloy_primitives::B256;
 use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
-pub(crate) use self::batch::{Buffer, NodeBatch};
+pub(crate) use self::batch::{Buffer, NodeBatch, NodeId, Place};
 
 /// The bytes that one permutation absorbs.
 const RATE: usize = 136;
@@ -15,8 +15,14 @@ const RATE: usize = 136;
 /// The most messages that any processor hashes at once.
 const LANES: usize = 8;
 
-/// Messages that have been padded, all to the same number of blocks.
-type Padded<'a> = [&'a [[u8; RATE]]; LANES];
+/// Messages that have been padded, all to the same number of blocks. Other bytes may follow those.
+type Padded<'a> = [&'a [u8]; LANES];
+
+/// The block at `index` of one of them.
+#[inline(always)]
+fn block(message: &[u8], index: usize) -> &[u8; RATE] {
+    message[index * RATE..index * RATE + RATE].as_array().expect("that is one block")
+}
 
 /// The hash of each message.
 pub fn keccak_all(messages: &[&[u8]]) -> Vec<B256> {
@@ -33,24 +39,25 @@ pub(crate) fn keccak_each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: 
 }
 
 /// The hash of each message. Nothing is decided lane by lane, which makes this the faster way.
-fn keccak_padded(messages: Padded<'_>) -> [B256; LANES] {
+#[inline]
+fn keccak_padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
     #[cfg(target_arch = "x86_64")]
-    if let Some(hashes) =
-        wide::try_padded_avx512(messages).or_else(|| wide::try_padded_avx2(messages))
+    if wide::try_padded_avx512(messages, blocks, hashes)
+        || wide::try_padded_avx2(messages, blocks, hashes)
     {
-        return hashes;
+        return;
     }
-    padded_portably(messages)
+    padded_portably(messages, blocks, hashes);
 }
 
-fn padded_portably(messages: Padded<'_>) -> [B256; LANES] {
-    let mut hashes = [B256::ZERO; LANES];
-    Keccak::new().with_backend(InStep { messages, hashes: &mut hashes });
-    hashes
+#[inline(never)]
+fn padded_portably(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
+    Keccak::new().with_backend(InStep { messages, blocks, hashes });
 }
 
 struct InStep<'a> {
-    messages: Padded<'a>,
+    messages: &'a Padded<'a>,
+    blocks: usize,
     hashes: &'a mut [B256; LANES],
 }
 
@@ -60,9 +67,9 @@ impl BackendClosure for InStep<'_> {
         let width = ParState1600::<B>::default().len();
         for (messages, hashes) in self.messages.chunks(width).zip(self.hashes.chunks_mut(width)) {
             let mut states = ParState1600::<B>::default();
-            for block in 0..messages[0].len() {
+            for index in 0..self.blocks {
                 for (state, message) in states.iter_mut().zip(messages) {
-                    absorb(state, &message[block]);
+                    absorb(state, block(message, index));
                 }
                 B::get_par_f1600()(&mut states);
             }
@@ -151,11 +158,18 @@ mod tests {
                 *message.last_mut().unwrap() |= 0x80;
                 message
             });
-            let padded = padded.each_ref().map(|message| message.as_chunks().0);
+            let padded = padded.each_ref().map(|message| &message[..]);
             let alone = messages.map(alloy_primitives::keccak256);
-            assert_eq!([super::keccak_padded(padded), super::padded_portably(padded)], [alone; 2]);
+            let blocks = len / RATE + 1;
+            let mut hashes = [[Default::default(); 8]; 3];
+            super::keccak_padded(&padded, blocks, &mut hashes[0]);
+            super::padded_portably(&padded, blocks, &mut hashes[1]);
+            assert_eq!(hashes[..2], [alone; 2]);
             #[cfg(target_arch = "x86_64")]
-            assert!(super::wide::try_padded_avx2(padded).is_none_or(|hashes| hashes == alone));
+            assert!(
+                !super::wide::try_padded_avx2(&padded, blocks, &mut hashes[2])
+                    || hashes[2] == alone
+            );
         }
     }
 

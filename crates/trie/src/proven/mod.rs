@@ -124,24 +124,27 @@ impl ProvenRange {
     }
 
     /// Takes from a checked tree the hashes that are complete.
-    fn hashed(mut self, hashed: &Hashed, index: usize) -> Self {
+    #[inline]
+    fn hashed(mut self, hashed: &Hashed, index: usize, leaves: &Leaves) -> Self {
         self.root = Some(hashed.root(index));
-        if self.at.len() <= SMALL_SUBTREE {
-            return self;
-        }
-        let subtrees = hashed.subtrees(index);
-        self.subtrees.reserve(subtrees.len());
-        // Each leaf is in exactly one of the small ones.
-        let mut first_leaf = self.at.start as u32;
-        for (subtree, leaf_count) in subtrees {
-            let proven = ProvenSubtree { subtree, first_leaf, leaf_count };
-            if proven.is_small() {
-                first_leaf += leaf_count;
-            }
-            if self.span.encloses(&subtree.path.span()) {
-                self.subtrees.push(proven);
-            }
+        if self.at.len() > SMALL_SUBTREE {
+            self.list_subtrees(hashed, index, leaves);
         }
         self
+    }
+
+    fn list_subtrees(&mut self, hashed: &Hashed, index: usize, leaves: &Leaves) {
+        self.subtrees.reserve(self.at.len() / 4 + 16);
+        hashed.for_each_subtree(index, leaves.keys(), |subtree, at| {
+            let is_between_leaves =
+                self.at.start < at.start as usize && (at.end as usize) < self.at.end;
+            if is_between_leaves || self.span.encloses(&subtree.path.span()) {
+                self.subtrees.push(ProvenSubtree {
+                    subtree,
+                    first_leaf: at.start,
+                    leaf_count: at.end - at.start,
+                });
+            }
+        });
     }
 }

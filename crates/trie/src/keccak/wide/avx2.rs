@@ -8,25 +8,23 @@ use std::mem::transmute;
 use alloy_primitives::B256;
 
 use super::{ROUND_CONSTANTS, round};
-use crate::keccak::{LANES, Padded, RATE};
+use crate::keccak::{LANES, Padded, RATE, block};
 
 /// Each word of the state, for all lanes.
 type State = [__m256i; 25];
 
 #[target_feature(enable = "avx2")]
-pub(super) fn padded(messages: Padded<'_>) -> [B256; LANES] {
-    let mut hashes = [B256::ZERO; LANES];
+pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
     for (messages, hashes) in messages.as_chunks::<4>().0.iter().zip(hashes.as_chunks_mut().0) {
         let mut state = [_mm256_setzero_si256(); 25];
-        for index in 0..messages[0].len() {
-            absorb(&mut state, messages.map(|message| &message[index]));
+        for index in 0..blocks {
+            absorb(&mut state, messages.map(|message| block(message, index)));
             permute(&mut state);
         }
         let [a, b, c, d, ..] = state;
         // SAFETY: both types are 32 bytes, and every bit pattern is valid in each.
         *hashes = transpose([a, b, c, d]).map(|hash| unsafe { transmute::<__m256i, B256>(hash) });
     }
-    hashes
 }
 
 /// Mixes a block of each lane into the state.

@@ -6,19 +6,19 @@ use std::array::from_fn;
 use alloy_primitives::B256;
 
 use super::{ROUND_CONSTANTS, round};
-use crate::keccak::{LANES, Padded, RATE};
+use crate::keccak::{LANES, Padded, RATE, block};
 
 /// Each word of the state, for all lanes.
 type State = [__m512i; 25];
 
 #[target_feature(enable = "avx512f")]
-pub(super) fn padded(messages: Padded<'_>) -> [B256; LANES] {
+pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
     let mut state = [_mm512_setzero_si512(); 25];
-    for index in 0..messages[0].len() {
+    for index in 0..blocks {
         let mut halves = [[_mm512_setzero_si512(); LANES]; 2];
         let mut last = [0; LANES];
         for (lane, message) in messages.iter().enumerate() {
-            let block = &message[index];
+            let block = block(message, index);
             for (half, bytes) in halves.iter_mut().zip(block.as_chunks::<64>().0) {
                 // SAFETY: both types are 64 bytes, and every bit pattern is valid in each.
                 half[lane] = unsafe { std::mem::transmute::<[u8; 64], __m512i>(*bytes) };
@@ -28,7 +28,7 @@ pub(super) fn padded(messages: Padded<'_>) -> [B256; LANES] {
         mix_in(&mut state, halves, last);
         permute(&mut state);
     }
-    squeeze(&state)
+    *hashes = squeeze(&state);
 }
 
 /// The hash in each lane.

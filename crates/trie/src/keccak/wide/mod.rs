@@ -36,18 +36,37 @@ pub(super) fn try_each<'a, I: Iterator<Item = &'a [u8]>>(
     Ok(())
 }
 
-/// Hashes the messages with AVX-512, if this processor has it.
-pub(super) fn try_padded_avx512(messages: Padded<'_>) -> Option<[B256; LANES]> {
+/// Hashes the messages with AVX-512, and returns true, if this processor has it.
+#[inline]
+pub(super) fn try_padded_avx512(
+    messages: &Padded<'_>,
+    blocks: usize,
+    hashes: &mut [B256; LANES],
+) -> bool {
+    if !has_avx512() {
+        return false;
+    }
     // SAFETY: the processor has the instructions that `padded` is compiled for.
-    has_avx512().then(|| unsafe { avx512::padded(messages) })
+    unsafe { avx512::padded(messages, blocks, hashes) };
+    true
 }
 
 /// The same with AVX2.
-pub(super) fn try_padded_avx2(messages: Padded<'_>) -> Option<[B256; LANES]> {
+#[inline]
+pub(super) fn try_padded_avx2(
+    messages: &Padded<'_>,
+    blocks: usize,
+    hashes: &mut [B256; LANES],
+) -> bool {
+    if !is_x86_feature_detected!("avx2") {
+        return false;
+    }
     // SAFETY: the processor has the instructions that `padded` is compiled for.
-    is_x86_feature_detected!("avx2").then(|| unsafe { avx2::padded(messages) })
+    unsafe { avx2::padded(messages, blocks, hashes) };
+    true
 }
 
+#[inline]
 fn has_avx512() -> bool {
     is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
 }
