@@ -132,6 +132,7 @@ impl<'a> Cut<'a> {
         while let Some(top) = rest.first() {
             let at = top.leaves();
             let path = &top.subtree.path;
+            next_link += links[next_link..].iter().take_while(|it| it.index < at.start).count();
             let inside = links[next_link..].iter().take_while(|it| it.index < at.end);
             let linked = next_link..next_link + inside.count();
             let bytes = bytes_of(at.clone(), &linked);

@@ -2,7 +2,6 @@
 //! state apart, and moving them into the lanes and out again adds a fifth to its time.
 
 use std::arch::x86_64::*;
-use std::array::from_fn;
 use std::mem::transmute;
 
 use alloy_primitives::B256;
@@ -15,15 +14,18 @@ type State = [__m256i; 25];
 
 #[target_feature(enable = "avx2")]
 pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
-    for (messages, hashes) in messages.as_chunks::<4>().0.iter().zip(hashes.as_chunks_mut().0) {
+    for ([a, b, c, d], hashes) in messages.as_chunks::<4>().0.iter().zip(hashes.as_chunks_mut().0) {
         let mut state = [_mm256_setzero_si256(); 25];
         for index in 0..blocks {
-            absorb(&mut state, messages.map(|message| block(message, index)));
+            absorb(
+                &mut state,
+                [block(a, index), block(b, index), block(c, index), block(d, index)],
+            );
             permute(&mut state);
         }
         let [a, b, c, d, ..] = state;
-        // SAFETY: both types are 32 bytes, and every bit pattern is valid in each.
-        *hashes = transpose([a, b, c, d]).map(|hash| unsafe { transmute::<__m256i, B256>(hash) });
+        // SAFETY: both types are 128 bytes, and every bit pattern is valid in each.
+        *hashes = unsafe { transmute::<[__m256i; 4], [B256; 4]>(transpose([a, b, c, d])) };
     }
 }
 
@@ -36,7 +38,7 @@ fn absorb(state: &mut State, blocks: [&[u8; RATE]; 4]) {
         let row = |lane: usize| unsafe {
             transmute::<[u8; 32], __m256i>(blocks[lane].as_chunks().0[index])
         };
-        for (word, block) in words.iter_mut().zip(transpose(from_fn(row))) {
+        for (word, block) in words.iter_mut().zip(transpose([row(0), row(1), row(2), row(3)])) {
             *word = _mm256_xor_si256(*word, block);
         }
     }
@@ -59,8 +61,16 @@ fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
 #[inline]
 #[target_feature(enable = "avx2")]
 fn permute(state: &mut State) {
-    let xor3 = |a, b, c| _mm256_xor_si256(_mm256_xor_si256(a, b), c);
-    let chi = |a, b, c| _mm256_xor_si256(a, _mm256_andnot_si256(b, c));
+    macro_rules! xor3 {
+        ($a:expr, $b:expr, $c:expr) => {
+            _mm256_xor_si256(_mm256_xor_si256($a, $b), $c)
+        };
+    }
+    macro_rules! chi {
+        ($a:expr, $b:expr, $c:expr) => {
+            _mm256_xor_si256($a, _mm256_andnot_si256($b, $c))
+        };
+    }
     macro_rules! rotate {
         ($word:expr, $bits:literal) => {
             _mm256_or_si256(

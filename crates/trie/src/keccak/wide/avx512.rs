@@ -1,7 +1,6 @@
 //! Keccak-256 on the eight lanes of AVX-512, twice as many as the `keccak` crate uses.
 
 use std::arch::x86_64::*;
-use std::array::from_fn;
 
 use alloy_primitives::B256;
 
@@ -131,26 +130,31 @@ fn load_padded(message: &[u8], offset: usize) -> __m512i {
 /// Turns eight words of each lane into each word of the eight lanes.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
-    let pairs: [_; 8] = from_fn(|at| match at % 2 {
-        0 => _mm512_unpacklo_epi64(rows[at], rows[at + 1]),
-        _ => _mm512_unpackhi_epi64(rows[at - 1], rows[at]),
-    });
-    let interleave = |rows: [__m512i; 8], apart: usize| {
-        from_fn(|at| match at & apart {
-            0 => _mm512_shuffle_i64x2::<0b10_00_10_00>(rows[at], rows[at + apart]),
-            _ => _mm512_shuffle_i64x2::<0b11_01_11_01>(rows[at - apart], rows[at]),
-        })
+fn transpose([a, b, c, d, e, f, g, h]: [__m512i; 8]) -> [__m512i; 8] {
+    let words = |a, b| (_mm512_unpacklo_epi64(a, b), _mm512_unpackhi_epi64(a, b));
+    let pairs = |a, b| {
+        (_mm512_shuffle_i64x2::<0b10_00_10_00>(a, b), _mm512_shuffle_i64x2::<0b11_01_11_01>(a, b))
     };
-    interleave(interleave(pairs, 2), 4)
+    let [(a, b), (c, d), (e, f), (g, h)] = [words(a, b), words(c, d), words(e, f), words(g, h)];
+    let [(a, c), (b, d), (e, g), (f, h)] = [pairs(a, c), pairs(b, d), pairs(e, g), pairs(f, h)];
+    let [(a, e), (b, f), (c, g), (d, h)] = [pairs(a, e), pairs(b, f), pairs(c, g), pairs(d, h)];
+    [a, b, c, d, e, f, g, h]
 }
 
 /// Keccak-f[1600].
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn permute(state: &mut State) {
-    let xor3 = |a, b, c| _mm512_ternarylogic_epi64::<0x96>(a, b, c);
-    let chi = |a, b, c| _mm512_ternarylogic_epi64::<0xd2>(a, b, c);
+    macro_rules! xor3 {
+        ($a:expr, $b:expr, $c:expr) => {
+            _mm512_ternarylogic_epi64::<0x96>($a, $b, $c)
+        };
+    }
+    macro_rules! chi {
+        ($a:expr, $b:expr, $c:expr) => {
+            _mm512_ternarylogic_epi64::<0xd2>($a, $b, $c)
+        };
+    }
     macro_rules! rotate {
         ($word:expr, $bits:literal) => {
             _mm512_rol_epi64::<$bits>($word)

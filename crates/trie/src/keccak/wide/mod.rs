@@ -72,16 +72,15 @@ fn has_avx512() -> bool {
 }
 
 /// The state after a round of Keccak-f[1600], as FIPS 202 gives it, but without the round's constant.
-/// Words are indexed by `x + 5 * y`. It is spelled out because a loop is not always unrolled, and
-/// then takes twice as long.
+/// Words are indexed by `x + 5 * y`. It is spelled out, without a loop or a closure, because
+/// the compiler does not always unroll or inline those, and it then takes up to three times as long.
 macro_rules! round {
     ($a:ident, $xor3:ident, $rotate:ident, $chi:ident) => {{
-        let parity = [0, 1, 2, 3, 4].map(|x| $xor3($xor3($a[x], $a[x + 5], $a[x + 10]), $a[x + 15], $a[x + 20]));
-        let turned = parity.map(|column| $rotate!(column, 1));
-        let theta = |at: usize| $xor3(parity[(at + 4) % 5], turned[(at + 1) % 5], $a[at]);
+        let parity = round!(@parity $a, $xor3, 0 1 2 3 4);
+        let turned = round!(@turned parity, $rotate, 0 1 2 3 4);
         // The words that pi puts in each row, and by how much rho rotates each.
         let rows = round! {
-            @rows theta, $rotate, $chi,
+            @rows $a, parity, turned, $xor3, $rotate, $chi,
             [0 by 0, 6 by 44, 12 by 43, 18 by 21, 24 by 14],
             [3 by 28, 9 by 20, 10 by 3, 16 by 45, 22 by 61],
             [1 by 1, 7 by 6, 13 by 25, 19 by 8, 20 by 18],
@@ -90,10 +89,20 @@ macro_rules! round {
         };
         *rows.as_flattened().as_array().expect("five rows of five")
     }};
-    (@rows $theta:ident, $rotate:ident, $chi:ident, $([$($from:literal by $bits:literal),*]),*) => {
+    (@parity $a:ident, $xor3:ident, $($x:literal)*) => {
+        [$($xor3!($xor3!($a[$x], $a[$x + 5], $a[$x + 10]), $a[$x + 15], $a[$x + 20])),*]
+    };
+    (@turned $parity:ident, $rotate:ident, $($x:literal)*) => {
+        [$($rotate!($parity[$x], 1)),*]
+    };
+    (@rows $a:ident, $parity:ident, $turned:ident, $xor3:ident, $rotate:ident, $chi:ident,
+        $([$($from:literal by $bits:literal),*]),*) => {
         [$({
-            let [a, b, c, d, e] = [$($rotate!($theta($from), $bits)),*];
-            [$chi(a, b, c), $chi(b, c, d), $chi(c, d, e), $chi(d, e, a), $chi(e, a, b)]
+            let [a, b, c, d, e] = [$({
+                let theta = $xor3!($parity[($from + 4) % 5], $turned[($from + 1) % 5], $a[$from]);
+                $rotate!(theta, $bits)
+            }),*];
+            [$chi!(a, b, c), $chi!(b, c, d), $chi!(c, d, e), $chi!(d, e, a), $chi!(e, a, b)]
         }),*]
     };
 }
