@@ -1,13 +1,14 @@
 //! Ranges of accounts that come with their storage, cut and gathered in any way.
 
-use alloy_primitives::B256;
-use larkspur_simfs::SimFs;
+use alloy_primitives::{B256, keccak256};
+use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, Span, Tree, verify_accounts};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::world::{World, assert_consistent, in_case, options};
+use crate::crashes::{CRASHES, crashed};
+use crate::world::{Summary, World, assert_consistent, in_case, open_checked, options};
 
 /// The accounts in `span`, most of them with their storage, as a lark/1 peer sends them.
 fn reply(world: &mut World, source: &Store, span: Span) -> Proven {
@@ -70,4 +71,78 @@ fn download(seed: u64) {
     let store = disk.open_store(options()).unwrap();
     store.audit(|_| {}).unwrap();
     world.state.assert_read_by(&store.reader().working());
+}
+
+/// A state whose keys are hashes, so that no branch has tiny pages.
+fn hashed_world(seed: u64, accounts: usize, large_slots: usize) -> World {
+    let mut world = World::sized(seed, accounts, large_slots);
+    for (key, (account, slots)) in std::mem::take(&mut world.state.accounts) {
+        let slots = slots.into_iter().map(|(key, value)| (keccak256(key), value)).collect();
+        world.state.accounts.insert(keccak256(key), (account, slots));
+    }
+    world
+}
+
+#[test]
+fn pages_that_are_packed_beforehand_have_the_bytes_that_the_writer_would_give_them() {
+    const PAGE: u8 = 1;
+    let mut world = hashed_world(1, 2500, 1000);
+    let source = world.import(&SimFs::default(), options());
+    let replies = [reply(&mut world, &source, Span::ALL)];
+    for page_bytes in [24 << 10, 32 << 10, 64 << 10] {
+        let [packed, plain] = [true, false].map(|is_packed| {
+            let disk = SimFs::default();
+            let mut store = disk.open_store(Options { page_bytes, ..options() }).unwrap();
+            let written =
+                if is_packed { store.write_all(&replies) } else { store.write_toward(0, &replies) };
+            written.unwrap();
+            let logs =
+                disk.files().into_iter().filter(|path| path.extension() == Some("log".as_ref()));
+            let records = logs.flat_map(|path| StoreFile::read(&disk, &path).records);
+            let mut pages = Vec::from_iter(records.map(|it| it.payload).filter(|it| it[0] == PAGE));
+            pages.sort();
+            (Summary::of(&store), pages)
+        });
+        assert!(packed.1.len() >= 16);
+        assert_eq!(packed.0, plain.0);
+        assert!(packed.1 == plain.1, "with pages of {page_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_crash_among_writes_that_bypass_the_cache_leaves_the_checkpoint_or_a_later_write_whole() {
+    let mut world = hashed_world(2, 4, 0);
+    world.large_block(12_000, 0, 0);
+    let tree = Tree::Storage(B256::repeat_byte(7));
+    let source = world.import(&SimFs::default(), options());
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options { file_bytes: 20_000, ..options() }).unwrap();
+    store.write(&world.range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    store.reader().checkpoint().unwrap();
+
+    let mut allowed = vec![Summary::of(&store)];
+    let mut rest = Some(Span::ALL);
+    while let Some(span) = rest {
+        let range = world.range(&source, tree, span, 3_000);
+        assert!(range.bytes() > 192 * options().page_bytes, "it would go through the cache");
+        rest = span.after(&range.ranges()[0].span.last);
+        let has_checkpoint = allowed.len() == 2;
+        let ((), moments) = disk.record(|| {
+            store.write(&range).unwrap();
+            if has_checkpoint {
+                store.reader().checkpoint().unwrap();
+            }
+        });
+        allowed.push(Summary::of(&store));
+        for (at, moment) in moments.iter().enumerate() {
+            for way in 0..CRASHES.len() {
+                let opened = open_checked(&crashed(moment, way, at)).unwrap();
+                assert!(allowed.contains(&Summary::of(&opened)), "crash {way} at change {at}");
+            }
+        }
+        if has_checkpoint {
+            allowed.drain(..2);
+        }
+    }
+    assert_consistent(&store);
 }
