@@ -69,6 +69,7 @@ struct Child {
     first_noted: u32,
     noted_count: u8,
     has_subtree: bool,
+    nibble: u8,
     /// The length of its reference, and where that is in the branch's buffer.
     ref_len: u8,
     ref_at: u16,
@@ -78,7 +79,8 @@ struct Child {
 #[derive(Clone, Copy, Debug)]
 struct Noted {
     child: Child,
-    depth: u8,
+    /// The index of its parent's path.
+    parent: u32,
     /// Where its reference is among the batch's kept nodes.
     kept_at: u32,
 }
@@ -116,6 +118,7 @@ pub struct Hasher {
     levels: Vec<Level>,
     trees: Vec<Option<Top>>,
     noted: Vec<Noted>,
+    noted_parents: Vec<Path>,
     /// If it is tracing, the path of every node, and where the batch keeps that.
     trace: Option<Vec<(Path, Range<usize>)>>,
 }
@@ -193,14 +196,16 @@ impl Hasher {
         });
     }
 
-    /// Notes the children of the branch at `level`, which is `encoded` there.
+    /// Notes the children of the branch at `level`, which lies above `key` and is `encoded` there.
     #[inline(never)]
-    fn note_children(&mut self, level: usize, encoded: Range<usize>) {
+    fn note_children(&mut self, level: usize, key: &B256, encoded: Range<usize>) {
         let Level { parting, node, count, children, .. } = &self.levels[level];
         let kept = self.batch.keep(*node, encoded.clone());
+        let parent = self.noted_parents.len() as u32;
+        self.noted_parents.push(Path::new(key, parting - 1));
         self.noted.extend(children[..*count].iter().map(|child| {
             let kept_at = (kept.start + usize::from(child.ref_at) - encoded.start) as u32;
-            Noted { child: *child, depth: *parting as u8, kept_at }
+            Noted { child: *child, parent, kept_at }
         }));
     }
 
@@ -317,7 +322,7 @@ impl Pass<'_> {
             if child.has_subtree || next_leaf - first_leaf as usize > SMALL_SUBTREE {
                 child.first_noted = noted.len() as u32;
                 child.noted_count = level.count as u8;
-                self.hasher.note_children(self.level, node.1.clone());
+                self.hasher.note_children(self.level, key, node.1.clone());
             }
             let Hasher { batch, levels, .. } = &mut *self.hasher;
             let level = &mut levels[self.level];
@@ -351,8 +356,9 @@ impl Pass<'_> {
             return self.attach_known(key, &embedded, child);
         }
         let level = &mut levels[self.level];
-        let ref_at = level.branch.reserve(nibble(key, level.parting - 1), batch.buffer(level.node));
-        level.push(Child { ref_at, ref_len: 32, ..child });
+        let nibble = nibble(key, level.parting - 1);
+        let ref_at = level.branch.reserve(nibble, batch.buffer(level.node));
+        level.push(Child { nibble, ref_at, ref_len: 32, ..child });
         batch.seal(id, encoded, Place::Parent(level.node, ref_at));
     }
 
@@ -365,9 +371,9 @@ impl Pass<'_> {
             return self.end_tree(node, child);
         }
         let level = &mut levels[self.level];
-        let ref_at =
-            level.branch.add(nibble(key, level.parting - 1), node, batch.buffer(level.node));
-        level.push(Child { ref_at, ref_len: node.as_slice().len() as u8, ..child });
+        let nibble = nibble(key, level.parting - 1);
+        let ref_at = level.branch.add(nibble, node, batch.buffer(level.node));
+        level.push(Child { nibble, ref_at, ref_len: node.as_slice().len() as u8, ..child });
     }
 
     #[inline]
@@ -404,40 +410,36 @@ impl Hashed {
     }
 
     /// Shows `visit` the subtrees of a tree that have no given subtree in them, and are large or have a parent
-    /// that is not small. They ascend by path, and each comes with the indexes of its leaves among `keys`.
-    pub(crate) fn for_each_subtree(
-        &self,
-        tree: usize,
-        keys: &[B256],
-        mut visit: impl FnMut(Subtree, Range<u32>),
-    ) {
+    /// that is not small. They ascend by path, and each comes with the indexes of its leaves.
+    pub(crate) fn for_each_subtree(&self, tree: usize, mut visit: impl FnMut(Subtree, Range<u32>)) {
         let (Some(top), Some(node)) = (&self.0.trees[tree], self.top(tree)) else { return };
         if top.child.noted_count > 0 && !top.child.has_subtree {
-            let path = Path::new(&keys[top.child.first_leaf as usize], top.depth);
+            let branch =
+                self.0.noted_parents[self.0.noted[top.child.first_noted as usize].parent as usize];
+            let path = Path::new(branch.first_key(), top.depth);
             visit(Subtree { path, node }, top.child.first_leaf..top.end_leaf);
         }
-        self.visit_under(&top.child, top.end_leaf, keys, &mut visit);
+        self.visit_under(&top.child, top.end_leaf, &mut visit);
     }
 
     fn visit_under(
         &self,
         parent: &Child,
         end_leaf: u32,
-        keys: &[B256],
         visit: &mut impl FnMut(Subtree, Range<u32>),
     ) {
         let children = &self.0.noted[parent.first_noted as usize..][..parent.noted_count.into()];
-        for (index, Noted { child, depth, kept_at }) in children.iter().enumerate() {
+        for (index, Noted { child, parent, kept_at }) in children.iter().enumerate() {
             let end_leaf = children.get(index + 1).map_or(end_leaf, |next| next.child.first_leaf);
             if !child.has_subtree {
-                let path = Path::new(&keys[child.first_leaf as usize], (*depth).into());
+                let path = self.0.noted_parents[*parent as usize].child(child.nibble);
                 let node = NodeRef::from_slice(
                     &self.0.batch.kept()[*kept_at as usize..][..child.ref_len.into()],
                 );
                 visit(Subtree { path, node }, child.first_leaf..end_leaf);
             }
             if child.noted_count > 0 {
-                self.visit_under(child, end_leaf, keys, visit);
+                self.visit_under(child, end_leaf, visit);
             }
         }
     }

@@ -125,26 +125,30 @@ impl ProvenRange {
 
     /// Takes from a checked tree the hashes that are complete.
     #[inline]
-    fn hashed(mut self, hashed: &Hashed, index: usize, leaves: &Leaves) -> Self {
+    fn hashed(mut self, hashed: &Hashed, index: usize) -> Self {
         self.root = Some(hashed.root(index));
         if self.at.len() > SMALL_SUBTREE {
-            self.list_subtrees(hashed, index, leaves);
+            self.list_subtrees(hashed, index);
         }
         self
     }
 
-    fn list_subtrees(&mut self, hashed: &Hashed, index: usize, leaves: &Leaves) {
+    fn list_subtrees(&mut self, hashed: &Hashed, index: usize) {
         self.subtrees.reserve(self.at.len() / 4 + 16);
-        hashed.for_each_subtree(index, leaves.keys(), |subtree, at| {
-            let is_between_leaves =
-                self.at.start < at.start as usize && (at.end as usize) < self.at.end;
-            if is_between_leaves || self.span.encloses(&subtree.path.span()) {
-                self.subtrees.push(ProvenSubtree {
-                    subtree,
-                    first_leaf: at.start,
-                    leaf_count: at.end - at.start,
-                });
-            }
-        });
+        hashed.for_each_subtree(
+            index,
+            #[inline(always)]
+            |subtree, at| {
+                let is_between_leaves =
+                    self.at.start < at.start as usize && (at.end as usize) < self.at.end;
+                if is_between_leaves || self.span.encloses(&subtree.path.span()) {
+                    self.subtrees.push(ProvenSubtree {
+                        subtree,
+                        first_leaf: at.start,
+                        leaf_count: at.end - at.start,
+                    });
+                }
+            },
+        );
     }
 }

@@ -174,7 +174,7 @@ fn check_piece(
     }
     Ok(ProvenRange {
         root: Some(anchor.root),
-        ..ProvenRange::new(tree, span, at).hashed(&hashed, 0, leaves)
+        ..ProvenRange::new(tree, span, at).hashed(&hashed, 0)
     })
 }
 
