@@ -2,7 +2,7 @@
 //!
 //! Replies that come faster than they are handled are gathered into one write. The store makes
 //! one commit for them, and writes the pages where they meet only once. A reply that finds the node
-//! idle waits for nothing.
+//! idle waits for nothing, unless replies come in a flood.
 
 use std::time::Duration;
 
@@ -17,12 +17,23 @@ use crate::task::Pivot;
 const WRITES_IN_LIMIT: usize = 12;
 const MAX_BYTES: usize = 16 << 20;
 
+/// From this rate on, replies are gathered even for an idle store. Written one by one they would go through
+/// the page cache, and that alone would keep the writer busy.
+const FLOOD_BYTES_PER_SECOND: f64 = 200e6;
+
+/// The same once blocks are applied to the download. A heal will then read few pages, so the cache is not worth its
+/// cost even where the writer could bear it. At this rate a tick gathers enough to bypass it.
+const ROLLED_FLOOD_BYTES_PER_SECOND: f64 = 64e6;
+
 /// Writes in order. The backlog counts each from the moment that it is here.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     ready: Vec<Write>,
     /// The write after those, which more replies may join.
     open: Option<OpenWrite>,
+    /// When the recent replies would have ended at the rate of a flood. It is at most a tick ahead.
+    flood_ends: Duration,
+    has_rolled_forward: bool,
 }
 
 #[derive(Debug)]
@@ -55,6 +66,13 @@ impl Outbox {
         let empty = OpenWrite { pivot, proven: Vec::new(), bytes: 0, since: now };
         let (open, bytes) = (self.open.get_or_insert(empty), proven.bytes());
         backlog.add_to_last_write(bytes);
+        let rate = if self.has_rolled_forward {
+            ROLLED_FLOOD_BYTES_PER_SECOND
+        } else {
+            FLOOD_BYTES_PER_SECOND
+        };
+        let at_flood_rate = Duration::from_secs_f64(bytes as f64 / rate);
+        self.flood_ends = (self.flood_ends.max(now) + at_flood_rate).min(now + TICK);
         open.bytes += bytes;
         open.proven.push(proven);
         if open.bytes >= MAX_BYTES.min(backlog.limit_bytes() / WRITES_IN_LIMIT) {
@@ -64,16 +82,18 @@ impl Outbox {
 
     /// Adds a write that nothing can join.
     pub(crate) fn push(&mut self, change: Change) {
+        self.has_rolled_forward |= matches!(change, Change::RollForward(..));
         self.close();
         self.ready.push(Write(change));
     }
 
     /// The writes to hand out now. The open one stays while the store has another to do, and for a
-    /// tick if replies that could join it are `verifying`.
+    /// tick if replies that could join it are `verifying`, or sure to come.
     pub(crate) fn take(&mut self, backlog: &Backlog, verifying: bool, now: Duration) -> Vec<Write> {
         if let Some(open) = &self.open {
             let is_next = backlog.is_written(backlog.next_write() - 2);
-            if is_next && (!verifying || now >= open.since + TICK) {
+            let more_come = verifying || self.flood_ends > now + TICK / 2;
+            if is_next && (!more_come || now >= open.since + TICK) {
                 self.close();
             }
         }
@@ -136,6 +156,17 @@ mod tests {
         setup.1.end_write(false);
         assert!(setup.take(true, START).is_empty());
         assert_eq!(setup.take(true, TICK), [2]);
+    }
+
+    #[test]
+    fn in_a_flood_replies_wait_for_the_next_even_if_all_else_is_idle() {
+        let mut setup = Setup::new();
+        setup.add(12 << 20, 1);
+        assert_eq!(setup.take(false, START), [1]);
+        setup.1.end_write(false);
+        setup.add(10, 1);
+        assert!(setup.take(false, START).is_empty());
+        assert_eq!(setup.take(false, TICK / 2), [1]);
     }
 
     #[test]
