@@ -3,11 +3,12 @@
 //! An account without a debt has, locally, exactly the storage and code that it names. So what its
 //! local storage root is can always be told without reading the tree.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_trie::EMPTY_ROOT;
+use larkspur_trie::{EMPTY_ROOT, head};
 
 use crate::Gaps;
 
@@ -66,22 +67,41 @@ pub struct DebtChange {
     pub proven: bool,
 }
 
+/// A hash in its usual order. The order of [`B256`] itself calls `memcmp`, and a download opens and closes
+/// hundreds of thousands of debts on the writer's thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Key(B256);
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        head(&self.0).cmp(&head(&other.0)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 /// All open debts. There are only as many as the sync engine lets accounts run ahead.
 #[derive(Debug, Default)]
 pub(crate) struct Debts {
-    open: BTreeMap<B256, Debt>,
+    open: BTreeMap<Key, Debt>,
     /// Each missing code, with each account that waits for it.
-    waiting: BTreeSet<(B256, B256)>,
+    waiting: BTreeSet<(Key, Key)>,
 }
 
 impl Debts {
     pub(crate) fn get(&self, account: &B256) -> Option<&Debt> {
-        self.open.get(account)
+        self.open.get(&Key(*account))
     }
 
     /// By ascending account.
     pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (&B256, &Debt)> {
-        self.open.iter()
+        self.open.iter().map(|(Key(account), debt)| (account, debt))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -94,20 +114,28 @@ impl Debts {
 
     /// Opens, changes or closes the debt of `account`.
     pub(crate) fn set(&mut self, account: B256, debt: Option<Debt>) {
-        if let Some(code) = self.open.remove(&account).and_then(|old| old.code) {
-            self.waiting.remove(&(code, account));
+        let account = Key(account);
+        let code = debt.as_ref().and_then(|debt| debt.code);
+        let old = match debt {
+            Some(debt) => self.open.insert(account, debt),
+            None => self.open.remove(&account),
+        };
+        let old_code = old.and_then(|old| old.code);
+        if code == old_code {
+            return;
         }
-        let Some(debt) = debt else { return };
-        if let Some(code) = debt.code {
-            self.waiting.insert((code, account));
+        if let Some(code) = old_code {
+            self.waiting.remove(&(Key(code), account));
         }
-        self.open.insert(account, debt);
+        if let Some(code) = code {
+            self.waiting.insert((Key(code), account));
+        }
     }
 
     /// The accounts that wait for `code`, with their debts.
     pub(crate) fn waiting_for(&self, code: B256) -> impl Iterator<Item = (B256, &Debt)> {
-        let all = (code, B256::ZERO)..=(code, B256::repeat_byte(0xff));
-        self.waiting.range(all).map(|(_, account)| (*account, &self.open[account]))
+        let all = (Key(code), Key(B256::ZERO))..=(Key(code), Key(B256::repeat_byte(0xff)));
+        self.waiting.range(all).map(|(_, account)| (account.0, &self.open[account]))
     }
 }
 

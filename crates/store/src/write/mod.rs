@@ -20,6 +20,7 @@ mod holes;
 mod known_codes;
 mod locate;
 mod loss;
+mod owed;
 mod plan;
 mod planner;
 mod portions;

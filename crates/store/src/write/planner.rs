@@ -12,6 +12,7 @@ use super::draft::{Draft, write_drafts};
 use super::flat::flat_bytes_of_pages;
 use super::known_codes::KnownCodes;
 use super::locate::Target;
+use super::owed::needs_only_debts;
 use super::set::{Layout, StorageRoots};
 use super::writer::Writer;
 use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
@@ -100,7 +101,8 @@ impl<'a> Planner<'a> {
     /// they are read: a page cache that is short of room would drop what was fetched much earlier.
     pub(super) fn prefetch(&self, targets: &[Target<'_>]) {
         if targets.len() > 1 {
-            RawPage::prefetch(self.log, targets.iter().filter_map(Target::stored));
+            let read = targets.iter().filter(|target| !needs_only_debts(self, target));
+            RawPage::prefetch(self.log, read.filter_map(Target::stored));
         }
     }
 

@@ -146,3 +146,18 @@ fn a_crash_among_writes_that_bypass_the_cache_leaves_the_checkpoint_or_a_later_w
     }
     assert_consistent(&store);
 }
+
+#[test]
+fn a_large_tree_that_is_owed_is_written_without_reading_anything() {
+    let world = hashed_world(3, 100, 2000);
+    let source = world.import(&SimFs::default(), options());
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    store.write(&world.range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    let (key, _) = world.state.accounts.iter().find(|(_, (_, slots))| slots.len() > 100).unwrap();
+    let reads = disk.reads();
+    store.write(&world.range(&source, Tree::Storage(*key), Span::ALL, usize::MAX)).unwrap();
+    assert_eq!(disk.reads(), reads);
+    assert!(store.debts().all(|(account, debt)| account != key || !debt.owes_storage()));
+    assert_consistent(&store);
+}
