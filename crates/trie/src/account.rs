@@ -158,7 +158,7 @@ pub(crate) struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of(slim: &'a [u8]) -> Self {
         // No field is longer than 33 bytes, so its first byte gives its length.
         let field_len = |first: u8| 1 + usize::from(first.saturating_sub(STRING));

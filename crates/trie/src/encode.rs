@@ -9,7 +9,7 @@ use std::ops::Range;
 use alloy_primitives::B256;
 
 use crate::account::Fields;
-use crate::keccak::Buffer;
+use crate::keccak::{Buffer, LeafBuffer};
 use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
 use crate::{Leaves, NodeRef, Path, encode_extension};
 
@@ -19,7 +19,12 @@ const VALUE_AT: usize = CONTENTS_AT + 32;
 
 /// The leaf of the slot at `index`, `depth` nibbles down.
 #[inline(always)]
-pub(crate) fn slot(leaves: &Leaves, index: usize, depth: usize, out: &mut Buffer) -> Range<usize> {
+pub(crate) fn slot(
+    leaves: &Leaves,
+    index: usize,
+    depth: usize,
+    out: &mut LeafBuffer,
+) -> Range<usize> {
     // The value is a string inside a string, unless it is one byte that stands for itself.
     let within = leaves.value_within(index);
     let value = within.as_slice();
@@ -39,7 +44,7 @@ pub(crate) fn account(
     leaves: &Leaves,
     index: usize,
     depth: usize,
-    out: &mut Buffer,
+    out: &mut LeafBuffer,
 ) -> Range<usize> {
     // The value is a long list of the numbers and two hashes, inside a long string.
     let Fields { numbers, storage_root, code_hash } = Fields::of(leaves.value(index));
@@ -69,7 +74,7 @@ fn copy_exactly(bytes: &[u8], out: &mut [u8]) {
 
 /// Finishes a leaf whose value lies between [`VALUE_AT`] and `end`.
 #[inline(always)]
-fn leaf(key: &B256, depth: usize, end: usize, out: &mut Buffer) -> Range<usize> {
+fn leaf(key: &B256, depth: usize, end: usize, out: &mut LeafBuffer) -> Range<usize> {
     out[CONTENTS_AT..VALUE_AT].copy_from_slice(&key.0);
     // The hex-prefix encoding: a byte with the flags and any odd nibble, and then whole bytes.
     let flags = CONTENTS_AT + depth.div_ceil(2) - 1;
@@ -144,9 +149,9 @@ impl Branch {
 
 /// Puts a list's header in front of `items`.
 #[inline(always)]
-fn list(items: Range<usize>, out: &mut Buffer) -> Range<usize> {
-    let len = items.len();
-    let length_bytes = usize::from(len >= 56) + usize::from(len >= 256);
+fn list<const N: usize>(items: Range<usize>, out: &mut [u8; N]) -> Range<usize> {
+    let len = items.end - items.start;
+    let length_bytes = usize::from(len >= 56) + usize::from(N > 256 && len >= 256);
     let start = items.start - length_bytes - 1;
     out[items.start - 2..items.start].copy_from_slice(&(len as u16).to_be_bytes());
     let long = LONG_LIST - 1 + length_bytes as u8;

@@ -66,6 +66,7 @@ impl NodeRef {
     }
 
     /// The node's hash.
+    #[inline]
     pub fn hash(&self) -> B256 {
         self.embedded().map_or(B256::from(self.bytes), keccak256)
     }

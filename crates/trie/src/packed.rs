@@ -55,12 +55,17 @@ impl Packer {
         };
         // Copies of fixed length are inlined, where one that varies would be a call.
         let start = out.len();
-        out.extend_from_slice(&[(shared << 5 | length) as u8; 33]);
-        let suffix = &mut out[start + 1..][..32];
-        suffix[..8].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
-        suffix[8 - shared..][..24].copy_from_slice(&key[8..]);
-        out.truncate(start + 33 - shared);
-        value.append_to(out);
+        out.extend_from_slice(&[0; 65]);
+        let packed = &mut out[start..start + 65];
+        packed[0] = (shared << 5 | length) as u8;
+        packed[1..9].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
+        packed[9 - shared..33 - shared].copy_from_slice(&key[8..]);
+        let Some(padded) = value.padded() else {
+            out.truncate(start + 33 - shared);
+            return out.extend_from_slice(value.as_slice());
+        };
+        packed[33 - shared..65 - shared].copy_from_slice(padded);
+        out.truncate(start + 33 - shared + value.as_slice().len());
     }
 }
 

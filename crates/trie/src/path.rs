@@ -26,6 +26,17 @@ static AFTER: [B256; 65] = {
     masks
 };
 
+/// Joins two keys a word at a time. The operators of [`B256`] go byte by byte, and are often compiled so.
+#[inline(always)]
+fn by_words(a: &B256, b: &B256, join: impl Fn(u64, u64) -> u64) -> B256 {
+    let mut joined = B256::ZERO;
+    for index in 0..4 {
+        let word = |key: &B256| u64::from_ne_bytes(key.as_chunks().0[index]);
+        joined.as_chunks_mut().0[index] = join(word(a), word(b)).to_ne_bytes();
+    }
+    joined
+}
+
 /// The nibble of `key` at `depth`.
 #[inline]
 pub fn nibble(key: &B256, depth: usize) -> u8 {
@@ -71,7 +82,7 @@ impl Path {
     /// The first `len` nibbles of `key`, 64 at most.
     #[inline(always)]
     pub fn new(key: &B256, len: usize) -> Self {
-        Self { bits: *key & !AFTER[len], len: len as u8 }
+        Self { bits: by_words(key, &AFTER[len], |key, after| key & !after), len: len as u8 }
     }
 
     /// How many nibbles it has.
@@ -97,8 +108,10 @@ impl Path {
     pub fn child(self, nibble: u8) -> Self {
         // All 32 bytes are rewritten. Storing one byte and then copying the whole would stall the
         // processor.
-        let place = AFTER[self.depth()] ^ AFTER[self.depth() + 1];
-        Self { bits: self.bits | (place & B256::repeat_byte(nibble * 0x11)), len: self.len + 1 }
+        let everywhere = u64::from(nibble) * 0x1111_1111_1111_1111;
+        let placed =
+            by_words(&AFTER[self.depth()], &AFTER[self.depth() + 1], |a, b| (a ^ b) & everywhere);
+        Self { bits: by_words(&self.bits, &placed, |a, b| a | b), len: self.len + 1 }
     }
 
     /// Whether `key` lies under it.
@@ -128,7 +141,7 @@ impl Path {
     /// The keys under it.
     #[inline]
     pub fn span(&self) -> Span {
-        Span { first: self.bits, last: self.bits | AFTER[self.depth()] }
+        Span { first: self.bits, last: by_words(&self.bits, &AFTER[self.depth()], |a, b| a | b) }
     }
 
     /// Its hex-prefix encoding, by which snap/1 names a node.

@@ -1,4 +1,4 @@
-//! Hashing trie nodes as they are encoded, while they are still in the processor's first cache.
+//! Hashing inner nodes as they are encoded, while they are still in the processor's first cache.
 //!
 //! A node's length is known before its children's hashes are. So it is encoded with room for them,
 //! and each hash is written straight into its parent. A node is *ready* once it has them all. Ready
@@ -15,7 +15,7 @@ use crate::NodeRef;
 const MAX_BLOCKS: usize = 4;
 
 /// Nodes that are sealed between two turns of hashing. Their buffers fit the first cache.
-const TURN_NODES: usize = 64;
+const TURN_NODES: usize = 32;
 
 /// More than can be ready: those of one turn, and the few that earlier turns have left.
 const MAX_READY: usize = 2 * TURN_NODES;
@@ -37,7 +37,7 @@ pub(crate) enum Place {
 }
 
 #[derive(Debug)]
-#[repr(C, align(64))]
+#[repr(C)]
 struct Node {
     place: Place,
     /// Where in [`NodeBatch::kept`] a copy of it goes.
@@ -158,6 +158,12 @@ impl NodeBatch {
             u32::try_from(self.kept.len() - encoded.len()).expect("the kept nodes are under 4 GiB")
         });
         start as usize..start as usize + encoded.len()
+    }
+
+    /// Keeps a node that is complete, and was encoded elsewhere.
+    pub(crate) fn keep_copy(&mut self, node: &[u8]) -> Range<usize> {
+        self.kept.extend_from_slice(node);
+        self.kept.len() - node.len()..self.kept.len()
     }
 
     /// Ends a node that is too short to be hashed, and returns the reference that embeds it.

@@ -1,6 +1,7 @@
 //! Keccak-256 of many messages at once, on as many lanes as the processor has.
 
 mod batch;
+mod leaves;
 #[cfg(target_arch = "x86_64")]
 mod wide;
 
@@ -8,6 +9,7 @@ use alloy_primitives::B256;
 use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
 pub(crate) use self::batch::{Buffer, NodeBatch, NodeId, Place};
+pub(crate) use self::leaves::{LeafBatch, LeafBuffer};
 
 /// The bytes that one permutation absorbs.
 const RATE: usize = 136;

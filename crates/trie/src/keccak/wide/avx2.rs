@@ -21,7 +21,7 @@ pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; L
                 &mut state,
                 [block(a, index), block(b, index), block(c, index), block(d, index)],
             );
-            permute(&mut state);
+            permute(&mut state, index + 1 == blocks);
         }
         let [a, b, c, d, ..] = state;
         // SAFETY: both types are 128 bytes, and every bit pattern is valid in each.
@@ -57,10 +57,10 @@ fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
     [low(even), low(odd), high(even), high(odd)]
 }
 
-/// Keccak-f[1600].
+/// Keccak-f[1600]. If it `is_last` for its messages, it computes only the four words of the hash.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn permute(state: &mut State) {
+fn permute(state: &mut State, is_last: bool) {
     macro_rules! xor3 {
         ($a:expr, $b:expr, $c:expr) => {
             _mm256_xor_si256(_mm256_xor_si256($a, $b), $c)
@@ -79,8 +79,16 @@ fn permute(state: &mut State) {
             )
         };
     }
-    for constant in ROUND_CONSTANTS {
+    let [constants @ .., last_constant] = &ROUND_CONSTANTS;
+    for constant in constants {
         *state = round!(state, xor3, rotate, chi);
-        state[0] = _mm256_xor_si256(state[0], _mm256_set1_epi64x(constant));
+        state[0] = _mm256_xor_si256(state[0], _mm256_set1_epi64x(*constant));
     }
+    if is_last {
+        let last: State = round!(state, xor3, rotate, chi);
+        state[..4].copy_from_slice(&last[..4]);
+    } else {
+        *state = round!(state, xor3, rotate, chi);
+    }
+    state[0] = _mm256_xor_si256(state[0], _mm256_set1_epi64x(*last_constant));
 }

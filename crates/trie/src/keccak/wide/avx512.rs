@@ -25,7 +25,7 @@ pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; L
             last[lane] = i64::from_le_bytes(block.as_chunks().0[16]);
         }
         mix_in(&mut state, halves, last);
-        permute(&mut state);
+        permute::<true>(&mut state, index + 1 == blocks);
     }
     *hashes = squeeze(&state);
 }
@@ -61,7 +61,7 @@ pub(super) fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B
             *word = _mm512_maskz_mov_epi64(unfinished, *word);
         }
         absorb(&mut state, &lanes);
-        permute(&mut state);
+        permute::<false>(&mut state, false);
         let finished = squeeze(&state);
         unfinished = 0;
         for (at, (index, rest)) in
@@ -141,10 +141,11 @@ fn transpose([a, b, c, d, e, f, g, h]: [__m512i; 8]) -> [__m512i; 8] {
     [a, b, c, d, e, f, g, h]
 }
 
-/// Keccak-f[1600].
+/// Keccak-f[1600]. If it `is_last` for its messages, it computes only the four words of the hash.
+/// That needs lanes that are `IN_STEP`. Each caller thereby also has a copy of its own, which is inlined.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn permute(state: &mut State) {
+fn permute<const IN_STEP: bool>(state: &mut State, is_last: bool) {
     macro_rules! xor3 {
         ($a:expr, $b:expr, $c:expr) => {
             _mm512_ternarylogic_epi64::<0x96>($a, $b, $c)
@@ -160,8 +161,16 @@ fn permute(state: &mut State) {
             _mm512_rol_epi64::<$bits>($word)
         };
     }
-    for constant in ROUND_CONSTANTS {
+    let [constants @ .., last_constant] = &ROUND_CONSTANTS;
+    for constant in constants {
         *state = round!(state, xor3, rotate, chi);
-        state[0] = _mm512_xor_si512(state[0], _mm512_set1_epi64(constant));
+        state[0] = _mm512_xor_si512(state[0], _mm512_set1_epi64(*constant));
     }
+    if IN_STEP && is_last {
+        let last: State = round!(state, xor3, rotate, chi);
+        state[..4].copy_from_slice(&last[..4]);
+    } else {
+        *state = round!(state, xor3, rotate, chi);
+    }
+    state[0] = _mm512_xor_si512(state[0], _mm512_set1_epi64(*last_constant));
 }
