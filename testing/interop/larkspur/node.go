@@ -166,6 +166,9 @@ func (n *Node) Status() (status Status, err error) {
 		return status, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return status, fmt.Errorf("/status: %s", response.Status)
+	}
 	err = json.NewDecoder(response.Body).Decode(&status)
 	return status, err
 }

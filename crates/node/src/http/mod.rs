@@ -13,6 +13,7 @@ mod pinned;
 mod probes;
 mod rpc;
 mod site;
+mod starting;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -35,6 +36,7 @@ pub use self::probes::Probes;
 use self::rpc::Rpc;
 pub(crate) use self::rpc::is_evm_thread;
 pub use self::site::Site;
+pub use self::starting::Starting;
 use crate::machine::Descriptors;
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call, if it has a core.
@@ -78,9 +80,19 @@ impl Server {
         probes: &Probes,
     ) -> io::Result<Self> {
         let buffered_bytes = bodies_bytes(site.memory_bytes);
-        let site = Arc::new(site);
-        probes.attach(site.clone());
         Self::serve_rpc(listener, access, routes(site, probes), buffered_bytes)
+    }
+
+    /// The same for a node of `network` that is still being started, with `memory_bytes` of `--memory`.
+    pub fn start_without_node(
+        listener: TcpListener,
+        access: AllowList,
+        network: u64,
+        memory_bytes: u64,
+        probes: &Probes,
+    ) -> io::Result<(Self, Starting)> {
+        let (starting, routes) = Starting::new(network, probes);
+        Ok((Self::serve_rpc(listener, access, routes, bodies_bytes(memory_bytes))?, starting))
     }
 
     /// Serves reads of `pinned` in the same way, and nothing else.
@@ -177,8 +189,10 @@ impl Drop for Server {
     }
 }
 
-fn routes(site: Arc<Site>, probes: &Probes) -> Router {
+fn routes(site: Site, probes: &Probes) -> Router {
     type With = State<Arc<Site>>;
+    let site = Arc::new(site);
+    probes.attach(site.clone());
     Router::new()
         .route("/", Rpc::of_node(site.clone(), probes.calls.clone()).route(page::page))
         .route("/status", get(async |site: With| Json(site.monitor.report())))

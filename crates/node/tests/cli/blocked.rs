@@ -2,14 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read};
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::process::{Command, Stdio};
 
 use larkspur_chain::Network;
+use larkspur_store::{Options, Store};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::pty::{self, OpenptFlags};
+use serde_json::{Value, json};
 
 use crate::habits::seeded;
 use crate::harness::{Place, Running, blocked_stream, skip, wait_until};
@@ -191,4 +193,26 @@ fn a_node_that_has_outlived_its_terminal_takes_sighup_for_a_reload() {
     wait_until("the terminal has closed", || !std::io::IsTerminal::is_terminal(&terminal));
     reload(&place, &node);
     node.stop();
+}
+
+#[test]
+fn a_node_says_that_it_is_starting_while_it_waits_for_its_store_and_then_answers_the_calls_that_came()
+ {
+    let (place, ..) = seeded();
+    let store = Store::open(place.path("data/state"), Options::default()).unwrap();
+    // No other test uses this address, so none can take the port meanwhile.
+    let http = TcpListener::bind("127.0.45.1:0").unwrap().local_addr().unwrap();
+    let node = place.start_on(&RUN.replace("--http 127.0.0.1:0", &format!("--http {http}")), http);
+    assert_eq!(["/health", "/ready", "/status"].map(|path| node.get(path)), [200, 503, 503]);
+    let request = ureq::get(format!("http://{http}/status")).config().proxy(None);
+    let mut response = request.http_status_as_error(false).build().call().unwrap();
+    let status: Value = response.body_mut().read_json().unwrap();
+    assert!(status["state"] == "syncing" && status["reason_code"] == "starting", "{status}");
+
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| node.call("net_version", json!([])));
+        drop(store);
+        assert_eq!(call.join().unwrap()["result"], common::network().id.to_string());
+    });
+    assert!(node.enode().starts_with("enode://"));
 }

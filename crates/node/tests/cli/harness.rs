@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -109,6 +109,14 @@ impl Place {
         let names = fs::read_dir(self.path("data")).unwrap().map(|it| it.unwrap().file_name());
         let mut found = names.flat_map(|name| name.to_str()?.strip_prefix("http@")?.parse().ok());
         node.http = found.next().unwrap();
+        node
+    }
+
+    /// Starts a node with `line` that is to serve HTTP on `http`, and waits only until that port is open.
+    pub(crate) fn start_on(&self, line: &str, http: SocketAddr) -> Running {
+        let child = self.command(line).spawn().unwrap();
+        let node = Running { child, logged: Arc::default(), http };
+        wait_until("its port is open", || TcpStream::connect(http).is_ok());
         node
     }
 

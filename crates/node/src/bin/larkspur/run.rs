@@ -13,7 +13,7 @@ use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::{Node, StartError};
-use larkspur::http::{AllowList, Probes, Server, Site};
+use larkspur::http::{AllowList, Probes, Server, Site, Starting};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
 use larkspur_chain::Network;
 use larkspur_store::Error;
@@ -103,10 +103,11 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let _lock = datadir.lock()?;
     let mut display = Display::start(&args.logging)?;
     let mut launcher = Launcher { datadir, settings, access, listener, probes };
+    let first_server = launcher.start_first_server(&network)?;
     let node = launcher.start_first_node(&network)?;
     let address_file = AddressFile::write(launcher.datadir.path(), launcher.listener.local_addr()?)
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
-    let mut running = launcher.serve(node, network)?;
+    let mut running = launcher.serve(node, network, Some(first_server))?;
     if let Some(server) = &probe_server {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
@@ -122,7 +123,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
         let Some((node, network)) = launcher.restart(network, &running.network, &signals) else {
             break;
         };
-        mem::replace(&mut running, launcher.serve(node, network)?).server.drain();
+        mem::replace(&mut running, launcher.serve(node, network, None)?).server.drain();
     }
     drop((running.server, probe_server, address_file, launcher));
     running.node.stop();
@@ -181,6 +182,12 @@ impl Launcher {
         Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
     }
 
+    fn start_first_server(&self, network: &Network) -> Result<(Server, Starting)> {
+        let (listener, access) = (self.listener.try_clone()?, self.access.clone());
+        let memory_bytes = self.settings.memory_bytes;
+        Ok(Server::start_without_node(listener, access, network.id, memory_bytes, &self.probes)?)
+    }
+
     fn start_first_node(&self, network: &Network) -> Result<Node, StartError> {
         let deadline = Instant::now() + UNLOCK_TIMEOUT;
         loop {
@@ -219,7 +226,13 @@ impl Launcher {
         None
     }
 
-    fn serve(&mut self, node: Node, network: Network) -> Result<Running> {
+    /// Serves `node` by the server that has been `waiting` for it, or else by a new one.
+    fn serve(
+        &mut self,
+        node: Node,
+        network: Network,
+        waiting: Option<(Server, Starting)>,
+    ) -> Result<Running> {
         let (status, node) = (node.status(), Arc::new(node));
         // If the system chose the port, the next node must have the one that peers know.
         self.settings.listen = status.listen.unwrap_or(self.settings.listen);
@@ -232,8 +245,12 @@ impl Launcher {
             root_source: self.settings.root_source.clone().map(RpcClient::new),
             evm_fork: self.settings.calls.evm_fork,
         };
-        let server =
-            Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?;
+        let server = if let Some((server, starting)) = waiting {
+            starting.serve(site);
+            server
+        } else {
+            Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?
+        };
         let (version, commit) = (status.version, crate::COMMIT);
         info!("{version} (commit {commit}) on network {} as {}", network.id, status.enode);
         info!("node record: {}", status.enr);
