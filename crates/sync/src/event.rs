@@ -19,8 +19,8 @@ pub enum Event {
     /// The store has failed, and will be opened again. The results of earlier jobs must not be
     /// reported after this.
     Closed,
-    /// The open store's files are known to be sound. After an unclean stop that may take a while,
-    /// during which the sync goes on.
+    /// The open store's files are known to be sound, or the operator does not want that waited for. After an
+    /// unclean stop it may take a while, during which the sync goes on.
     FilesChecked,
     /// A peer has connected.
     Connected(PeerId, Connection),

@@ -1,7 +1,7 @@
 //! What the supervisor remembers from one run of a node to the next, on a simulated disk.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use alloy_primitives::{B256, U256, keccak256};
@@ -10,16 +10,20 @@ use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_state::{Validators, spec};
 use larkspur_store::{Error, Options, Store};
-use larkspur_sync::{Config, Engine};
-use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT};
+use larkspur_sync::{Config, Engine, Event};
+use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT, Proven};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 /// Starts a node's store, and leaves it open.
 fn start(disk: &SimFs) -> (Supervisor, Arc<Access>) {
+    start_with(disk, Access::new(drop))
+}
+
+fn start_with(disk: &SimFs, access: Access) -> (Supervisor, Arc<Access>) {
     let (fs, path) = (Arc::new(disk.clone()), SimFs::STORE.into());
     let folder = Folder { fs, path, options: Options::default(), room_bytes: 0 };
-    let access = Arc::new(Access::new(drop));
+    let access = Arc::new(access);
     let mut supervisor = Supervisor::start(folder, access.clone()).unwrap();
     assert!(supervisor.open(|| true).is_some());
     (supervisor, access)
@@ -38,6 +42,39 @@ fn a_clean_stop_before_the_files_are_checked_does_not_make_up_for_a_crash() {
         supervisor.close();
     }
     assert!(start(&disk).1.is_checked());
+}
+
+#[test]
+fn a_check_in_the_background_is_waited_for_only_once_damage_has_shown() {
+    let (disk, code) = (SimFs::default(), vec![7; 1000]);
+    let mut store = disk.open_store(Options::default()).unwrap();
+    store.write(&Proven::from_codes(vec![code.clone().into(), vec![8; 1000].into()])).unwrap();
+    drop(store);
+    // An opening does not read what the snapshot of a repair covers.
+    disk.repair_store(Options::default()).unwrap();
+    drop(start(&disk));
+    for path in disk.files() {
+        if let Some(at) = disk.read(&path).windows(code.len()).position(|it| it == code) {
+            disk.flip_bit(&path, at);
+        }
+    }
+
+    for is_in_background in [false, true] {
+        let (told, events) = mpsc::channel();
+        let access = Access::new(move |event| drop(told.send(event)));
+        let (mut supervisor, access) =
+            start_with(&disk.copy(), access.checking_in_background(is_in_background));
+        let may_answer = || {
+            access.check_files(|| true);
+            events.try_iter().any(|event| matches!(event, Event::FilesChecked))
+        };
+        assert_eq!(may_answer(), is_in_background);
+        assert!(matches!(access.failure(), Some(Error::Damaged(_))));
+        supervisor.close();
+        assert!(supervisor.open(|| true).is_some());
+        assert!(access.waits_for_check());
+        assert!(may_answer() && access.is_checked());
+    }
 }
 
 #[test]

@@ -58,7 +58,8 @@ impl Shared {
     ) -> Self {
         let inbox = Arc::new(Inbox::new());
         let events = inbox.clone();
-        let store = Access::new(move |event| events.send(Input::Event(event)));
+        let store = Access::new(move |event| events.send(Input::Event(event)))
+            .checking_in_background(settings.background_check);
         Self {
             inbox,
             chain,

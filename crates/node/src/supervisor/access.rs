@@ -18,6 +18,19 @@ use tracing::{info, warn};
 pub struct Access {
     state: RwLock<State>,
     tell: Box<dyn Fn(Event) + Send + Sync>,
+    checks_in_background: bool,
+}
+
+/// What is known of a store's files.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Files {
+    /// They have been checked, or the last stop was clean.
+    Sound,
+    /// The last stop was unclean.
+    Unchecked,
+    /// The same, and some damage has already shown, so there may well be more.
+    #[default]
+    Suspect,
 }
 
 #[derive(Default)]
@@ -26,8 +39,7 @@ struct State {
     reader: Option<Reader>,
     /// Why it is not open, or is about to be closed.
     failure: Option<Error>,
-    /// Whether its files are known to be sound.
-    is_checked: bool,
+    files: Files,
     /// The engine's permission to answer from this opening of it.
     ready: Arc<OnceLock<Ready>>,
     /// Dropped to wake those who wait on [`Access::ending`].
@@ -37,7 +49,12 @@ struct State {
 impl Access {
     /// `tell` passes an event on to the engine, in order.
     pub fn new(tell: impl Fn(Event) + Send + Sync + 'static) -> Self {
-        Self { state: RwLock::default(), tell: Box::new(tell) }
+        Self { state: RwLock::default(), tell: Box::new(tell), checks_in_background: false }
+    }
+
+    /// The same, but answers need not wait for [`Self::check_files`] unless damage has shown.
+    pub fn checking_in_background(self, checks_in_background: bool) -> Self {
+        Self { checks_in_background, ..self }
     }
 
     /// Whether the store is open and has not failed.
@@ -65,7 +82,16 @@ impl Access {
 
     /// Whether its files are known to be sound.
     pub fn is_checked(&self) -> bool {
-        self.state.read().is_checked
+        self.state.read().files == Files::Sound
+    }
+
+    /// Whether nothing may be answered until [`Self::check_files`] has ended.
+    pub fn waits_for_check(&self) -> bool {
+        !self.may_answer_from(self.state.read().files)
+    }
+
+    fn may_answer_from(&self, files: Files) -> bool {
+        files == Files::Sound || (files == Files::Unchecked && self.checks_in_background)
     }
 
     /// Whether others may be given what it holds.
@@ -97,7 +123,8 @@ impl Access {
         }
         let state = self.state.read();
         let is_ready = state.ready.get().is_some();
-        let reader = if is_ready || state.is_checked { state.reader.clone() } else { None };
+        let may_answer = is_ready || self.may_answer_from(state.files);
+        let reader = if may_answer { state.reader.clone() } else { None };
         drop(state);
         let Some(reader) = reader else { return Response::refusal(request) };
         let answer = if is_ready { answer_within } else { answer_while_joining };
@@ -138,9 +165,13 @@ impl Access {
     }
 
     /// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
-    /// read before anything is answered from them. It gives up when `go_on` returns false.
+    /// read, by default before anything is answered. It gives up when `go_on` returns false.
     pub fn check_files(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {
+            let is_awaited = self.waits_for_check();
+            if !is_awaited {
+                self.tell(Event::FilesChecked);
+            }
             if !self.is_checked() {
                 if !reader.check_files(go_on)? {
                     return Ok(None);
@@ -148,9 +179,9 @@ impl Access {
                 info!(
                     "the last stop was unclean; the files have been checked, and none is damaged"
                 );
-                self.state.write().is_checked = true;
+                self.state.write().files = Files::Sound;
             }
-            Ok(Some(Event::FilesChecked))
+            Ok(is_awaited.then_some(Event::FilesChecked))
         });
     }
 
@@ -183,8 +214,8 @@ impl Access {
         (self.tell)(event);
     }
 
-    pub(super) fn open(&self, reader: Reader, is_checked: bool) -> Arc<OnceLock<Ready>> {
-        let state = State { reader: Some(reader), is_checked, ..State::default() };
+    pub(super) fn open(&self, reader: Reader, files: Files) -> Arc<OnceLock<Ready>> {
+        let state = State { reader: Some(reader), files, ..State::default() };
         let ready = state.ready.clone();
         *self.state.write() = state;
         ready
@@ -212,7 +243,7 @@ impl Access {
         let next = State { failure: state.failure.clone(), ..State::default() };
         let last = std::mem::replace(&mut *state, next);
         drop(state);
-        last.failure.map_or(Ok(last.is_checked), Err)
+        last.failure.map_or(Ok(last.files == Files::Sound), Err)
     }
 
     pub(super) fn set_failure(&self, failure: Error) {

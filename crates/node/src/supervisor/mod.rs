@@ -31,6 +31,7 @@ use larkspur_sync::{Event, Ready, Resume, Write};
 use tracing::warn;
 
 pub use self::access::Access;
+use self::access::Files;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::trust::{Trust, read as read_validators};
@@ -51,6 +52,7 @@ pub struct Supervisor {
     /// The failure that was last logged.
     logged: Option<Error>,
     last_repair: Option<Repair>,
+    has_met_damage: bool,
 }
 
 /// What has to be done before the store is opened again.
@@ -83,6 +85,7 @@ impl Supervisor {
             remedy: Remedy::default(),
             logged: None,
             last_repair: None,
+            has_met_damage: false,
         };
         match supervisor.folder.open() {
             Ok(store) => supervisor.store = Some(store),
@@ -171,7 +174,14 @@ impl Supervisor {
         };
         let resume = Resume::of(&store)?;
         let was_clean = self.folder.mark_running()?;
-        let ready = self.access.open(store.reader(), was_clean || is_checked);
+        let files = if was_clean || is_checked {
+            Files::Sound
+        } else if self.has_met_damage || store.has_lost_mark() {
+            Files::Suspect
+        } else {
+            Files::Unchecked
+        };
+        let ready = self.access.open(store.reader(), files);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))
     }
@@ -255,7 +265,10 @@ impl Supervisor {
         match failure {
             // Reads that were under way keep the files locked for a moment.
             Error::Locked => return,
-            Error::Damaged(_) => self.remedy.repair = true,
+            Error::Damaged(_) => {
+                self.remedy.repair = true;
+                self.has_met_damage = true;
+            }
             Error::Full | Error::NeedsRoom(_) => self.remedy.no_room = Some(failure.clone()),
             _ => {}
         }
