@@ -44,13 +44,27 @@ impl Survives {
 pub(crate) struct Contents {
     /// The file as the page cache has it, and as the device has it.
     bytes: Arc<Vec<u8>>,
-    synced: Arc<Vec<u8>>,
+    synced: Synced,
     /// The writes since the last sync, each with its offset.
     unsynced: Vec<(usize, Arc<[u8]>)>,
     /// The bytes that the device cannot read.
     pub unreadable: Range<usize>,
     /// The bytes that can be read only past the page cache.
     pub uncacheable: Range<usize>,
+}
+
+/// A file as the device has it.
+#[derive(Clone, Debug)]
+enum Synced {
+    /// So many of the first bytes in the page cache. A file that only grows thus takes its size in memory once.
+    Prefix(usize),
+    Apart(Arc<Vec<u8>>),
+}
+
+impl Default for Synced {
+    fn default() -> Self {
+        Self::Prefix(0)
+    }
 }
 
 /// Whether a read into `buffer` from `offset` on takes any of `bytes`.
@@ -60,8 +74,16 @@ pub(crate) fn touches(bytes: &Range<usize>, offset: usize, buffer: &[u8]) -> boo
 
 impl Contents {
     pub(crate) fn durable(bytes: Vec<u8>) -> Self {
-        let bytes = Arc::new(bytes);
-        Self { synced: bytes.clone(), bytes, ..Self::default() }
+        Self { synced: Synced::Prefix(bytes.len()), bytes: Arc::new(bytes), ..Self::default() }
+    }
+
+    /// The device's copy, which may then differ from the page cache's in any way.
+    fn apart(&mut self) -> &mut Arc<Vec<u8>> {
+        if let Synced::Prefix(len) = self.synced {
+            self.synced = Synced::Apart(Arc::new(self.bytes[..len].to_vec()));
+        }
+        let Synced::Apart(synced) = &mut self.synced else { unreachable!("it was just made") };
+        synced
     }
 
     pub(crate) fn bytes(&self) -> &[u8] {
@@ -82,34 +104,43 @@ impl Contents {
     }
 
     pub(crate) fn write(&mut self, offset: usize, bytes: &[u8]) {
+        if matches!(self.synced, Synced::Prefix(len) if offset < len) {
+            self.apart();
+        }
         overwrite(Arc::make_mut(&mut self.bytes), offset, bytes);
         self.unsynced.push((offset, bytes.into()));
     }
 
     pub(crate) fn flip_bit(&mut self, offset: usize) {
-        for bytes in [&mut self.bytes, &mut self.synced] {
+        let flip = |bytes: &mut Arc<Vec<u8>>| {
             if let Some(byte) = Arc::make_mut(bytes).get_mut(offset) {
                 *byte ^= 1;
             }
-        }
+        };
+        flip(self.apart());
+        flip(&mut self.bytes);
     }
 
     pub(crate) fn sync(&mut self) {
         for (offset, bytes) in self.unsynced.drain(..) {
-            overwrite(Arc::make_mut(&mut self.synced), offset, &bytes);
+            match &mut self.synced {
+                Synced::Prefix(len) => *len = self.bytes.len(),
+                Synced::Apart(synced) => overwrite(Arc::make_mut(synced), offset, &bytes),
+            }
         }
     }
 
     /// Does what Linux does when a sync fails: it marks the dirty pages clean. They can still be
     /// read while they are cached, but they never reach the device, and the next sync succeeds.
     pub(crate) fn fail_sync(&mut self) {
+        self.apart();
         self.unsynced.clear();
     }
 
     /// Drops the clean pages from the cache. The file keeps its length.
     pub(crate) fn drop_cache(&mut self) {
         let len = self.bytes.len();
-        self.bytes = self.synced.clone();
+        self.bytes = self.apart().clone();
         if self.bytes.len() < len {
             Arc::make_mut(&mut self.bytes).resize(len, 0);
         }
@@ -135,9 +166,10 @@ impl Contents {
                     _ => rng.fill(&mut bytes[torn]),
                 }
             }
-            overwrite(Arc::make_mut(&mut self.synced), offset, &bytes);
+            overwrite(Arc::make_mut(self.apart()), offset, &bytes);
         }
-        self.bytes = self.synced.clone();
+        self.bytes = self.apart().clone();
+        self.synced = Synced::Prefix(self.bytes.len());
     }
 }
 
