@@ -114,6 +114,7 @@ impl PeerManager {
                 has_synced: !needs_peers,
                 was_stale: false,
                 knows_joiner: false,
+                joining_for: Duration::ZERO,
             },
             table: Table::new(SubnetOrder(draw.ticket("order"))),
             has_discovered: false,
@@ -330,6 +331,9 @@ impl PeerManager {
         if self.demand.has_synced {
             self.drop_surplus(now);
         } else {
+            if self.table.connections().any(|(_, it)| it.pool == Pool::Fellows) {
+                self.demand.joining_for += now.saturating_sub(self.joining_at);
+            }
             self.joining_at = now;
         }
         if std::mem::take(&mut self.has_discovered) {

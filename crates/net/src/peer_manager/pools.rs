@@ -3,6 +3,8 @@
 //! A pool has some slots *kept* for it, which no other can take. Beyond those it may borrow empty ones, up to
 //! its *most*. Whether the node is joining, behind or synced changes only these numbers.
 
+use std::time::Duration;
+
 /// How many servers a synced node dials. With a third of the network bad, all of them are bad for one
 /// node in half a million. That node falls behind, and then swaps them quickly.
 const SYNCED_SERVERS: usize = 12;
@@ -17,7 +19,12 @@ const RETURNING_SERVERS: usize = 50;
 
 /// With this many dials each, a thousand joiners are within five hops of each other, even
 /// if a third are bad and half cannot be dialled.
-const MAX_FELLOWS: usize = 12;
+const KEPT_FELLOWS: usize = 12;
+
+/// A joiner dials so many fellows at once, and then one more each second. If it dialled them all at once, it would
+/// know only those that started before it. The first would then have too many askers, and the last too few.
+const FIRST_FELLOWS: usize = 10;
+const MAX_FELLOWS: usize = 16;
 
 /// How many nodes of its own subnet a joiner dials, and a node that has synced. Three each connect a site.
 const JOINER_NEAR: usize = 8;
@@ -62,6 +69,8 @@ pub(super) struct Demand {
     pub(super) was_stale: bool,
     /// Whether we have seen the record of another joiner.
     pub(super) knows_joiner: bool,
+    /// For how long we have been joining with fellows.
+    pub(super) joining_for: Duration,
 }
 
 impl Demand {
@@ -91,13 +100,16 @@ impl Demand {
         let all = self.max_peers;
         let small = all / SMALL_POOL_DIVISOR;
         let near = small.min(JOINER_NEAR);
-        let crowd = if self.knows_joiner { small.min(MAX_FELLOWS) } else { 0 };
+        let crowd = if self.knows_joiner { small.min(KEPT_FELLOWS) } else { 0 };
         let (kept, most) = match pool {
             Pool::Servers => {
                 let most = if self.was_stale { all.min(RETURNING_SERVERS) } else { all };
                 (most.min(all - 2 * crowd - 3 * near), most)
             }
-            Pool::Fellows => (crowd, all.div_ceil(5).clamp(2, MAX_FELLOWS)),
+            Pool::Fellows => {
+                let so_far = MAX_FELLOWS.min(FIRST_FELLOWS + self.joining_for.as_secs() as usize);
+                (crowd, all.div_ceil(3).clamp(2, so_far))
+            }
             Pool::Near => (near, near),
             // With room for twice the dials that a site makes, its first nodes cannot fill each other up.
             Pool::NearCallers => (2 * near, 2 * near),
