@@ -2,7 +2,7 @@
 //!
 //! A crowd asks on every connection at once. If each were answered at once, a thin link would take many seconds
 //! over each answer, and our own requests and headers would wait behind those. So only as many are under way as
-//! the link has lately delivered in a quarter of a second.
+//! the link has lately delivered in half a second.
 //!
 //! A peer whose own last answer arrived quickly is exempt. So those that read slowly hold up only each other.
 
@@ -14,7 +14,8 @@ use larkspur_wire::PeerId;
 use crate::average::Average;
 
 /// How long a piece should take, besides the round trips of a slow start. A joiner's own requests may wait as long.
-const ANSWER_TIME: Duration = Duration::from_millis(250);
+/// Half of it can pass in the asker's queues, so with less a fifth of a crowd's uplinks stays idle.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// The limit before anything has been delivered.
 const LEAST_BYTES: usize = 16 << 10;
@@ -128,7 +129,7 @@ mod tests {
             underway.review(rate, SECOND, SECOND);
             admit(&mut underway, 0..40, SECOND)
         });
-        assert_eq!(admitted, [1, 1, 8]);
+        assert_eq!(admitted, [1, 2, 15]);
     }
 
     #[test]
@@ -151,6 +152,6 @@ mod tests {
         assert_eq!(underway.max_piece_bytes(1), usize::MAX);
         admit(&mut underway, 1..2, SECOND);
         underway.on_drained(1, Duration::ZERO, 2 * SECOND);
-        assert_eq!([0, 1].map(|peer| underway.max_piece_bytes(peer)), [usize::MAX, 50_000]);
+        assert_eq!([0, 1].map(|peer| underway.max_piece_bytes(peer)), [usize::MAX, 100_000]);
     }
 }
