@@ -1,6 +1,7 @@
 //! What the network tells its owner.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use larkspur_wire::{PeerId, Raw};
 use secp256k1::PublicKey;
@@ -55,4 +56,6 @@ pub struct PeerInfo {
     pub access_lists: bool,
     /// Whether it dialled us.
     pub inbound: bool,
+    /// How long the key exchange took: at least one round trip.
+    pub handshake_time: Duration,
 }

@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::crowd::Hints;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Verdict, Verified};
-use crate::peers::{Connection, Peers};
+use crate::peers::{Connection, Nearest, Peers};
 use crate::phase::{Carried, Context, Submissions, Syncer};
 use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
@@ -46,6 +46,7 @@ pub struct Engine {
     announcer: Announcer,
     chunks: ChunkFetcher,
     peers: Peers,
+    nearest: Nearest,
     hints: Hints,
     pardons: Pardons,
     requests: Scheduler,
@@ -79,6 +80,7 @@ impl Engine {
             announcer: Announcer::new(&config),
             chunks: ChunkFetcher::new(&config),
             peers: Peers::new(config.request_limit_bytes()),
+            nearest: Nearest::new(config.network.root_interval),
             hints: Hints::default(),
             pardons: Pardons::default(),
             requests: Scheduler::new(&config, chain.reader().clone()),
@@ -126,6 +128,7 @@ impl Engine {
         self.advance_store();
         self.finish_submissions();
         self.review_readiness();
+        self.prefer_nearest();
         self.fetch_chunks();
         self.announce();
         if self.has_work() {
@@ -192,6 +195,11 @@ impl Engine {
                     peer.set_serves_lists();
                 }
                 self.on_offers_changed();
+            }
+            (Event::HandshakeTime(peer, time), _) => {
+                if let Some(peer) = self.peers.get_mut(peer) {
+                    peer.set_handshake_time(time);
+                }
             }
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),

@@ -26,6 +26,8 @@ pub enum Event {
     Connected(PeerId, Connection),
     /// A peer that has connected speaks eth/71 or later, and so can be asked for access lists.
     ServesAccessLists(PeerId),
+    /// The key exchange with a peer that has just connected took this long, so it is no further away.
+    HandshakeTime(PeerId, Duration),
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer sent anything but a request.

@@ -217,6 +217,11 @@ pub(crate) trait TaskSource {
 
     /// Whether it trades with fellow joiners.
     fn is_sharing(&self) -> bool;
+
+    /// Whether all of its free work, but for handovers, is [bulk](Task::is_bulk).
+    fn has_only_bulk(&self) -> bool {
+        false
+    }
 }
 
 /// How a request named what it wants, which decides how its reply is verified.

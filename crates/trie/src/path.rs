@@ -252,6 +252,11 @@ impl Span {
 
     /// The share of all keys that it has.
     pub fn share(&self) -> f64 {
+        // A download sums hundreds of these at each step, and nearly all are so wide that the rest is lost in rounding.
+        let width = head(&self.last).saturating_sub(head(&self.first));
+        if width >= 1 << 44 {
+            return (width as f64 + 1.0) / 2f64.powi(64);
+        }
         let width = U256::from_be_bytes(self.last.0) - U256::from_be_bytes(self.first.0);
         (f64::from(width) + 1.0) / 2f64.powi(256)
     }

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use larkspur_queue::Class;
 use larkspur_wire::{Gossip, Host, Protocol, Raw, eth};
@@ -39,8 +40,9 @@ pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established
     let budget = hub.budgets.open(Host::of(contact.addr.ip()));
     let traffic = Arc::<Traffic>::default();
     within_limits(hub, &budget, &traffic, async {
+        let began = Instant::now();
         let (reader, writer) = socket::dial(hub, &budget, contact, traffic.clone()).await?;
-        Handshake::new(hub, reader, writer, false).finish(contact.key, contact.addr).await
+        Handshake::new(hub, reader, writer, false).finish(contact.key, contact.addr, began).await
     })
     .await
 }
@@ -60,7 +62,8 @@ pub(super) async fn accept(
         }
         let (remote, reader, writer) =
             socket::accept(hub, &budget, stream, traffic.clone()).await?;
-        let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;
+        let established =
+            Handshake::new(hub, reader, writer, true).finish(remote, addr, Instant::now()).await?;
         budget.refund_handshake();
         Ok(established)
     })
@@ -111,10 +114,12 @@ impl<'a> Handshake<'a> {
         Self { hub, eth: *hub.eth.lock(), reader, writer, inbound }
     }
 
+    /// The peer cannot make its Hello without the keys that we `began` to send at that time.
     async fn finish(
         mut self,
         remote: PublicKey,
         addr: SocketAddr,
+        began: Instant,
     ) -> Result<Established, ConnectionError> {
         let (client, layout) = self.exchange_hellos(remote).await?;
         let lark = layout.version(Protocol::Lark).is_some();
@@ -127,6 +132,7 @@ impl<'a> Handshake<'a> {
             lark,
             access_lists: layout.version(Protocol::Eth) >= Some(eth::ACCESS_LISTS_VERSION),
             inbound: self.inbound,
+            handshake_time: began.elapsed(),
         };
         let handle = Arc::new(ConnectionHandle::new(
             info,

@@ -90,6 +90,7 @@ impl Inbox {
         let connection =
             Connection { lark: info.lark, subnet: host.subnet(), dialled: !info.inbound };
         self.send(Input::Event(Event::Connected(peer, connection)));
+        self.send(Input::Event(Event::HandshakeTime(peer, info.handshake_time)));
         if info.access_lists {
             self.send(Input::Event(Event::ServesAccessLists(peer)));
         }

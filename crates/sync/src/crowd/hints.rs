@@ -45,8 +45,8 @@ pub(crate) struct Hints {
     listeners: BTreeSet<PeerId>,
     next_at: Duration,
     told_at: Duration,
-    /// What has been finished since then.
-    untold: Vec<Part>,
+    /// What has been finished or begun since then.
+    untold: Offer,
     sent: Allowance,
 }
 
@@ -65,12 +65,11 @@ impl Hints {
     ) -> Vec<(PeerId, Raw)> {
         self.next_at = now + OFFER_INTERVAL;
         let Some(mut offer) = offer else { return Vec::new() };
-        offer.finished.append(&mut self.untold);
-        let can_wait = offer.fetching.is_empty()
-            && self.pivot == Some(offer.pivot)
-            && fellows.is_subset(&self.listeners);
+        offer.finished.append(&mut self.untold.finished);
+        offer.fetching.append(&mut self.untold.fetching);
+        let can_wait = self.pivot == Some(offer.pivot) && fellows.is_subset(&self.listeners);
         if are_busy && can_wait && now < self.told_at + BUSY_INTERVAL {
-            self.untold = offer.finished;
+            self.untold = offer;
             return Vec::new();
         }
         self.told_at = now;

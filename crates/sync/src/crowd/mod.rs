@@ -46,6 +46,8 @@ pub(crate) struct Crowd {
     pub traders: usize,
     /// How long servers usually take to reply.
     pub server_time: Duration,
+    /// Whether they are asked only for what no fellow has or is fetching.
+    pub spares_servers: bool,
 }
 
 impl Crowd {

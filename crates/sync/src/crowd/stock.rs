@@ -55,6 +55,7 @@ pub(crate) struct Stock {
     is_joining: bool,
     pivot: Option<u64>,
     has: Parts,
+    account_cells: usize,
     /// It still serves what it had when it left its last pivot.
     earlier_pivot: Option<u64>,
     had: Parts,
@@ -81,7 +82,7 @@ impl Stock {
 
     /// How many cells of accounts it offers.
     pub(crate) fn account_cells(&self) -> usize {
-        self.has.get(Part::ACCOUNTS.versions()).map_or(0, |cells| cells.len())
+        self.account_cells
     }
 
     /// The cells of the accounts whose trees it is downloading.
@@ -106,6 +107,7 @@ impl Stock {
             self.fetching.iter_mut().for_each(|parts| parts.remove_if_all(part));
             self.has.add(part, cells);
         }
+        self.account_cells = self.has.get(Part::ACCOUNTS.versions()).map_or(0, |cells| cells.len());
     }
 
     pub(crate) fn on_refused(&mut self, pieces: &[Piece]) {
@@ -158,8 +160,7 @@ impl Stock {
 
 /// All cells if `parts` say that the owner of `item` owes nothing, and otherwise none.
 fn paid(parts: &Parts, item: Item) -> Cells {
-    let paid = item.owner.zip(parts.get(Part::PAID..=Part::PAID));
-    if paid.is_some_and(|(owner, paid)| paid.contains(owner)) { Cells::ALL } else { Cells::NONE }
+    if item.owner.is_some_and(|owner| parts.is_paid(owner)) { Cells::ALL } else { Cells::NONE }
 }
 
 fn recent(generations: &[Parts; 2], names: RangeInclusive<Part>) -> Cells {

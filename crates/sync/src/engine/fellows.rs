@@ -1,4 +1,4 @@
-//! The `Have` messages that the engine sends and takes in.
+//! The `Have` messages that the engine sends and takes in, and its preference for fellows and near peers.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use larkspur_wire::{Gossip, Have, PeerId};
 use super::Engine;
 use crate::crowd::{Hints, Source};
 use crate::event::Action;
-use crate::peers::Peer;
+use crate::peers::{Awaiting, Peer};
 
 impl Engine {
     /// Whether the store has never been complete. Pieces travel only in the packed encoding.
@@ -31,6 +31,22 @@ impl Engine {
         // Only a joiner has a use for the hints themselves.
         let has_joined = self.syncer.as_ref().is_some_and(|syncer| syncer.base().is_some());
         self.peers[from].on_have(if has_joined { Have::default() } else { have }, self.clock.now());
+    }
+
+    /// Leaves the newest block to the nearest peers for a while, unless we are behind.
+    pub(super) fn prefer_nearest(&mut self) {
+        let Some(syncer) = &self.syncer else { return };
+        let has_come = |number| self.chain.blocks().has_come(number);
+        let lacking = syncer.wanted_blocks().find(|number| !has_come(*number));
+        let header = self.chain.headers().newest().filter(|it| Some(it.number) == lacking);
+        let awaiting = Awaiting {
+            header: header.map(|header| &**header),
+            has_come: &has_come,
+            is_sharing: syncer.snap().is_sharing(),
+            now: self.clock.now(),
+            unix_ms: self.clock.unix_ms(),
+        };
+        self.nearest.review(&mut self.peers, &awaiting);
     }
 
     /// Notes whether there are fellow joiners, and tells them what is new if that is due.

@@ -23,6 +23,8 @@ pub(crate) struct Holdings {
     chunks: Option<Vec<(u64, ChunkSet)>>,
     /// The first of its blocks that we fetch in chunks, and so must not ask it for whole.
     chunked_from: Option<u64>,
+    /// The first block that is left to nearer peers for now.
+    passed_over_from: Option<u64>,
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
     state_bytes: Option<u64>,
@@ -58,8 +60,13 @@ impl Holdings {
     /// Those of its blocks that it may be asked for whole.
     pub(super) fn whole_blocks(&self) -> Option<RangeInclusive<u64>> {
         let (first, last) = self.blocks()?.into_inner();
-        let last = self.chunked_from.map_or(Some(last), |end| end.checked_sub(1))?.min(last);
+        let end = self.chunked_from.into_iter().chain(self.passed_over_from).min();
+        let last = end.map_or(Some(last), |end| end.checked_sub(1))?.min(last);
         (first <= last).then_some(first..=last)
+    }
+
+    pub(super) fn pass_over_from(&mut self, number: Option<u64>) {
+        self.passed_over_from = number;
     }
 
     pub(crate) fn set_chunked_from(&mut self, number: Option<u64>) {
@@ -68,6 +75,9 @@ impl Holdings {
 
     /// What it has of the block that `header` names.
     pub(crate) fn chunks_of(&self, header: &Header) -> ChunkSet {
+        if self.passed_over_from.is_some_and(|first| header.number >= first) {
+            return ChunkSet::NONE;
+        }
         if self.has_block(header.number) {
             return ChunkSet::all(Chunking::of(header));
         }

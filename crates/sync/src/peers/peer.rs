@@ -50,7 +50,9 @@ pub(crate) struct Peer {
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
     delivered_at: Option<Duration>,
-    has_sent_chunks: bool,
+    /// The least time that it has taken to send chunks.
+    chunks_time: Option<Duration>,
+    handshake_time: Duration,
     /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
@@ -89,7 +91,8 @@ impl Peer {
             conduct: Conduct::default(),
             delivered_bytes: 0,
             delivered_at: None,
-            has_sent_chunks: false,
+            chunks_time: None,
+            handshake_time: Duration::MAX,
             allowance,
             is_suspended: false,
             is_spared: false,
@@ -240,8 +243,8 @@ impl Peer {
     }
 
     /// Books `bytes` of new chunks. They are too small to show its pace.
-    pub(crate) fn on_chunks(&mut self, bytes: usize, now: Duration) {
-        self.has_sent_chunks = true;
+    pub(crate) fn on_chunks(&mut self, bytes: usize, asked_at: Duration, now: Duration) {
+        self.chunks_time = Some(self.chunks_time.unwrap_or(Duration::MAX).min(now - asked_at));
         self.is_punctual = true;
         self.conduct.on_success();
         self.on_answer(bytes, 0, now);
@@ -292,7 +295,21 @@ impl Peer {
 
     /// Whether it has sent anything that verified.
     pub(crate) fn has_delivered(&self) -> bool {
-        self.pace.round_trip().is_some() || self.has_sent_chunks
+        self.least_reply_time().is_some()
+    }
+
+    /// The least time that it has taken for that.
+    pub(super) fn least_reply_time(&self) -> Option<Duration> {
+        self.pace.round_trip().into_iter().chain(self.chunks_time).min()
+    }
+
+    pub(crate) fn set_handshake_time(&mut self, time: Duration) {
+        self.handshake_time = time;
+    }
+
+    /// The shortest round trip that it has proven, by a reply or in its handshake.
+    pub(super) fn distance(&self) -> Duration {
+        self.handshake_time.min(self.least_reply_time().unwrap_or(Duration::MAX))
     }
 
     /// Whether its word on which roots it holds counts for anything: we chose it or it has

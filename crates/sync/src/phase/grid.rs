@@ -27,6 +27,8 @@ pub(super) struct Votes<'a> {
     pub choice: Option<Pivot>,
     /// Whether enough credible ones hold a root. There is no answer if none holds a young one.
     pub holds: &'a dyn Fn(Pivot) -> Option<bool>,
+    /// Whether a root is fresh. Nothing can be offered at a first pivot that is not.
+    pub is_fresh: &'a dyn Fn(Pivot) -> bool,
     /// The least number that a pivot may have.
     pub floor: u64,
 }
@@ -98,18 +100,25 @@ impl Grid {
         let is_held = |pivot: Pivot| {
             peers.credible_fellows(now).any(|it| it.holdings().has_root(pivot.number))
         };
-        let on_grid = headers.window().rev().map(Pivot::of).filter(|pivot| self.has(*pivot));
-        let usable = Vec::from_iter(on_grid.take(2).filter(|pivot| {
+        let is_usable = |pivot: &Pivot| {
             pivot.number >= votes.floor
+                && ((votes.is_fresh)(*pivot) || is_offered(*pivot))
                 && (votes.holds)(*pivot).unwrap_or_else(|| is_offered(*pivot) || is_held(*pivot))
-        }));
+        };
+        let roots = || headers.window().rev().map(Pivot::of);
+        let usable = Vec::from_iter(roots().filter(|it| self.has(*it)).take(2).filter(is_usable));
         let common = peers.fellows_pivot(now);
         let (newest, theirs) =
             (usable.first().copied(), usable.iter().copied().find(|it| Some(it.number) == common));
         let Some(current) = inputs.pivot.filter(|pivot| pivot.number >= votes.floor) else {
             return theirs.or(newest).or(votes.choice);
         };
-        let start = theirs.or(newest.filter(|_| !self.has(current)));
+        // After a launch or a pause the grid has no fresh root. Until it has, all go to where the first of them began.
+        let first = || {
+            let recent = roots().take_while(|it| !self.has(*it));
+            recent.filter(|it| is_offered(*it) && is_usable(it)).last()
+        };
+        let start = if self.has(current) { theirs } else { theirs.or(newest).or_else(first) };
         if !self.has_advanced && start.is_some_and(|start| start < current) {
             return start;
         }
@@ -151,9 +160,7 @@ fn is_alive(pivot: Pivot, peers: &Peers, now: Duration) -> bool {
     let holds = |peer: &&Peer| {
         peer.holdings().has_root(pivot.number) || peer.finished_at() == Some(pivot.number)
     };
-    let has_dropped = |peer: &&Peer| {
-        peer.is_credible(now) && !holds(peer) && peer.holdings().has_dropped_root(pivot.number)
-    };
+    let has_dropped = |peer: &&Peer| !holds(peer) && peer.has_left(pivot.number, now);
     let holders: f64 = proven.filter(holds).map(|peer| peers.weight(peer)).sum();
     holders > 0.0 && holders >= peers.all().filter(has_dropped).map(|peer| peers.weight(peer)).sum()
 }

@@ -177,8 +177,9 @@ impl PivotSelector {
         let floor = self.floor(inputs);
         // Peers that are not credible get a vote only if no credible peer offers anything.
         // Nor do fellows that have just finished, which lack the roots of the grid.
-        let is_voter = |peer: &Peer| {
-            peer.is_credible(inputs.now) && !(inputs.shared.is_some() && peer.is_fellow())
+        let is_voter = |peer: &Peer| match inputs.pivot.filter(|_| inputs.shared.is_some()) {
+            Some(pivot) if peer.has_left(pivot.number, inputs.now) => !peer.is_fellow(),
+            _ => peer.is_credible(inputs.now) && !(inputs.shared.is_some() && peer.is_fellow()),
         };
         let mut candidates = self.count_votes(inputs, floor, is_voter);
         let are_young = candidates.iter().any(|candidate| candidate.is_young);
@@ -208,10 +209,14 @@ impl PivotSelector {
         let holds = |pivot| {
             are_young.then(|| candidates.iter().any(|it| it.pivot == pivot && it.votes >= needed))
         };
+        let is_fresh = |pivot: Pivot| {
+            let header = inputs.headers.get(pivot.number);
+            header.is_some_and(|it| self.freshness.admits(it, inputs.unix_ms))
+        };
         self.grid.select(
             inputs,
             download,
-            &Votes { choice, holds: &holds, floor: floor.max(inputs.lowest) },
+            &Votes { choice, holds: &holds, is_fresh: &is_fresh, floor: floor.max(inputs.lowest) },
         )
     }
 

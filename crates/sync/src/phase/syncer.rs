@@ -101,6 +101,8 @@ pub(crate) struct Syncer {
     outbox: Outbox,
     /// The last pivot at which pieces have been opened to fellows. They may finish it after it has left the window.
     shared_pivot: Option<TrustedHeader>,
+    /// The Unix time of its first step.
+    started_ms: Option<u64>,
     lots: Lots,
 }
 
@@ -149,6 +151,7 @@ impl Syncer {
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
             shared_pivot: None,
+            started_ms: None,
             lots: Lots(config.seed),
         }
     }

@@ -235,7 +235,7 @@ impl Recorder {
 
     fn cell(&self, snap: &SnapSync, byte: u8) -> Cell {
         let keys = Path::ROOT.child(byte >> 4).child(byte & 0xf).span();
-        let open = snap.accounts().open().spans().iter().filter_map(|gap| gap.intersection(&keys));
+        let open = snap.accounts().open_within(keys);
         let done = 1.0 - open.map(|span| span.share() * CELLS as f64).sum::<f64>() as f32;
         Cell { done, pivot: self.map.get(usize::from(byte)).copied().flatten() }
     }

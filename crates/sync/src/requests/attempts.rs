@@ -48,7 +48,7 @@ pub(super) struct Attempt {
     started: Duration,
     /// When it is late. No holder can put this off.
     deadline: Duration,
-    holders: BTreeMap<PeerId, Holder>,
+    holders: Vec<(PeerId, Holder)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,16 +90,15 @@ impl Attempt {
     }
 
     pub(super) fn holders(&self) -> impl ExactSizeIterator<Item = PeerId> {
-        self.holders.keys().copied()
+        self.holders.iter().map(|(peer, _)| *peer)
     }
 
     pub(super) fn status(&self, now: Duration) -> AttemptState {
-        let any = |state| self.holders.values().any(|holder| *holder == state);
-        if any(Holder::Ended(RequestOutcome::Complete)) {
+        if self.has(Holder::Ended(RequestOutcome::Complete)) {
             AttemptState::Complete
         } else if self.has_reply() {
             AttemptState::Waiting
-        } else if self.has_advanced() || !any(Holder::Asked) {
+        } else if self.has_advanced() || !self.has(Holder::Asked) {
             AttemptState::Unfinished
         } else if now > self.deadline {
             AttemptState::Late
@@ -110,24 +109,32 @@ impl Attempt {
 
     /// Whether a reply is still to come, and is not late.
     pub(super) fn is_awaited(&self, now: Duration) -> bool {
-        now <= self.deadline
-            && !self.has_reply()
-            && self.holders.values().any(|it| *it == Holder::Asked)
+        now <= self.deadline && !self.has_reply() && self.has(Holder::Asked)
     }
 
     /// Whether a reply is being verified.
     pub(super) fn has_reply(&self) -> bool {
-        self.holders.values().any(|holder| *holder == Holder::Replied)
+        self.has(Holder::Replied)
     }
 
     pub(super) fn has_advanced(&self) -> bool {
-        self.holders.values().any(|holder| *holder == Holder::Ended(RequestOutcome::Partial))
+        self.has(Holder::Ended(RequestOutcome::Partial))
+    }
+
+    /// Whether it is for ranges or code, and needs no other holder.
+    pub(super) fn is_untroubled(&self, now: Duration) -> bool {
+        self.status(now) == AttemptState::Waiting
+            && self.holders.len() > self.earlier.failures
+            && self.assignment.task.is_bulk()
+    }
+
+    fn has(&self, state: Holder) -> bool {
+        self.holders.iter().any(|(_, its)| *its == state)
     }
 
     /// Its holders, without those that gave it back by saying `Busy`.
     pub(super) fn answerable(&self) -> impl Iterator<Item = PeerId> {
-        let kept =
-            self.holders.iter().filter(|(_, it)| **it != Holder::Ended(RequestOutcome::Busy));
+        let kept = self.holders.iter().filter(|(_, it)| *it != Holder::Ended(RequestOutcome::Busy));
         kept.map(|(peer, _)| *peer)
     }
 
@@ -157,7 +164,7 @@ impl Attempts {
         now: Duration,
         deadline: Duration,
     ) -> AttemptId {
-        let (assignment, holders) = (Arc::new(assignment), BTreeMap::new());
+        let (assignment, holders) = (Arc::new(assignment), Vec::new());
         self.last_id += 1;
         self.by_id
             .insert(self.last_id, Attempt { assignment, earlier, started: now, deadline, holders });
@@ -208,7 +215,10 @@ impl Attempts {
     /// A request may outlive its attempt, and then has nothing to update.
     fn set(&mut self, id: AttemptId, peer: PeerId, state: Holder) {
         if let Some(attempt) = self.by_id.get_mut(&id) {
-            attempt.holders.insert(peer, state);
+            match attempt.holders.binary_search_by_key(&peer, |(id, _)| *id) {
+                Ok(at) => attempt.holders[at].1 = state,
+                Err(at) => attempt.holders.insert(at, (peer, state)),
+            }
         }
     }
 }

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use super::downlink::Downlink;
+use crate::clock::TICK;
 use crate::crowd::Source;
-use crate::peers::Peer;
+use crate::peers::{Peer, Peers};
 
 /// A window has what its peers send in this long and so many round trips. Requests come to each peer at
 /// random, so its uplink is busy only if some are always waiting.
@@ -18,15 +19,15 @@ const ROUND_TRIPS: u32 = 2;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// A window is shared out in this many requests, of at least this size.
-const REQUESTS: usize = 8;
+const REQUESTS: usize = 12;
 const MIN_REQUEST_BYTES: usize = 24 << 10;
 
 /// The nearest fellows' window is this much larger. One that went by the rate alone would keep a slow joiner slow.
-pub(super) const FELLOWS_EXTRA_BYTES: usize = 192 << 10;
+const FELLOWS_EXTRA_BYTES: usize = 192 << 10;
 
 /// So is the servers', by this much, unless the way to them is shared with near fellows. What they send is new to
 /// the crowd, and must not be crowded out by the trade among fellows.
-pub(super) const SERVERS_EXTRA_BYTES: usize = 64 << 10;
+const SERVERS_EXTRA_BYTES: usize = 64 << 10;
 
 /// At this many times its size the servers' window no longer holds anything back.
 const MAX_WIDENING: usize = 4;
@@ -35,31 +36,73 @@ const MAX_WIDENING: usize = 4;
 /// thin, and their own requests would wait behind our pieces.
 const NEGLIGIBLE_DIVISOR: f64 = 4.0;
 
+/// A window goes by the best rate of about this long. One that went by the present rate would shrink whenever
+/// replies took a little longer than it allows for, and so lower the rate again.
+const PEAK_MEMORY: Duration = Duration::from_secs(8);
+
 /// The rates at which each kind of peer has been delivering.
 #[derive(Debug, Default)]
-pub(super) struct Rates([Downlink; Source::ALL.len()]);
+pub(super) struct Rates {
+    present: [Downlink; Source::ALL.len()],
+    peaks: [f64; Source::ALL.len()],
+    /// The empty windows, and when they were worked out.
+    windows: Option<Windows>,
+    reviewed_at: Duration,
+}
 
 impl Rates {
     pub(super) fn on_reply(&mut self, source: Source, bytes: usize, now: Duration) {
-        self.0[source as usize].on_reply(bytes, now);
+        self.present[source as usize].on_reply(bytes, now);
     }
 
-    /// Whether so many `bytes_per_second` are little beside what the servers have been delivering.
-    pub(super) fn is_negligible(&self, bytes_per_second: f64, now: Duration) -> bool {
-        bytes_per_second < self.0[Source::Server as usize].rate(now) / NEGLIGIBLE_DIVISOR
+    /// Empty windows for these `peers`.
+    pub(super) fn windows(&mut self, peers: &Peers, now: Duration) -> Windows {
+        let recent = self.windows.filter(|_| now < self.reviewed_at + TICK / 2);
+        let windows = recent.unwrap_or_else(|| self.review(peers, now));
+        *self.windows.insert(windows)
     }
 
-    /// Empty windows, for peers with these round trips.
-    pub(super) fn windows(
-        &self,
-        round_trip: impl Fn(Source) -> Duration,
-        now: Duration,
-    ) -> Windows {
+    fn review(&mut self, peers: &Peers, now: Duration) -> Windows {
+        let fading = libm::exp(-(now - self.reviewed_at).div_duration_f64(PEAK_MEMORY));
+        self.reviewed_at = now;
+        for (peak, present) in self.peaks.iter_mut().zip(&self.present) {
+            *peak = present.rate(now).max(*peak * fading);
+        }
         let limit_bytes = Source::ALL.map(|source| {
-            let time = QUEUE_TIME + round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
-            (self.0[source as usize].rate(now) * time.as_secs_f64()) as usize
+            let time = QUEUE_TIME + peers.round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
+            (self.peaks[source as usize] * time.as_secs_f64()) as usize
         });
-        Windows { limit_bytes, asked_bytes: Default::default(), spares_far_fellows: false }
+        let far_rate = peers.measured_rate(Source::Far);
+        let servers_rate = self.present[Source::Server as usize].rate(now);
+        let crowd = peers.crowd(now);
+        let mut windows = Windows {
+            limit_bytes,
+            asked_bytes: Default::default(),
+            spares_far_fellows: far_rate < servers_rate / NEGLIGIBLE_DIVISOR,
+            usual_time: QUEUE_TIME.max(peers.quick_reply_time()),
+            now,
+            spares_servers: self.are_servers_the_limit(peers, now),
+            has_near_fellows: !crowd.near.is_empty(),
+        };
+        let good = peers.all().filter(|peer| peer.conduct().is_good());
+        let servers = good.filter(|peer| !peer.is_fellow() && peer.has_delivered()).count();
+        windows.share_servers(servers, crowd.traders);
+        if windows.has_near_fellows {
+            windows.widen(Source::Near, FELLOWS_EXTRA_BYTES);
+        } else {
+            windows.widen(Source::Far, FELLOWS_EXTRA_BYTES);
+            windows.widen(Source::Server, SERVERS_EXTRA_BYTES);
+        }
+        windows
+    }
+
+    /// Whether requests queue at the servers and not at the fellows. Those must be delivering more than the servers could,
+    /// so no claim of theirs can slow the join.
+    fn are_servers_the_limit(&self, peers: &Peers, now: Duration) -> bool {
+        let [_, far, near] = &self.present;
+        peers.reply_time(Source::Server) > QUEUE_TIME
+            && !peers.are_fellows_busy()
+            && far.rate(now) + near.rate(now) > peers.measured_rate(Source::Server)
     }
 }
 
@@ -69,7 +112,13 @@ pub(super) struct Windows {
     limit_bytes: [usize; Source::ALL.len()],
     asked_bytes: [usize; Source::ALL.len()],
     /// Whether far fellows are asked only until they have been measured.
-    pub spares_far_fellows: bool,
+    spares_far_fellows: bool,
+    has_near_fellows: bool,
+    /// Whether the servers are the limit, and so are asked only for what no fellow has or is fetching.
+    pub spares_servers: bool,
+    /// How long a fellow whose uplink is not overloaded takes to reply.
+    usual_time: Duration,
+    now: Duration,
 }
 
 impl Windows {
@@ -78,19 +127,26 @@ impl Windows {
         let is_spared = self.spares_far_fellows
             && source == Source::Far
             && peer.pace().measured_rate().is_some();
-        !is_spared && self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
+        !is_spared
+            && !peer.is_overloaded(self.usual_time, self.now)
+            && self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
     }
 
     pub(super) fn request_bytes(&self, source: Source) -> usize {
-        MIN_REQUEST_BYTES.max(self.limit_bytes[source as usize] / REQUESTS)
+        // A piece is passed on as it came, so small ones from the servers would make all trade small.
+        let bytes = match self.has_near_fellows {
+            true => self.limit_bytes[source as usize],
+            false => self.limit_bytes.iter().sum(),
+        };
+        MIN_REQUEST_BYTES.max(bytes / REQUESTS)
     }
 
-    pub(super) fn widen(&mut self, source: Source, bytes: usize) {
+    fn widen(&mut self, source: Source, bytes: usize) {
         self.limit_bytes[source as usize] += bytes;
     }
 
     /// Widens the servers' window where they outnumber the fellows, and so have few other askers, or send more than those do.
-    pub(super) fn share_servers(&mut self, servers: usize, fellows: usize) {
+    fn share_servers(&mut self, servers: usize, fellows: usize) {
         let [limit_bytes, far_bytes, near_bytes] = &mut self.limit_bytes;
         let by_rate = (*limit_bytes / (*far_bytes + *near_bytes + FELLOWS_EXTRA_BYTES))
             .clamp(1, MAX_WIDENING);

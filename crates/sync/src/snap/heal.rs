@@ -126,7 +126,7 @@ impl Heal {
     }
 
     /// Whether any node is ready to be asked for.
-    pub(super) fn has_free(&self) -> bool {
+    pub(crate) fn has_free(&self) -> bool {
         self.pass.as_ref().is_some_and(|pass| pass.frontier.has_free())
     }
 

@@ -397,6 +397,11 @@ impl SnapSync {
         }
         if self.unfinished_scope().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
+        } else if !self.accounts.open().is_empty()
+            && self.pivot.is_some_and(|it| self.heal.has_compared(it))
+        {
+            // A long download with fellows has a pass at each of hundreds of pivots, and loses some by chance.
+            self.passes_lost = 0;
         }
         self.sharing.on_moved(self.pivot, pivot);
         self.accounts.on_pivot_moved();

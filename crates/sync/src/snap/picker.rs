@@ -4,6 +4,7 @@
 //! among the cells that the fewest fellows have.
 
 use std::collections::BTreeSet;
+use std::f64::consts::SQRT_2;
 
 use alloy_primitives::B256;
 use larkspur_store::Gaps;
@@ -101,18 +102,19 @@ impl Picker<'_> {
     ) -> Option<Span> {
         let offered = Some(self.cells(item, pivot)).filter(|cells| !cells.is_empty())?;
         let cells = offered & Cells::touching(free.spans());
-        let count = (share.min(1.0) * f64::from(CELLS)) as u16;
+        // The width is the nearest power of two.
+        let count = (share.min(1.0) * SQRT_2 * f64::from(CELLS)) as u16;
         if count == 0 {
             // Only a whole cell can be offered to others, so one that is begun is finished first.
             let begun = cells & Cells::touching(complement(free).spans());
             let cell = self.draw(item, if begun.is_empty() { cells } else { begun })?;
-            return Some(first_within(free, Cells::span(cell..cell + 1))?.cut(share));
+            return Some(within(free, Cells::span(cell..cell + 1)).next()?.cut(share));
         }
         let (cell, width) = (self.draw(item, cells)?, 1 << count.ilog2());
         let block = cell - cell % width;
         let first = (block..=cell).rev().take_while(|at| cells.contains(*at)).last()?;
         let last = (cell..block + width).take_while(|at| cells.contains(*at)).last()?;
-        first_within(free, Cells::span(first..last + 1))
+        within(free, Cells::span(first..last + 1)).next()
     }
 
     fn draw(&mut self, item: Item, cells: Cells) -> Option<u16> {
@@ -127,9 +129,10 @@ impl Picker<'_> {
     }
 }
 
-fn first_within(keys: &Gaps, span: Span) -> Option<Span> {
+/// The parts of `span` that are among `keys`.
+pub(super) fn within(keys: &Gaps, span: Span) -> impl Iterator<Item = Span> {
     let at = keys.spans().partition_point(|it| it.last < span.first);
-    keys.spans().get(at)?.intersection(&span)
+    keys.spans()[at..].iter().map_while(move |it| it.intersection(&span))
 }
 
 /// All other keys.

@@ -6,7 +6,7 @@
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
 
-use super::picker::{Picker, complement, without};
+use super::picker::{Picker, complement, within, without};
 use crate::crowd::Item;
 use crate::ewma::Ewma;
 use crate::task::Pivot;
@@ -32,6 +32,10 @@ pub(crate) struct Ranges {
 impl Ranges {
     pub(crate) fn open(&self) -> &Gaps {
         &self.open
+    }
+
+    pub(crate) fn open_within(&self, span: Span) -> impl Iterator<Item = Span> {
+        within(&self.open, span)
     }
 
     pub(crate) fn free(&self) -> &Gaps {
@@ -70,7 +74,10 @@ impl Ranges {
         max_share: f64,
     ) -> Option<(Span, usize)> {
         let size = picker.peer.bytes;
-        let span = picker.span(item, pivot, &self.free, self.share_for(size).min(max_share))?;
+        // Most trees that fellows have begun need only a few replies, and the first shows the size.
+        let is_new_tree = item.owner.is_some() && self.total_bytes().is_none();
+        let share = if is_new_tree { 1.0 } else { self.share_for(size) };
+        let span = picker.span(item, pivot, &self.free, share.min(max_share))?;
         Some(self.take_span(span, size))
     }
 
@@ -89,7 +96,7 @@ impl Ranges {
 
     /// Frees what is still open of `span`.
     pub(crate) fn release(&mut self, span: Span) {
-        for open in self.open.spans().iter().filter_map(|gap| gap.intersection(&span)) {
+        for open in within(&self.open, span) {
             self.free.insert(open);
         }
     }
@@ -97,8 +104,7 @@ impl Ranges {
     /// Closes a span that was proven to hold `bytes`. False if none of it was open, or if it is of
     /// an `old` pivot and would be written over newer leaves.
     pub(crate) fn accept(&mut self, span: Span, bytes: usize, old: bool) -> bool {
-        let takes = |gap: &Span| if old { gap.encloses(&span) } else { gap.overlaps(&span) };
-        let wanted = self.open.spans().iter().any(takes);
+        let wanted = within(&self.open, span).next().is_some_and(|open| !old || open == span);
         if wanted {
             self.open.remove(span);
             self.free.remove(span);

@@ -207,6 +207,9 @@ impl SnapSync {
                 return Some(assignment);
             }
         }
+        if crowd.spares_servers && peer.source == Source::Server {
+            return None;
+        }
         if is_afar && peer.takes_bulk && peer.holds(pivot) && self.sharing.waits_for_near(crowd) {
             return None;
         }
@@ -254,7 +257,8 @@ impl SnapSync {
             }
             let item = Item::accounts(at.number);
             let (span, expected) = self.accounts.pick(picker, item, at, MAX_ACCOUNTS_SHARE)?;
-            let assignment = Assignment::new(Task::AccountRange(span), at, expected, peer.bytes);
+            let size = peer.bytes.max(expected);
+            let assignment = Assignment::new(Task::AccountRange(span), at, expected, size);
             Some(assignment.for_pieces(vec![item.piece(span)]))
         };
         let debts = &mut self.debts;

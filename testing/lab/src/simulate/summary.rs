@@ -31,6 +31,9 @@ pub(super) struct Summary {
     copies_sent: Spread,
     /// All that the honest peers have sent, in copies of the state.
     state_copies_served: f64,
+    /// What has entered all sites: the copies of each block, and all else in copies of the state.
+    site_block_copies: f64,
+    site_state_copies: f64,
     /// The nodes whose faults have ended, those of them that are synced again, and how long that took.
     struck: usize,
     recovered: usize,
@@ -55,6 +58,7 @@ impl Summary {
         let peers = run.members.iter().filter(|member| member.is_honest_peer());
         let served_bytes: u64 = peers.map(|member| figures.nodes[member.place].bytes_out).sum();
         let recoveries = Vec::from_iter(figures.nodes.iter().filter_map(|it| Some(it.recovery?.1)));
+        let (site_block_copies, site_state_copies) = figures.site_copies();
         let violations = figures.violations.iter();
         Self {
             ok: figures.violations.is_empty() && joined == expected,
@@ -76,6 +80,8 @@ impl Summary {
             copies_received: copies(|node| node.block_bytes_in),
             copies_sent: copies(|node| node.block_bytes_out),
             state_copies_served: served_bytes as f64 / figures.flat_bytes as f64,
+            site_block_copies,
+            site_state_copies,
             struck: recoveries.len(),
             recovered: recoveries.iter().flatten().count(),
             recovery_seconds: Spread::of(recoveries.iter().flatten().map(Duration::as_secs_f64)),
@@ -136,6 +142,13 @@ impl fmt::Display for Summary {
             self.state_copies_served,
             self.flat_bytes as f64 / 1e6
         )?;
+        if self.site_state_copies > 0.0 {
+            let (state, blocks) = (self.site_state_copies, self.site_block_copies);
+            writeln!(
+                f,
+                "sites took in {state:.2} copies of the state, and {blocks:.2} of each block"
+            )?;
+        }
         if *struck > 0 {
             writeln!(f, "{recovered} of {struck} came back after their faults")?;
         }

@@ -50,6 +50,10 @@ pub struct NodeFigures {
     pub block_bytes_in: u64,
     /// Those that it has sent to real nodes.
     pub block_bytes_out: u64,
+    /// What it has received over its site's link.
+    pub site_bytes_in: u64,
+    /// The bytes of blocks among that.
+    pub site_block_bytes_in: u64,
     /// How often it has dialled.
     pub dials: u64,
     /// How many heal passes it has made.
@@ -66,6 +70,14 @@ impl NodeFigures {
 }
 
 impl Figures {
+    /// What has entered all sites: the copies of each block, and all else in copies of the state.
+    pub fn site_copies(&self) -> (f64, f64) {
+        let sum = |bytes: fn(&NodeFigures) -> u64| self.nodes.iter().map(bytes).sum::<u64>() as f64;
+        let (all, blocks) = (sum(|it| it.site_bytes_in), sum(|it| it.site_block_bytes_in));
+        let made: f64 = self.blocks.iter().map(|block| block.bytes as f64).sum();
+        (blocks / made.max(1.0), (all - blocks) / self.flat_bytes as f64)
+    }
+
     /// The nodes that are [steady](NodeFigures::is_steady).
     pub fn steady(&self) -> impl Iterator<Item = &NodeFigures> {
         self.nodes.iter().filter(|node| node.is_steady)

@@ -229,6 +229,11 @@ impl World {
         if let Some(receiver) = env.figures.nodes.get_mut(to) {
             receiver.bytes_in += message.bytes() as u64;
             receiver.block_bytes_in += block_bytes;
+            let site = |place| env.plan.machines.get(place).and_then(|it: &Machine| it.site);
+            if site(to).is_some() && site(to) != site(from) {
+                receiver.site_bytes_in += message.bytes() as u64;
+                receiver.site_block_bytes_in += block_bytes;
+            }
         }
         if let Some(sender) = env.figures.nodes.get_mut(from) {
             sender.bytes_out += message.bytes() as u64;

@@ -177,7 +177,7 @@ impl ChunkFetcher {
         }
         if received.new_bytes > 0 {
             supplier.doubted_until = Duration::ZERO;
-            peer.on_chunks(received.new_bytes, now);
+            peer.on_chunks(received.new_bytes, request.sent_at, now);
         } else {
             supplier.on_failure(now + self.root_interval * DOUBT_ROOTS);
         }

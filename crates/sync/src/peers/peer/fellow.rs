@@ -18,8 +18,13 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// so one that cannot keep up with being preferred soon stops being so.
 const NEAR_TIME: Duration = Duration::from_millis(100);
 
-/// No piece is smaller, unless the window or the settings call for that. Its proof is then under a twentieth.
-const MIN_PIECE_BYTES: usize = 96 << 10;
+/// No piece is smaller, unless the window or the settings call for that.
+const MIN_PIECE_BYTES: usize = 24 << 10;
+
+/// A fellow that is slower than usual rests for this many times the difference, up to the longest. It has a few dozen
+/// askers, of which only one or two may be waiting if its own requests are to get through a thin uplink.
+const REST_FACTOR: u32 = 10;
+const MAX_REST: Duration = Duration::from_secs(8);
 
 impl Peer {
     pub(crate) fn stock(&self) -> Option<&Arc<Stock>> {
@@ -64,6 +69,12 @@ impl Peer {
         self.delivered_at.is_some_and(|at| now < at + IDLE_TIME)
     }
 
+    /// Whether it has dropped root `number`, and has a say in leaving that. One that has served us has it even if its last
+    /// answers were refusals: it is asked for nothing until the pivot moves, and so could never make up for them.
+    pub(crate) fn has_left(&self, number: u64, now: Duration) -> bool {
+        (self.has_delivered() || self.is_credible(now)) && self.holdings.has_dropped_root(number)
+    }
+
     /// The number of the pivot at which it says that it has finished its download.
     pub(crate) fn finished_at(&self) -> Option<u64> {
         self.stock.as_ref().filter(|stock| !stock.is_joining())?.pivot()
@@ -92,6 +103,15 @@ impl Peer {
         if self.is_fellow() {
             self.searched_until = now + SEARCH_INTERVAL;
         }
+    }
+
+    /// Whether it is a fellow whose uplink needs a rest, because its replies take longer than `usual`.
+    pub(crate) fn is_overloaded(&self, usual: Duration, now: Duration) -> bool {
+        let excess = self.pace.reply_time().unwrap_or_default().saturating_sub(usual);
+        let is_resting = |at| now < at + MAX_REST.min(excess * REST_FACTOR);
+        self.is_fellow()
+            && !excess.is_zero()
+            && (!self.pace.is_idle() || self.delivered_at.is_some_and(is_resting))
     }
 
     pub(crate) fn was_just_searched(&self, now: Duration) -> bool {

@@ -18,7 +18,7 @@ use crate::task::Pivot;
 
 impl Syncer {
     /// Whether the join is quicker without its fellows. To trade, it must heal all that it holds at every pivot, and
-    /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, or passes are being lost.
+    /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, or the last passes are being lost.
     pub(crate) fn is_better_alone(&self, peers: &Peers, now: Duration) -> bool {
         let is_late = self.snap.are_heals_late();
         let heals_each_move = !self.roller.is_on() && self.snap.has_advanced();
@@ -29,7 +29,8 @@ impl Syncer {
         let is_server = |peer: &&Peer| !peer.is_fellow() && peer.has_delivered();
         let servers = peers.all().filter(is_server).count();
         let is_ending = is_late && self.snap.is_download_ending(0.0);
-        servers > 0 && (is_ending || servers >= peers.credible_fellows(now).count())
+        let are_enough = || servers >= peers.credible_fellows(now).count();
+        servers > 0 && (is_ending || (!self.roller.is_on() && are_enough()))
     }
 
     pub(crate) fn set_sharing(&mut self, is_on: bool) {
@@ -40,14 +41,16 @@ impl Syncer {
     }
 
     /// The number of the pivot, if pieces are from now on to be served at it. None are until a pivot has been
-    /// fresh, so a node with an old disk, or one that hears only an old chain, offers nothing.
+    /// fresh since the start, so a node with an old disk, or one that hears only an old chain, offers nothing.
     pub(crate) fn take_pivot_to_share(&mut self, context: Context<'_>) -> Option<u64> {
+        let started_ms = *self.started_ms.get_or_insert(context.unix_ms);
         let is_new = |pivot: &_| {
             self.snap.is_sharing() && self.shared_pivot.as_ref().map(Pivot::of) != Some(*pivot)
         };
         let pivot = self.snap.pivot().filter(is_new)?;
         let header = context.chain.headers().get(pivot.number)?;
-        if self.shared_pivot.is_none() && !self.freshness.admits(header, context.unix_ms) {
+        let since_ms = header.timestamp_ms.max(started_ms).min(context.unix_ms);
+        if self.shared_pivot.is_none() && !self.freshness.admits(header, since_ms) {
             return None;
         }
         self.shared_pivot = Some(header.clone());
@@ -84,12 +87,23 @@ impl Syncer {
         let Context { chain, peers, now, .. } = context;
         let pivot = self.snap.pivot().filter(|_| self.snap.is_sharing() && self.roller.is_on())?;
         let head = chain.headers().newest()?.number;
+        let is_due = chain.blocks().has_come(head) || self.is_turn_for_block(head, context);
+        // Peers announce only the newest headers. That of the fellows' pivot comes with its block.
+        let is_unknown = |number: &u64| {
+            (chain.headers().oldest_number()..pivot.number).contains(number)
+                && chain.headers().get(*number).is_none()
+        };
+        let theirs = (!self.snap.has_advanced()).then(|| peers.fellows_pivot(now)).flatten();
+        let first = theirs.filter(is_unknown).unwrap_or(pivot.number.saturating_add(1));
+        Some(first..head.saturating_add(is_due.into()))
+    }
+
+    fn is_turn_for_block(&self, head: u64, Context { chain, peers, now, .. }: Context<'_>) -> bool {
         let has_near = peers.credible_fellows(now).any(|it| it.source() == Source::Near);
         let nearest =
             || peers.credible_fellows(now).filter(|it| !has_near || it.source() == Source::Near);
-        let is_due = nearest().any(|fellow| fellow.holdings().has_block(head))
-            || chain.head_age() >= self.lots.wait(head, nearest().count(), self.root_interval);
-        Some(pivot.number.saturating_add(1)..head.saturating_add(is_due.into()))
+        nearest().any(|fellow| fellow.holdings().has_block(head))
+            || chain.head_age() >= self.lots.wait(head, nearest().count(), self.root_interval)
     }
 
     /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That

@@ -165,6 +165,10 @@ impl TaskSource for Syncer {
         self.snap.is_sharing()
     }
 
+    fn has_only_bulk(&self) -> bool {
+        !self.fetcher.is_fetching() && !self.snap.heal().has_free()
+    }
+
     fn is_hurried(&self) -> bool {
         self.snap.is_hurried()
     }

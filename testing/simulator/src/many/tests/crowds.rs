@@ -79,8 +79,65 @@ fn a_crowd_finishes_among_bad_joiners_while_some_of_it_crash() {
     });
 }
 
+/// Here the grid has a root every 16 s, and they start 10 s after one. That is no longer fresh.
 #[test]
-fn under_two_copies_cross_the_link_of_a_site_of_eight() {
+fn joiners_that_start_at_different_roots_trade_before_the_grid_has_a_fresh_one() {
+    let joiners = [0, 1_200, 2_400].map(|ms| joiner(4_000, Duration::from_millis(ms)));
+    let plan =
+        Plan::new(1, state(30_000), chain(1, 128, 2), [&[peer(1_000)][..], &joiners].concat());
+    run(plan, |world| {
+        world.run_until(Duration::from_millis(5_900));
+        let pivots = [1, 2, 3].map(|place| {
+            let progress = world.status(place).unwrap().report.progress;
+            assert!(progress.from_joiners_bytes > 0);
+            progress.map.iter().filter_map(|cell| cell.pivot).min().unwrap()
+        });
+        assert_eq!(pivots, [pivots[0]; 3]);
+    });
+}
+
+/// So many `members` of a site, after four servers. The site's link needs twelve seconds for one copy.
+fn site(member: Machine, members: usize) -> Plan {
+    let member = Machine { site: Some(0), access: Access::default(), ..member };
+    let machines = [vec![peer(100_000); 4], vec![member; members]].concat();
+    let mut plan = Plan::new(1, state(120_000), chain(2, 8, 20), machines);
+    plan.sites = vec![Access { uplink: Some(500_000), downlink: Some(500_000) }];
+    plan
+}
+
+#[test]
+fn little_more_than_one_copy_crosses_the_link_of_a_site_of_eight() {
+    let figures = run(site(fellow(), 8), |world| {
+        run_until_synced(world, 4..12, seconds(120));
+        assert_eq!(synced(world, 4..12), 8);
+    });
+    let (_, copies) = figures.site_copies();
+    assert!(copies <= 1.3, "{copies} copies");
+}
+
+/// The copies of each block that enter a site of synced `members`, of which the one that fetches most is killed.
+fn copies_of_blocks(members: usize, padding_bytes: usize) -> f64 {
+    let plan = Plan { padding_bytes, state: state(4_000), ..site(peer(0), members) };
+    let figures = run(plan, |world| {
+        world.run_until(seconds(61));
+        let fetched = |place: &usize| world.figures().nodes[*place].site_block_bytes_in;
+        world.strike((4..4 + members).max_by_key(fetched).unwrap(), Fault::Kill, None);
+        world.run_until(seconds(181));
+    });
+    assert_eq!(figures.worst_lag(), 1);
+    figures.site_copies().0
+}
+
+#[test]
+fn at_most_two_copies_of_each_block_enter_a_site_of_six_even_if_the_one_that_fetches_them_dies() {
+    for padding_bytes in [0, 100_000] {
+        let copies = copies_of_blocks(6, padding_bytes);
+        assert!(copies <= 2.0, "{copies} copies, padded by {padding_bytes}");
+    }
+}
+
+#[test]
+fn under_two_copies_of_a_tiny_state_cross_the_link_of_a_site_of_eight() {
     let member = Machine { site: Some(0), access: Access::default(), ..fellow() };
     let mut plan = crowd(1, member);
     plan.machines[0] = peer(100_000);
