@@ -1,6 +1,6 @@
 # A call with a negative or fractional id was refused, with all of its batch
 
-Fixed.
+Fixed. The fix below went with [jsonrpsee's server](rpc-speed.md): an `id` now stays text.
 
 ## How it showed
 

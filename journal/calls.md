@@ -49,4 +49,4 @@ These differences were left:
 - A deployment by a sender whose nonce is 2^64 - 1, and a `blobBaseFee` over 128 bits.
 - `eth_config` describes no past fork. So a node that ran no call before a private chain's fork has no rules for the roots that it holds from before it.
 
-**Not done.** On a Larkspur network `BLOCKHASH` fails beyond the held roots, though the EVM reaches back 256 blocks.
+On a Larkspur network `BLOCKHASH` at first failed beyond the held roots. It now reads the block log too. A node that has just joined lacks the older headers, and gives an error.
