@@ -18,3 +18,4 @@ A root source's messages may quote the key in its URL, but wallets act on `nonce
 
 With three nodes behind a round robin, `eth_blockNumber` and then a read at that block failed 67 times in 2,330 with version 0.1.0. Waiting for the block left 1 in 2,504,
 which said that the node was catching up. A node says so while it links its source's new head, so reads now wait through that too.
+After that 1 in 2,095 failed, at a block that the second node did not hold though it had the next two. Waiting cannot cure a skipped block.
