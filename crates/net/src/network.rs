@@ -7,8 +7,8 @@ use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
-use larkspur_queue::Service;
-use larkspur_wire::{Encoding, PeerId, Raw, Reputation, Request, Response, eth};
+use larkspur_queue::{Class, Service};
+use larkspur_wire::{Answer, Encoding, PeerId, Raw, Reputation, Request, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::mpsc;
@@ -90,7 +90,7 @@ impl NetworkHandle {
         }
     }
 
-    /// [Sends](Self::send) `response` to the `request` that came under `id` and in `encoding`. A server
+    /// [Sends](Self::send) `answer` to the `request` that came under `id` and in `encoding`. A server
     /// should answer so, or new blocks do not go before state, and a peer that asks for very small codes is read
     /// as slowly as a flood.
     pub fn answer(
@@ -99,17 +99,19 @@ impl NetworkHandle {
         id: u64,
         encoding: Encoding,
         request: &Request,
-        response: &Response,
+        answer: &Answer,
     ) {
-        if let Some(handle) = self.hub.handle(peer) {
+        let Some(handle) = self.hub.handle(peer) else { return };
+        if request.is_for_leaves_by_hash() {
+            self.hub.uplink.queue().handle_piece(peer, answer.bytes());
+        }
+        let mut class = Class::State;
+        if let Answer::Plain(response) = answer {
             let bonus_bytes = self.hub.code_bonus.take(peer, request, response);
             handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
-            if request.is_for_leaves_by_hash() {
-                self.hub.uplink.queue().handle_piece(peer, response.bytes());
-            }
-            let class = self.hub.uplink.queue().classify(peer, response);
-            handle.send_as(class, response.encode(id, encoding));
+            class = self.hub.uplink.queue().classify(peer, response);
         }
+        handle.send_as(class, answer.encode(id, encoding));
     }
 
     /// The bytes queued for `peer` that its socket has not taken yet.

@@ -1,17 +1,19 @@
-//! Measures what serving costs: `cargo run --release --example serving_cost -- STORE [--age]`.
+//! Measures what serving costs: `cargo run --release --example serving_cost -- STORE [FLAGS]`.
 //!
 //! It asks a closed store for its whole state as a joiner would, in each encoding, and then makes
 //! the costliest requests that there are. The times are those of one thread.
 //!
 //! `--age` first **changes the store**, so that its pages have deltas as they do after days of
 //! following. The root from before is then measured too, at which every one of those is undone.
+//! `--packed` leaves out snap/1. `--check` compares each answer with one made of plain lists, and prints a digest
+//! by which two versions can be compared.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
-use larkspur_serve::{answer, cost};
+use larkspur_serve::{answer, answer_within, cost};
 use larkspur_store::{Options, Reader, Store, View};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Path, Span, Tree};
 use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
@@ -36,6 +38,12 @@ struct Meter {
     times: [Duration; 3],
     sent: usize,
     leaves: usize,
+    /// Of all that was sent, with `--check`.
+    digest: B256,
+}
+
+fn has_flag(flag: &str) -> bool {
+    std::env::args().any(|arg| arg == flag)
 }
 
 fn main() -> Result<()> {
@@ -43,16 +51,19 @@ fn main() -> Result<()> {
     let mut store = Store::open(dir, Options::default())?;
     let head = store.head().ok_or("the store is not whole")?;
     store.declare(head)?;
-    if std::env::args().any(|arg| arg == "--age") {
+    if has_flag("--age") {
         age(&mut store)?;
     }
     let meter = |root, encoding| {
         let (reader, times) = (store.reader(), Default::default());
-        Meter { reader, root, encoding, times, sent: 0, leaves: 0 }
+        Meter { reader, root, encoding, times, sent: 0, leaves: 0, digest: B256::ZERO }
     };
     let held = store.reader().held();
     for header in [&held[0], &held[held.len() - 1]].into_iter().take(held.len()) {
         for encoding in [Encoding::Snap, Encoding::Packed] {
+            if encoding == Encoding::Snap && has_flag("--packed") {
+                continue;
+            }
             let mut meter = meter(header.root, encoding);
             meter.download()?;
             let (number, leaves) = (header.number, meter.leaves as f64);
@@ -62,13 +73,16 @@ fn main() -> Result<()> {
                  {encode:.1} to encode, {decode:.1} to decode",
                 meter.sent as f64 / leaves,
             );
+            if has_flag("--check") {
+                println!("the digest of all that was sent is {}", meter.digest);
+            }
         }
     }
     for (name, request) in costliest(store.root()) {
         let mut meter = meter(store.root(), Encoding::Packed);
         let response = meter.ask(&request)?;
         let time = meter.times[0] + meter.times[1];
-        println!("{name}: {time:.1?}, charged {}", cost(&request, &response, time));
+        println!("{name}: {time:.1?}, charged {}", cost(&request, &response.into(), time));
     }
     Ok(())
 }
@@ -129,7 +143,7 @@ fn costliest(root: B256) -> [(&'static str, Request); 4] {
 impl Meter {
     fn ask(&mut self, request: &Request) -> Result<Response> {
         let start = Instant::now();
-        let response = answer(&self.reader, request, self.encoding)?;
+        let response = answer_within(&self.reader, request, self.encoding, Duration::MAX)?;
         let read = Instant::now();
         let raw = response.encode(1, self.encoding);
         drop(response);
@@ -139,6 +153,11 @@ impl Meter {
         self.times[0] += read - start;
         self.times[1] += encoded - read;
         self.times[2] += encoded.elapsed();
+        if has_flag("--check") {
+            let plain = answer(&self.reader, request, self.encoding)?;
+            assert!(plain == response && plain.encode(1, self.encoding) == raw, "{request:?}");
+            self.digest = keccak256([&self.digest[..], &raw.payload].concat());
+        }
         Ok(response)
     }
 

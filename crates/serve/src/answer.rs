@@ -9,26 +9,35 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Error, Reader, Sources, View};
 use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
-use larkspur_wire::{DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, Request, Response};
+use larkspur_wire::{
+    Answer, DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response,
+};
 
 use crate::budget::{Budget, MAX_BLOBS};
+use crate::sink::{Lists, Sink};
 use crate::{pieces, ranges};
 
 /// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
 ///
 /// Blocks are not in the store, so a request for them is refused.
 pub fn answer(reader: &Reader, request: &Request, encoding: Encoding) -> Result<Response, Error> {
-    answer_on(Budget::new(request, None), reader, request, encoding)
+    answer_on::<Lists>(Budget::new(request, None), reader, request, encoding)
+        .map(Answer::into_response)
 }
 
 /// Answers like [`answer`], but starts no new lookup once `time` has passed, and soon ends a range.
+/// A packed range goes from its pages straight into its encoding.
 pub fn answer_within(
     reader: &Reader,
     request: &Request,
     encoding: Encoding,
     time: Duration,
-) -> Result<Response, Error> {
-    answer_on(Budget::new(request, Instant::now().checked_add(time)), reader, request, encoding)
+) -> Result<Answer, Error> {
+    let budget = Budget::new(request, Instant::now().checked_add(time));
+    match encoding {
+        Encoding::Snap => answer_on::<Lists>(budget, reader, request, encoding),
+        Encoding::Packed => answer_on::<LeafPacker>(budget, reader, request, encoding),
+    }
 }
 
 /// The same for a node that has not caught up. It answers nothing until it [shares](Reader::share) a pivot, and
@@ -38,45 +47,54 @@ pub fn answer_while_joining(
     request: &Request,
     encoding: Encoding,
     time: Duration,
-) -> Result<Response, Error> {
+) -> Result<Answer, Error> {
     let budget = Budget::new(request, Instant::now().checked_add(time));
     match request {
-        _ if !reader.is_sharing() || encoding == Encoding::Snap => Ok(Response::refusal(request)),
+        _ if !reader.is_sharing() || encoding == Encoding::Snap => {
+            Ok(Response::refusal(request).into())
+        }
         Request::GetPiece { node, .. }
             if (node.tree, node.path) == (Tree::Accounts, Path::ROOT) =>
         {
-            Ok(Response::refusal(request))
+            Ok(Response::refusal(request).into())
         }
-        Request::GetByteCodes { hashes, bytes } => codes(reader, hashes, *bytes, budget),
+        Request::GetByteCodes { hashes, bytes } => {
+            codes(reader, hashes, *bytes, budget).map(Answer::from)
+        }
         _ => {
             let sources = Sources { complete: Vec::new(), ..reader.sources() };
-            pieces::answer(&sources, request, encoding, budget)
+            // Its slots are hashed before they go with their accounts, which takes their list.
+            pieces::answer::<Lists>(&sources, request, encoding, budget)
         }
     }
 }
 
-fn answer_on(
+fn answer_on<S: Sink>(
     budget: Budget,
     reader: &Reader,
     request: &Request,
     encoding: Encoding,
-) -> Result<Response, Error> {
+) -> Result<Answer, Error> {
     match (request, request.root().and_then(|root| reader.at(&root))) {
         (Request::GetAccountRange { span, known, .. }, Some(view)) => {
-            ranges::accounts(&view, *span, *known, encoding, budget)
+            ranges::accounts::<S>(&view, *span, *known, encoding, budget)
         }
         (Request::GetStorageRanges { accounts, span, known, .. }, Some(view)) => {
-            ranges::storage(&view, accounts, *span, *known, budget)
+            ranges::storage::<S>(&view, accounts, *span, *known, budget)
         }
-        (Request::GetTrieNodes { paths, .. }, Some(view)) => nodes(&view, paths, budget),
+        (Request::GetTrieNodes { paths, .. }, Some(view)) => {
+            nodes(&view, paths, budget).map(Answer::from)
+        }
         (Request::GetTrieDiffs { salt, sketches, .. }, Some(view)) => {
-            diffs(&view, *salt, sketches, budget)
+            diffs(&view, *salt, sketches, budget).map(Answer::from)
         }
-        (Request::GetByteCodes { hashes, bytes }, _) => codes(reader, hashes, *bytes, budget),
+        (Request::GetByteCodes { hashes, bytes }, _) => {
+            codes(reader, hashes, *bytes, budget).map(Answer::from)
+        }
         _ if request.is_for_pieces() => {
-            pieces::answer(&reader.sources(), request, encoding, budget)
+            pieces::answer::<S>(&reader.sources(), request, encoding, budget)
         }
-        _ => Ok(Response::refusal(request)),
+        _ => Ok(Response::refusal(request).into()),
     }
 }
 

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_wire::{Request, Response};
+use larkspur_wire::{Answer, Request, Response};
 
 /// The most that a request's soft limit counts for. It is what other snap/1 servers allow.
 const MAX_BYTES: u64 = 2 << 20;
@@ -94,6 +94,7 @@ impl Budget {
 
     /// Counts a lookup in a page that has been read already. That is quicker than reading the
     /// clock, so the deadline is checked only now and then.
+    #[inline]
     pub(crate) fn looked_up_in_page(&mut self) {
         if self.lookups.is_multiple_of(CLOCK_LOOKUPS) {
             return self.looked_up();
@@ -116,10 +117,19 @@ impl Budget {
     }
 }
 
-/// What it cost to answer `request` with `response` in `time`, in bytes served, with work converted
-/// to bytes.
-pub fn cost(request: &Request, response: &Response, time: Duration) -> u64 {
-    let lookups = match (request, response) {
+/// What it cost to give `answer` to `request` in `time`, in bytes served, with work converted to bytes.
+pub fn cost(request: &Request, answer: &Answer, time: Duration) -> u64 {
+    let mut lookups = answer.storage_trees() + MESSAGE_LOOKUPS;
+    if let Answer::Plain(response) = answer {
+        lookups += other_lookups(request, response);
+    }
+    let counted = (answer.bytes() + lookups * LOOKUP_COST) as u64;
+    counted.max(time.as_micros() as u64 * BYTES_PER_MICROSECOND)
+}
+
+/// The lookups that were not for a tree of the response.
+fn other_lookups(request: &Request, response: &Response) -> usize {
+    match (request, response) {
         (Request::GetByteCodes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
         (Request::GetTrees { trees, .. }, _) if response.is_refusal() => {
             trees.len().min(MAX_LOOKUPS)
@@ -133,9 +143,6 @@ pub fn cost(request: &Request, response: &Response, time: Duration) -> u64 {
             let below = asked / SKETCH_BYTES_PER_LOOKUP + response.bytes() / DIFF_BYTES_PER_LOOKUP;
             diffs.len() * NODE_LOOKUPS + below.min(MAX_LOOKUPS)
         }
-        (_, Response::StorageRanges { counts, .. }) => counts.len(),
         _ => 0,
-    };
-    let counted = (response.bytes() + (lookups + MESSAGE_LOOKUPS) * LOOKUP_COST) as u64;
-    counted.max(time.as_micros() as u64 * BYTES_PER_MICROSECOND)
+    }
 }

@@ -7,8 +7,10 @@ mod answer;
 mod budget;
 mod finder;
 mod log;
+mod owed;
 mod pieces;
 mod ranges;
+mod sink;
 
 pub use answer::{answer, answer_while_joining, answer_within};
 pub use budget::cost;

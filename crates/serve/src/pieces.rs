@@ -5,48 +5,49 @@
 
 use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Error, Sources};
-use larkspur_trie::{
-    Account, Hasher, Kind, Leaves, NodeName, Parts, Span, Tree, precedes, prove_piece,
-};
-use larkspur_wire::{Encoding, Request, Response};
+use larkspur_store::{Error, Scanned, Sources};
+use larkspur_trie::{Account, NodeName, Span, SplitKey, Tree, prove_piece};
+use larkspur_wire::{Answer, Encoding, Request, Response};
 
 use crate::budget::Budget;
 use crate::finder::{Candidate, Finder, Part, Walk};
-use crate::ranges::Accounts;
+use crate::owed::without_owed_storage;
+use crate::ranges::{Accounts, End, SlotRun};
+use crate::sink::Sink;
 
 /// Any other request is refused.
-pub(crate) fn answer(
+pub(crate) fn answer<S: Sink>(
     sources: &Sources,
     request: &Request,
     encoding: Encoding,
     mut budget: Budget,
-) -> Result<Response, Error> {
+) -> Result<Answer, Error> {
     let (finder, budget) = (&mut Finder::new(sources), &mut budget);
     let found = match request {
         Request::GetPiece { node, span, .. } => match node.tree {
             _ if span.first > span.last || !node.path.span().encloses(span) => None,
-            Tree::Accounts => accounts(finder, node, *span, encoding, budget)?,
-            Tree::Storage(account) => storage(finder, [(account, *node, *span)], budget)?,
+            Tree::Accounts => accounts::<S>(finder, node, *span, encoding, budget)?,
+            Tree::Storage(account) => storage::<S>(finder, [(account, *node, *span)], budget)?,
         },
         Request::GetTrees { trees, .. } => {
             let whole = |&(account, root): &(B256, B256)| {
                 (account, NodeName::top(Tree::Storage(account), root), Span::ALL)
             };
-            storage(finder, trees.iter().map(whole), budget)?
+            storage::<S>(finder, trees.iter().map(whole), budget)?
         }
-        Request::GetNodes { nodes: names, keys, .. } => Some(nodes(finder, names, keys, budget)?),
+        Request::GetNodes { nodes: names, keys, .. } => {
+            Some(nodes(finder, names, keys, budget)?.into())
+        }
         _ => None,
     };
-    Ok(found.unwrap_or_else(|| Response::refusal(request)))
+    Ok(found.unwrap_or_else(|| Response::refusal(request).into()))
 }
 
 /// The leaves of a piece, as they are gathered.
 trait Gather {
-    /// Adds the leaves that `view` has in `span`. Returns false if it became full first.
-    fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<bool, Error>;
-    fn add_leaf(&mut self, key: B256, value: &[u8]);
-    fn last_key(&self) -> Option<B256>;
+    /// Adds the leaves that `view` has in `span`, until it is full.
+    fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<Scanned, Error>;
+    fn add_leaf(&mut self, key: B256, value: &[u8]) -> Result<(), Error>;
     fn is_full(&self) -> bool;
 }
 
@@ -58,70 +59,83 @@ fn gather(
     leaves: &mut impl Gather,
 ) -> Result<Option<Vec<Bytes>>, Error> {
     let mut walk = Walk::new(top, span);
+    let mut last = None;
     let end = loop {
-        let is_full = (leaves.is_full() || finder.is_spent()) && leaves.last_key().is_some();
+        let is_full = (leaves.is_full() || finder.is_spent()) && last.is_some();
         match finder.next(&mut walk)? {
             Part::End => break Some(span.last),
-            Part::Unknown(key) => break leaves.last_key().and(span.before(&key)).map(|it| it.last),
-            _ if is_full => break leaves.last_key(),
-            Part::Leaf(key, value) => leaves.add_leaf(key, &value),
+            Part::Unknown(key) => break last.and(span.before(&key)).map(|it| it.last),
+            _ if is_full => break last,
+            Part::Leaf(key, value) => {
+                leaves.add_leaf(key, &value)?;
+                last = Some(key);
+            }
             Part::Stored(view, part) => {
-                if !leaves.add_stored(view, part)? {
-                    break leaves.last_key();
+                let scanned = leaves.add_stored(view, part)?;
+                last = scanned.last.or(last);
+                if !scanned.took_all {
+                    break last;
                 }
             }
         }
     };
     let Some(end) = end else { return Ok(None) };
-    prove_piece(top, span, leaves.last_key().as_ref(), end, |name| finder.node(name))
+    prove_piece(top, span, last.as_ref(), end, |name| finder.node(name))
 }
 
-fn accounts(
+fn accounts<S: Sink>(
     finder: &mut Finder<'_>,
     top: &NodeName,
     span: Span,
     encoding: Encoding,
     budget: &mut Budget,
-) -> Result<Option<Response>, Error> {
-    let reply = Accounts::new(encoding, budget);
+) -> Result<Option<Answer>, Error> {
+    let reply = Accounts::<S>::new(encoding, budget);
     let mut piece = AccountPiece { reply, doubtful: Vec::new(), budget };
     let proof = gather(finder, top, span, &mut piece)?;
-    Ok(proof.map(|proof| piece.without_owed_storage().with_proof(proof)))
+    Ok(proof.map(|proof| without_owed_storage(piece.reply.with_proof(proof), &piece.doubtful)))
 }
 
-struct AccountPiece<'a> {
-    reply: Accounts,
+struct AccountPiece<'a, S> {
+    reply: Accounts<S>,
     /// For each tree that travels along, the root that its account names, unless its view is complete.
     doubtful: Vec<Option<B256>>,
     budget: &'a mut Budget,
 }
 
-impl Gather for AccountPiece<'_> {
-    fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<bool, Error> {
+impl<S: Sink> Gather for AccountPiece<'_, S> {
+    fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<Scanned, Error> {
         let (mut storage, is_complete) = (view.view.cursor(), view.is_complete);
-        let (mut added, mut has_all) = (Ok(()), true);
-        view.cursor().scan_accounts(&span.first, |key, value, beside| {
-            if precedes(&span.last, key) {
-                return false;
-            }
-            has_all = !self.is_full() || self.reply.accounts.is_empty();
-            if has_all {
-                added = self.reply.add((key, value, beside), &mut storage, self.budget);
-            }
-            if self.doubtful.len() < self.reply.inline.len() {
-                self.doubtful.push((!is_complete).then(|| Account::links(value.as_slice()).0));
-            }
-            has_all && added.is_ok()
-        })?;
-        added.map(|()| has_all)
+        let (mut failure, mut took_all) = (None, true);
+        let end = SplitKey::from(&span.last);
+        let scanned = view.cursor().scan_accounts(
+            &span.first,
+            #[inline(always)]
+            |key, value, beside| {
+                if end.precedes(key) {
+                    return false;
+                }
+                if self.is_full() && self.reply.count > 0 {
+                    took_all = false;
+                    return false;
+                }
+                if let Err(error) =
+                    self.reply.add((key, value, beside), Some(&mut storage), self.budget)
+                {
+                    failure = Some(error);
+                    return false;
+                }
+                if self.doubtful.len() < self.reply.inline.len() {
+                    self.doubtful.push((!is_complete).then(|| Account::links(value.as_slice()).0));
+                }
+                true
+            },
+        )?;
+        failure.map_or(Ok(Scanned { took_all, ..scanned }), Err)
     }
 
-    fn add_leaf(&mut self, key: B256, value: &[u8]) {
-        self.reply.add_alone(&key, value.into(), self.budget);
-    }
-
-    fn last_key(&self) -> Option<B256> {
-        self.reply.accounts.keys().last().copied()
+    fn add_leaf(&mut self, key: B256, value: &[u8]) -> Result<(), Error> {
+        self.reply.add(((&key).into(), value.into(), None), None, self.budget)
     }
 
     fn is_full(&self) -> bool {
@@ -129,121 +143,45 @@ impl Gather for AccountPiece<'_> {
     }
 }
 
-impl AccountPiece<'_> {
-    /// The asker computes an account's storage root from the slots that travel with it. So where those are
-    /// still owed, they are left out and the account gets its root back.
-    fn without_owed_storage(self) -> Accounts {
-        let Self { mut reply, doubtful, .. } = self;
-        let (mut hasher, mut trees, mut end) = (Hasher::default(), Vec::new(), 0);
-        for (tree, root) in reply.inline.iter().zip(&doubtful) {
-            let at = end..end + tree.slots as usize;
-            end = at.end;
-            if root.is_some() {
-                hasher.add(Parts { at: at.clone(), ..Parts::of(Kind::Slot, &reply.slots) }, 0);
-            }
-            trees.push((*tree, at, *root));
-        }
-        let hashed = hasher.finish();
-        for (index, (.., owed)) in trees.iter_mut().filter(|it| it.2.is_some()).enumerate() {
-            owed.take_if(|root| *root == hashed.root(index));
-        }
-        if trees.iter().all(|(.., owed)| owed.is_none()) {
-            return reply;
-        }
-
-        let accounts = std::mem::take(&mut reply.accounts);
-        let slots = std::mem::take(&mut reply.slots);
-        reply.inline.clear();
-        let (mut trees, mut rooted) = (trees.into_iter().peekable(), Vec::new());
-        for (index, (key, slim)) in accounts.iter().enumerate() {
-            match trees.next_if(|(tree, ..)| tree.account as usize == index) {
-                Some((_, _, Some(root))) => {
-                    Account::with_storage_root(slim, &root, &mut rooted);
-                    reply.accounts.push(*key, &rooted);
-                }
-                Some((tree, at, None)) => {
-                    reply.inline.push(tree);
-                    slots.slice(at).for_each(|(slot, value)| reply.slots.push(*slot, value));
-                    reply.accounts.push(*key, slim);
-                }
-                None => reply.accounts.push(*key, slim),
-            }
-        }
-        reply
-    }
-}
-
 /// The `wanted` spans, each of an account's storage and under a node. One that is lacking has no slots.
 /// The first that needs a proof is the last.
-fn storage(
+fn storage<S: Sink>(
     finder: &mut Finder<'_>,
     wanted: impl IntoIterator<Item = (B256, NodeName, Span)>,
     budget: &mut Budget,
-) -> Result<Option<Response>, Error> {
-    let mut slots = Leaves::with_capacity(budget.bytes_left());
+) -> Result<Option<Answer>, Error> {
+    let mut sink = S::with_capacity(0, budget.bytes_left_in_tree());
     let (mut counts, mut proof) = (Vec::new(), Vec::new());
     for (index, (account, top, span)) in wanted.into_iter().enumerate() {
-        let start = slots.len();
-        let mut piece = StoragePiece { account, slots: &mut slots, start, budget };
-        if let Some(nodes) = gather(finder, &top, span, &mut piece)? {
+        let mut run = SlotRun::new(&mut sink, account, budget.bytes_left_in_tree(), budget);
+        if let Some(nodes) = gather(finder, &top, span, &mut run)? {
+            budget.add(sink.run_size().1);
             counts.resize(index, 0);
-            counts.push((slots.len() - start) as u32);
-            budget.add(slots.bytes_at(start..slots.len()));
+            counts.push(sink.end_run() as u32);
             proof = nodes;
         } else {
-            slots.truncate(start);
+            sink.clear_run();
         }
         budget.looked_up();
         if !proof.is_empty() || budget.is_spent() || finder.is_spent() {
             break;
         }
     }
-    Ok((!counts.is_empty()).then_some(Response::StorageRanges { slots, counts, proof }))
+    Ok((!counts.is_empty()).then(|| sink.into_storage(counts, proof)))
 }
 
-struct StoragePiece<'a> {
-    account: B256,
-    slots: &'a mut Leaves,
-    /// Where its own slots begin.
-    start: usize,
-    budget: &'a Budget,
-}
-
-impl StoragePiece<'_> {
-    /// Whether no slot may follow those before `end`.
-    fn is_full_at(slots: &Leaves, start: usize, end: usize, budget: &Budget) -> bool {
-        end > start && slots.bytes_at(start..end) > budget.bytes_left_in_tree()
-    }
-}
-
-impl Gather for StoragePiece<'_> {
-    fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<bool, Error> {
-        let Self { account, start, budget, .. } = *self;
-        let mut has_all = true;
-        view.cursor().append_slots(account, &span.first, self.slots, |slots| {
-            let inside = start + slots.keys()[start..].partition_point(|key| *key <= span.last);
-            let mut end = inside;
-            while end > start && Self::is_full_at(slots, start, end - 1, budget) {
-                end -= 1;
-            }
-            let is_past_span = inside < slots.len();
-            slots.truncate(end);
-            has_all = end == inside && (is_past_span || end == start || !budget.is_late());
-            has_all && !is_past_span
-        })?;
-        Ok(has_all)
+impl<S: Sink> Gather for SlotRun<'_, S> {
+    fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<Scanned, Error> {
+        self.add(view.cursor(), span, End::InSpan)
     }
 
-    fn add_leaf(&mut self, key: B256, value: &[u8]) {
-        self.slots.push(key, value);
-    }
-
-    fn last_key(&self) -> Option<B256> {
-        self.slots.keys()[self.start..].last().copied()
+    fn add_leaf(&mut self, key: B256, value: &[u8]) -> Result<(), Error> {
+        self.push(&key, value);
+        Ok(())
     }
 
     fn is_full(&self) -> bool {
-        Self::is_full_at(self.slots, self.start, self.slots.len(), self.budget)
+        self.is_full()
     }
 }
 

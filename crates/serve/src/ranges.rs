@@ -4,11 +4,12 @@
 //! budget does. Its proof covers the key at which it was asked to start and its last leaf.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Cursor, Error, InlineSlots, View};
-use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree, Value, precedes};
-use larkspur_wire::{Encoding, Inline, Response};
+use larkspur_store::{Cursor, Error, InlineSlots, Scanned, View};
+use larkspur_trie::{Account, Span, SplitKey, Tree, Value, head};
+use larkspur_wire::{Answer, Encoding, Inline};
 
 use crate::budget::{Budget, CLOCK_BYTES};
+use crate::sink::Sink;
 
 /// The largest storage tree that travels with its account. At about 12 KB, asking for it apart
 /// would cost under 1% more, and a larger one would be read this far in vain.
@@ -18,147 +19,236 @@ const MAX_INLINE_SLOTS: usize = 256;
 const MAX_INLINE_PAGE_BYTES: u64 = 18 << 10;
 
 /// The first accounts of `span`. In the packed encoding, small storage trees go with them.
-pub(crate) fn accounts(
+pub(crate) fn accounts<S: Sink>(
     view: &View,
     span: Span,
     known: u8,
     encoding: Encoding,
     mut budget: Budget,
-) -> Result<Response, Error> {
+) -> Result<Answer, Error> {
     let mut cursor = view.cursor();
-    let mut reply = Accounts::new(encoding, &budget);
+    let mut reply = Accounts::<S>::new(encoding, &budget);
     let mut storage = view.cursor();
-    let mut added = Ok(());
-    cursor.scan_accounts(&span.first, |key, value, beside| {
-        if precedes(&span.last, key) {
-            reply.add_alone(key, value, &mut budget);
-        } else {
-            added = reply.add((key, value, beside), &mut storage, &mut budget);
-        }
-        precedes(key, &span.last) && !budget.is_spent() && added.is_ok()
-    })?;
-    added?;
+    let end = SplitKey::from(&span.last);
+    let mut failure = None;
+    let mut goes_on = true;
+    let scanned = cursor.scan_accounts(
+        &span.first,
+        #[inline(always)]
+        |key, value, beside| {
+            if !goes_on {
+                return false;
+            }
+            let storage = (!end.precedes(key)).then_some(&mut storage);
+            if let Err(error) = reply.add((key, value, beside), storage, &mut budget) {
+                failure = Some(error);
+                return false;
+            }
+            goes_on = key.precedes(end) && !budget.is_spent();
+            true
+        },
+    )?;
+    failure.map_or(Ok(()), Err)?;
     // A whole tree would need no proof, but go-ethereum takes no accounts without one.
-    let proof = prove(&mut cursor, Tree::Accounts, span.first, reply.accounts.keys(), known)?;
+    let proof = prove(&mut cursor, Tree::Accounts, span.first, scanned.last, known)?;
     Ok(reply.with_proof(proof))
 }
 
 /// The accounts of an answer, and the storage that travels with them.
-pub(crate) struct Accounts {
-    pub accounts: Leaves,
+pub(crate) struct Accounts<S> {
+    sink: S,
+    pub count: u32,
     pub inline: Vec<Inline>,
-    pub slots: Leaves,
     encoding: Encoding,
-    /// A buffer for an account without its storage root.
-    rootless: Vec<u8>,
 }
 
-impl Accounts {
+impl<S: Sink> Accounts<S> {
     pub(crate) fn new(encoding: Encoding, budget: &Budget) -> Self {
-        let room = || Leaves::with_capacity(budget.bytes_left());
-        Self { accounts: room(), inline: Vec::new(), slots: room(), encoding, rootless: Vec::new() }
+        let room = budget.bytes_left_in_tree();
+        let slot_room = if encoding == Encoding::Packed { room } else { 0 };
+        Self { sink: S::with_capacity(room, slot_room), count: 0, inline: Vec::new(), encoding }
     }
 
-    /// Adds an account as a scan shows it. If its storage is small, that is read through `storage` and added too.
+    /// Adds an account as a scan shows it. Given a cursor for its `storage`, that is added too if it is small.
     #[inline(always)]
     pub(crate) fn add(
         &mut self,
-        (key, value, beside): (&B256, Value<'_>, Option<&InlineSlots<'_>>),
-        storage: &mut Cursor<'_>,
+        (key, value, beside): (SplitKey<'_>, Value<'_>, Option<&InlineSlots<'_>>),
+        storage: Option<&mut Cursor<'_>>,
         budget: &mut Budget,
     ) -> Result<(), Error> {
-        let slim = value.as_slice();
-        let is_wanted = self.encoding == Encoding::Packed && Account::has_storage(slim);
-        let count = if is_wanted { self.take(key, beside, storage, budget)? } else { 0 };
-        if count > 0 {
-            self.inline.push(Inline { account: self.accounts.len() as u32, slots: count as u32 });
-            Account::with_storage_root(slim, &EMPTY_ROOT, &mut self.rootless);
-            self.accounts.push(*key, &self.rootless);
-            budget.add(key.len() + self.rootless.len());
-        } else {
-            self.add_alone(key, value, budget);
+        let mut keeps_root = true;
+        if Account::has_storage(value.as_slice())
+            && self.encoding == Encoding::Packed
+            && let Some(storage) = storage
+        {
+            keeps_root = !self.add_storage(key, beside, storage, budget)?;
         }
+        budget.add(size_of::<B256>() + self.sink.push_account(key, value, keeps_root));
+        self.count += 1;
         Ok(())
     }
 
-    /// Adds an account without its storage.
-    #[inline(always)]
-    pub(crate) fn add_alone(&mut self, key: &B256, value: Value<'_>, budget: &mut Budget) {
-        self.accounts.push_value(*key, value);
-        budget.add(key.len() + value.as_slice().len());
+    pub(crate) fn with_proof(self, proof: Vec<Bytes>) -> Answer {
+        self.sink.into_accounts(self.inline, proof)
     }
 
-    pub(crate) fn with_proof(self, proof: Vec<Bytes>) -> Response {
-        let Self { accounts, inline, slots, .. } = self;
-        Response::AccountRange { accounts, inline, slots, proof }
-    }
-
-    /// Adds the storage of `account` if it is small, and counts the slots added.
-    fn take(
+    /// Adds the storage of the next `account` if it is small, and returns whether it was.
+    #[inline(never)]
+    fn add_storage(
         &mut self,
-        account: &B256,
+        account: SplitKey<'_>,
         beside: Option<&InlineSlots<'_>>,
         storage: &mut Cursor<'_>,
         budget: &mut Budget,
-    ) -> Result<usize, Error> {
-        let (start, start_bytes) = (self.slots.len(), self.slots.bytes());
+    ) -> Result<bool, Error> {
         if let Some(slots) = beside {
-            slots.append_to(&mut self.slots)?;
+            slots.scan(
+                #[inline(always)]
+                |key, value| self.sink.push_slot(key, value),
+            )?;
             budget.looked_up_in_page();
         } else {
-            let bytes = storage.small_tree_bytes(Tree::Storage(*account))?;
+            let bytes = storage.small_tree_bytes(Tree::Storage(account.join()))?;
             if bytes.is_some_and(|bytes| bytes <= MAX_INLINE_PAGE_BYTES) {
-                storage.append_slots(*account, &B256::ZERO, &mut self.slots, |_| true)?;
+                let mut run = SlotRun::new(&mut self.sink, account.join(), usize::MAX, budget);
+                run.add(storage, Span::ALL, End::InSpan)?;
             }
             budget.looked_up();
         }
-        if self.slots.len() - start > MAX_INLINE_SLOTS {
-            self.slots.truncate(start);
+        let (count, bytes) = self.sink.run_size();
+        if count == 0 || count > MAX_INLINE_SLOTS {
+            self.sink.clear_run();
+            return Ok(false);
         }
-        budget.add(self.slots.bytes() - start_bytes);
-        Ok(self.slots.len() - start)
+        budget.add(bytes);
+        self.inline.push(Inline { account: self.count, slots: self.sink.end_run() as u32 });
+        Ok(true)
+    }
+}
+
+/// Which slot is the last that a span may have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum End {
+    /// The last inside it.
+    InSpan,
+    /// The first at or past its end.
+    PastSpan,
+}
+
+/// The slots of one tree, as they are added to the open run of a sink.
+pub(crate) struct SlotRun<'a, S> {
+    sink: &'a mut S,
+    account: B256,
+    /// The slot that passes this many bytes is the last.
+    room: usize,
+    budget: &'a Budget,
+}
+
+impl<'a, S: Sink> SlotRun<'a, S> {
+    pub(crate) fn new(sink: &'a mut S, account: B256, room: usize, budget: &'a Budget) -> Self {
+        Self { sink, account, room, budget }
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.sink.run_size().1 > self.room
+    }
+
+    pub(crate) fn push(&mut self, key: &B256, value: &[u8]) {
+        self.sink.push_slot(key.into(), value.into());
+    }
+
+    /// Adds the first slots of `span`. It looks at one more than it takes, which spares the proof of a
+    /// tree that just fits. Slots past an [`End::InSpan`] do not count as refused.
+    pub(crate) fn add(
+        &mut self,
+        cursor: &mut Cursor<'_>,
+        span: Span,
+        end: End,
+    ) -> Result<Scanned, Error> {
+        let mut limits = Limits {
+            last: span.last,
+            end,
+            room: self.room,
+            budget: self.budget,
+            clock_at: CLOCK_BYTES,
+            is_past_span: false,
+        };
+        let sink = &mut *self.sink;
+        let end_head = head(&span.last);
+        // The limits are looked at only near the end of the span, and once these bytes have been taken.
+        let mut unchecked_bytes = -1;
+        let mut scanned = cursor.scan_slots(self.account, &span.first, {
+            let limits = &mut limits;
+            #[inline(always)]
+            move |key, value| {
+                if unchecked_bytes < 0 || key.head >= end_head {
+                    let Some(bytes) = limits.check(key, sink.run_size().1) else { return false };
+                    unchecked_bytes = bytes as isize;
+                }
+                sink.push_slot(key, value);
+                unchecked_bytes -= (size_of::<B256>() + value.as_slice().len()) as isize;
+                true
+            }
+        })?;
+        scanned.took_all |= limits.is_past_span && end == End::InSpan;
+        Ok(scanned)
+    }
+}
+
+/// All that can end a [`SlotRun`].
+struct Limits<'a> {
+    last: B256,
+    end: End,
+    room: usize,
+    budget: &'a Budget,
+    /// At how many bytes the clock is read next.
+    clock_at: usize,
+    is_past_span: bool,
+}
+
+impl Limits<'_> {
+    /// If `key` may follow `bytes` of slots, how many more bytes may be taken before the next check.
+    #[cold]
+    fn check(&mut self, key: SplitKey<'_>, bytes: usize) -> Option<usize> {
+        self.is_past_span |= self.end == End::InSpan && key.join() > self.last;
+        if self.is_past_span || bytes > self.room {
+            return None;
+        }
+        if bytes >= self.clock_at {
+            if self.budget.is_late() {
+                return None;
+            }
+            self.clock_at = bytes + CLOCK_BYTES;
+        }
+        self.is_past_span = key.join() >= self.last;
+        Some(self.room.min(self.clock_at) - bytes)
     }
 }
 
 /// The storage of the first of `accounts`. `span` and `known` are of the first tree, and only the
 /// last has a proof.
-pub(crate) fn storage(
+pub(crate) fn storage<S: Sink>(
     view: &View,
     accounts: &[B256],
     mut span: Span,
     mut known: u8,
     mut budget: Budget,
-) -> Result<Response, Error> {
+) -> Result<Answer, Error> {
     let mut cursor = view.cursor();
-    let mut slots = Leaves::with_capacity(budget.bytes_left());
+    let mut sink = S::with_capacity(0, budget.bytes_left_in_tree());
     let (mut counts, mut proof) = (Vec::new(), Vec::new());
     for account in accounts {
-        let (tree, start) = (Tree::Storage(*account), slots.len());
-        let room = budget.bytes_left_in_tree();
-        let must_end_at = |slots: &Leaves, end: usize| {
-            end > start
-                && (!precedes(&slots.keys()[end - 1], &span.last)
-                    || slots.bytes_at(start..end) > room)
-        };
-        // Looking at one slot more than is sent spares the proof of a tree that just fits.
-        let has_surplus = |slots: &Leaves, len: usize| must_end_at(slots, len.saturating_sub(1));
-        let is_late =
-            |slots: &Leaves| slots.bytes_at(start..slots.len()) >= CLOCK_BYTES && budget.is_late();
-        let goes_on = |slots: &mut Leaves| !has_surplus(slots, slots.len()) && !is_late(slots);
-        let has_seen_all = cursor.append_slots(*account, &span.first, &mut slots, goes_on)?;
-        let mut end = slots.len();
-        while has_surplus(&slots, end) {
-            end -= 1;
-        }
-        let is_past_span = slots.keys()[start..end].last().is_some_and(|key| *key >= span.last);
+        let mut run = SlotRun::new(&mut sink, *account, budget.bytes_left_in_tree(), &budget);
+        let Scanned { last, took_all } = run.add(&mut cursor, span, End::PastSpan)?;
+        let is_past_span = last.is_some_and(|key| key >= span.last);
         // No key can follow the last of all, so a tree that has it is whole.
-        let cut = !has_seen_all || (is_past_span && span.last != Span::ALL.last);
-        slots.truncate(end);
-        budget.add(slots.bytes_at(start..end));
+        let cut = !took_all || (is_past_span && span.last != Span::ALL.last);
+        budget.add(sink.run_size().1);
         budget.looked_up();
-        counts.push((slots.len() - start) as u32);
+        counts.push(sink.end_run() as u32);
         if cut || span.first != B256::ZERO {
-            proof = prove(&mut cursor, tree, span.first, &slots.keys()[start..], known)?;
+            proof = prove(&mut cursor, Tree::Storage(*account), span.first, last, known)?;
             break;
         }
         if budget.is_spent() {
@@ -166,7 +256,7 @@ pub(crate) fn storage(
         }
         (span, known) = (Span::ALL, 0);
     }
-    Ok(Response::StorageRanges { slots, counts, proof })
+    Ok(sink.into_storage(counts, proof))
 }
 
 /// The proof of a range, less the first `known` nodes on the path to `first`. One node always stays,
@@ -175,10 +265,10 @@ fn prove(
     cursor: &mut Cursor,
     tree: Tree,
     first: B256,
-    sent: &[B256],
+    last: Option<B256>,
     known: u8,
 ) -> Result<Vec<Bytes>, Error> {
-    let mut proof = cursor.prove(tree, &[first, *sent.last().unwrap_or(&first)])?;
+    let mut proof = cursor.prove(tree, &[first, last.unwrap_or(first)])?;
     proof.drain(..proof.len().saturating_sub(1).min(known.into()));
     Ok(proof)
 }

@@ -61,7 +61,7 @@ pub use import::Import;
 pub use maintenance::DiskUse;
 pub use options::Options;
 pub use packed::{Packed, PackedRange};
-pub use pages::InlineSlots;
+pub use pages::{InlineSlots, Scanned};
 pub use position::{NextBlock, Position, Progress};
 pub use read::{Cursor, OldBlocks, Reader, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};

@@ -8,7 +8,7 @@ use alloy_primitives::B256;
 
 use crate::node::{LIST, LONG_LIST};
 use crate::path::head;
-use crate::{Kind, Value};
+use crate::{Kind, SplitKey, Value};
 
 /// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
 const MAX_SHARED: usize = 7;
@@ -89,6 +89,17 @@ impl Unpacker {
         kind: Kind,
         input: &mut &'a [u8],
     ) -> Result<(B256, Value<'a>), Malformed> {
+        let (key, value) = self.unpack_split(kind, input)?;
+        Ok((key.join(), value))
+    }
+
+    /// The same, without copying the key.
+    #[inline(always)]
+    pub fn unpack_split<'a>(
+        &mut self,
+        kind: Kind,
+        input: &mut &'a [u8],
+    ) -> Result<(SplitKey<'a>, Value<'a>), Malformed> {
         let (&tag, rest) = input.split_first().ok_or(Malformed)?;
         let shared = usize::from(tag >> 5);
         let (suffix, rest) = rest.split_at_checked(32 - shared).ok_or(Malformed)?;
@@ -98,9 +109,7 @@ impl Unpacker {
         };
         self.previous &= !(u64::MAX >> (8 * shared));
         self.previous |= u64::from_be_bytes(*start) >> (8 * shared);
-        let mut key = B256::ZERO;
-        key[..8].copy_from_slice(&self.previous.to_be_bytes());
-        key[8..].copy_from_slice(tail);
+        let key = SplitKey { head: self.previous, tail };
         let length = match (kind, tag & 0x1f, rest) {
             (Kind::Slot, length, _) => usize::from(length) + 1,
             (Kind::Account, 0, [short @ LIST..LONG_LIST, ..]) => usize::from(short - LIST) + 1,

@@ -24,10 +24,10 @@ const MAX_PROOF_NODES: usize = 1 + 2 * 64;
 const LEAF_OVERHEAD: usize = 5;
 
 /// What an account grows by when its storage root is put back: the hash, and a longer RLP header.
-const STORAGE_ROOT_BYTES: usize = 33;
+pub(crate) const STORAGE_ROOT_BYTES: usize = 33;
 
 /// Room for a message's id and outer headers, and for those of one item in a list.
-const HEADER_ROOM: usize = 32;
+pub(crate) const HEADER_ROOM: usize = 32;
 
 /// The most handovers in one answer. It bounds the signature checks that one answer can cause.
 const MAX_HANDOVERS: usize = 64;

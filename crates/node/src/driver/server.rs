@@ -11,7 +11,7 @@ use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_queue::{RequestTurn, Requests, Service};
 use larkspur_serve::{RequestLog, cost};
-use larkspur_wire::{Encoding, Host, Raw, Request, Response};
+use larkspur_wire::{Answer, Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
 
 use super::shared::Shared;
@@ -146,10 +146,10 @@ impl Server {
                         request.limit(net.max_piece_bytes(peer));
                     }
                     let began = Instant::now();
-                    let response = self.answer(peer, &request, encoding);
-                    charge = cost(&request, &response, began.elapsed());
-                    self.record(peer, &request, &response);
-                    net.answer(peer, id, encoding, &request, &response);
+                    let answer = self.answer(peer, &request, encoding);
+                    charge = cost(&request, &answer, began.elapsed());
+                    self.record(peer, &request, &answer);
+                    net.answer(peer, id, encoding, &request, &answer);
                 }
                 Err(_) => net.report_peer(peer, Reputation::Liar),
             }
@@ -159,20 +159,20 @@ impl Server {
 
     /// A large code goes only to a request that has room for it. But other clients never make room,
     /// and stop asking a peer that sends nothing. So they get one whenever they would get no other.
-    fn answer(&self, peer: PeerId, request: &Request, encoding: Encoding) -> Response {
+    fn answer(&self, peer: PeerId, request: &Request, encoding: Encoding) -> Answer {
         let Shared { store, chain, .. } = &*self.shared;
-        let response = store.answer(chain, request, encoding, ANSWER_TIME);
-        let Request::GetByteCodes { hashes, .. } = request else { return response };
+        let answer = store.answer(chain, request, encoding, ANSWER_TIME);
+        let Request::GetByteCodes { hashes, .. } = request else { return answer };
         let makes_room = self.askers.lock().get(&peer).is_none_or(|asker| asker.speaks_lark);
-        if makes_room || !response.is_refusal() {
-            return response;
+        if makes_room || !answer.response().is_refusal() {
+            return answer;
         }
         let roomy = Request::GetByteCodes { hashes: hashes.clone(), bytes: MAX_BLOCK_BYTES as u64 };
-        let mut response = store.answer(chain, &roomy, encoding, ANSWER_TIME);
-        if let Response::ByteCodes(codes) = &mut response {
+        let mut answer = store.answer(chain, &roomy, encoding, ANSWER_TIME);
+        if let Answer::Plain(Response::ByteCodes(codes)) = &mut answer {
             codes.truncate(1);
         }
-        response
+        answer
     }
 
     /// Waits for a request whose answer has room, and meanwhile says `Busy` to those that have waited too long.
@@ -216,16 +216,16 @@ impl Server {
         self.shared.now().monotonic
     }
 
-    fn record(&self, peer: PeerId, request: &Request, response: &Response) {
-        self.served_bytes.fetch_add(response.bytes() as u64, Relaxed);
-        let is_code = matches!(response, Response::ByteCodes(_));
+    fn record(&self, peer: PeerId, request: &Request, answer: &Answer) {
+        self.served_bytes.fetch_add(answer.bytes() as u64, Relaxed);
+        let is_code = matches!(answer, Answer::Plain(Response::ByteCodes(_)));
         if request.is_for_pieces() || (is_code && !self.shared.store.is_ready()) {
-            self.to_joiners_bytes.fetch_add(response.bytes() as u64, Relaxed);
+            self.to_joiners_bytes.fetch_add(answer.bytes() as u64, Relaxed);
         }
         let Some(log) = &self.log else { return };
         let node = self.askers.lock().get(&peer).map(|asker| asker.node);
         if let Some(node) = node
-            && let Err(error) = log.record(node, request, response)
+            && let Err(error) = log.record(node, request, &answer.response())
         {
             tracing::warn!("cannot write to the request log: {error}");
         }

@@ -10,7 +10,7 @@ use larkspur_serve::{answer_while_joining, answer_within};
 use larkspur_store::{Error, Reader, Result, View};
 use larkspur_sync::{ChainReader, Checkpoint, Event, ReadSketches, Ready, Verify};
 use larkspur_trie::VerifiedNodes;
-use larkspur_wire::{Encoding, Request, Response};
+use larkspur_wire::{Answer, Encoding, Request, Response};
 use parking_lot::RwLock;
 use tracing::{info, warn};
 
@@ -117,20 +117,20 @@ impl Access {
         request: &Request,
         encoding: Encoding,
         time: Duration,
-    ) -> Response {
+    ) -> Answer {
         if let Some(answer) = chain.answer(request) {
-            return answer;
+            return answer.into();
         }
         let state = self.state.read();
         let is_ready = state.ready.get().is_some();
         let may_answer = is_ready || self.may_answer_from(state.files);
         let reader = if may_answer { state.reader.clone() } else { None };
         drop(state);
-        let Some(reader) = reader else { return Response::refusal(request) };
+        let Some(reader) = reader else { return Response::refusal(request).into() };
         let answer = if is_ready { answer_within } else { answer_while_joining };
         answer(&reader, request, encoding, time).unwrap_or_else(|error| {
             self.read_failed(&error);
-            Response::refusal(request)
+            Response::refusal(request).into()
         })
     }
 

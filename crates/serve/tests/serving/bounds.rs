@@ -27,7 +27,8 @@ fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
     assert_eq!((counts.len(), response.bytes()), (4096, 0));
 
     let full = Request::GetAccountRange { root, span, bytes: ROOMY, known: 0 };
-    let cost = |request, response| cost(request, response, Duration::ZERO);
+    let cost =
+        |request, response: &Response| cost(request, &response.clone().into(), Duration::ZERO);
     assert!(cost(&empty, &response) > cost(&full, &world.ask(&full, Encoding::Snap)));
 }
 
@@ -41,7 +42,7 @@ fn lookups_that_wait_for_a_cold_disk_get_no_more_of_a_thread_than_a_joiners_rang
     let scattered = Request::GetStorageRanges { root, accounts, span, bytes, known: 0 };
     let peers = [(range, 32), (scattered, 96)].map(|(request, ms)| {
         let time = Duration::from_millis(ms);
-        (time, cost(&request, &world.ask(&request, Encoding::Snap), time))
+        (time, cost(&request, &world.ask(&request, Encoding::Snap).into(), time))
     });
 
     let (mut queue, mut busy) = (FairQueue::bounded(), [Duration::ZERO; 2]);
@@ -79,7 +80,7 @@ fn diffs_are_cut_short_and_charged_for_the_nodes_that_they_read() {
     let response = world.ask(&request, Encoding::Packed);
     let Response::TrieDiffs(diffs) = &response else { panic!() };
     assert_eq!(diffs.len(), 4096_usize.div_ceil(17));
-    assert!(cost(&request, &response, Duration::ZERO) > 4096 * 4096);
+    assert!(cost(&request, &response.into(), Duration::ZERO) > 4096 * 4096);
 
     let sketches = vec![(Tree::Accounts, vec![0xff].into()); MAX_ITEMS];
     let malformed = Request::GetTrieDiffs { root: world.root(), salt: 0, sketches, bytes: ROOMY };
@@ -92,7 +93,9 @@ fn one_diff_stops_reading_when_time_is_up_and_sends_hashes() {
     let world = World::new(&[0; 70]);
     let leaves_sent = |time| {
         let request = all_leaves(world.root(), 1, ROOMY);
-        let response = answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();
+        let response = answer_within(&world.reader(), &request, Encoding::Packed, time)
+            .unwrap()
+            .into_response();
         let Response::TrieDiffs(diffs) = response else { panic!() };
         let diff = Diff::decode(Kind::Account, Path::ROOT, &diffs[0]).unwrap();
         diff.0.iter().any(|(_, entry)| matches!(entry, Entry::Leaves(_)))
@@ -123,8 +126,11 @@ fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
         Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT)); 2], bytes },
         all_leaves(root, 2, bytes),
     ] {
-        let within =
-            |time| answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();
+        let within = |time| {
+            answer_within(&world.reader(), &request, Encoding::Packed, time)
+                .unwrap()
+                .into_response()
+        };
         let (hurried, whole) = (within(Duration::ZERO), within(Duration::MAX));
         assert!(!hurried.is_refusal() && hurried.bytes() < whole.bytes(), "{request:?}");
     }
@@ -163,7 +169,7 @@ fn a_range_that_makes_no_lookups_also_ends_when_time_is_up_and_is_still_worth_it
         Request::GetStorageRanges { root, accounts: vec![giant], span, bytes, known: 0 },
     ] {
         let hurried = answer_within(&world.reader(), &request, Encoding::Snap, Duration::ZERO);
-        let proven = match hurried.unwrap() {
+        let proven = match hurried.unwrap().into_response() {
             Response::StorageRanges { slots, counts, proof } => {
                 let trees = [(giant, larkspur_trie::root(Kind::Slot, &world.storage[&giant]))];
                 verify_storage(&trees, span, slots, &counts, &proof).unwrap()

@@ -324,6 +324,9 @@ impl RawPage {
 
     /// The changes of its delta.
     pub(super) fn changes(&self) -> Result<&[u8], Malformed> {
+        if self.delta.is_none() {
+            return Ok(&[]);
+        }
         Ok(self.bytes(self.parsed_delta()?.changes))
     }
 

@@ -7,14 +7,14 @@
 mod find;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Leaves, Malformed, Path, Unpacker, Value, head, precedes};
+use larkspur_trie::{Kind, Malformed, Path, Span, SplitKey, Unpacker, Value, head};
 
 use super::record::{Heading, RawPage};
 use crate::codec::{require, take, take_byte, take_bytes, take_number};
 
 /// A leaf, among the bytes that it was read from.
 struct Leaf<'a> {
-    key: B256,
+    key: SplitKey<'a>,
     value: Value<'a>,
     slots: InlineSlots<'a>,
 }
@@ -28,10 +28,25 @@ pub struct InlineSlots<'a> {
 }
 
 impl InlineSlots<'_> {
-    /// Appends them to `leaves`.
-    pub fn append_to(&self, leaves: &mut Leaves) -> crate::Result<()> {
-        let changes = sorted_changes(Kind::Slot, self.changes.iter().map(|it| it.nested))?;
-        Ok(append_slots(Runs::one(self.packed), &changes, &B256::ZERO, leaves)?)
+    /// Shows them to `visit` in order.
+    #[inline]
+    pub fn scan(&self, mut visit: impl FnMut(SplitKey<'_>, Value<'_>)) -> crate::Result<()> {
+        let mut changes = Vec::new();
+        if !self.changes.is_empty() {
+            changes = sorted_changes(Kind::Slot, self.changes.iter().map(|it| it.nested))?;
+        }
+        let order = Order::new(&Span::ALL, &B256::ZERO);
+        scan_slots(
+            Runs::one(self.packed),
+            &changes,
+            order,
+            #[inline(always)]
+            |key, value| {
+                visit(key, value);
+                true
+            },
+        )?;
+        Ok(())
     }
 
     /// Whether there are certainly none.
@@ -66,7 +81,7 @@ fn sorted_changes<'a>(
             changes.push(Change { key, value, nested });
         }
     }
-    changes.sort_by_key(|change| change.key);
+    changes.sort_by_key(|change| (head(change.key), change.key));
     Ok(changes)
 }
 
@@ -94,58 +109,131 @@ impl<'a> PageLeaves<'a> {
         Self { path: Path::ROOT, runs: Runs::one(packed.into()), changes: Vec::new() }
     }
 
-    /// Appends its slots from the key `from` on.
-    pub(crate) fn append_slots(self, from: &B256, out: &mut Leaves) -> Result<(), Malformed> {
-        let start = out.len();
-        append_slots(self.runs, &self.changes, from, out)?;
-        let keys = &out.keys()[start..];
-        require(keys.first().into_iter().chain(keys.last()).all(|key| self.path.covers(key)))
+    /// Shows `visit` its slots from the key `from` on, until that refuses one by returning false.
+    #[inline]
+    pub(crate) fn scan_slots(
+        self,
+        from: &B256,
+        visit: impl FnMut(SplitKey<'_>, Value<'_>) -> bool,
+    ) -> Result<Scanned, Malformed> {
+        scan_slots(self.runs, &self.changes, Order::new(&self.path.span(), from), visit)
     }
 
-    /// Shows `visit` its accounts from the key `from` on, until that returns false. So does this then.
+    /// The same for its accounts.
     #[inline]
     pub(crate) fn scan_accounts(
         self,
         from: &B256,
-        mut visit: impl FnMut(&B256, Value<'_>, &InlineSlots<'_>) -> bool,
-    ) -> Result<bool, Malformed> {
+        mut visit: impl FnMut(SplitKey<'_>, Value<'_>, &InlineSlots<'_>) -> bool,
+    ) -> Result<Scanned, Malformed> {
         let mut runs = self.runs;
         let mut changes = &self.changes[..];
-        let mut last = None::<B256>;
+        let span = self.path.span();
+        let mut order = Order::new(&span, from);
         while let Some(leaf) = next_leaf(Kind::Account, &mut runs, &mut changes)? {
-            require(last.as_ref().is_none_or(|last| precedes(last, &leaf.key)))?;
-            require(self.path.covers(&leaf.key) && Kind::Account.admits(leaf.value.as_slice()))?;
-            last = Some(leaf.key);
-            if !precedes(&leaf.key, from) && !visit(&leaf.key, leaf.value, &leaf.slots) {
-                return Ok(false);
+            require(Kind::Account.admits(leaf.value.as_slice()))?;
+            if order.is_wanted(leaf.key)? {
+                if !visit(leaf.key, leaf.value, &leaf.slots) {
+                    return Ok(order.end(false));
+                }
+                order.pass(leaf.key);
             }
         }
-        Ok(true)
+        Ok(order.end(true))
     }
 }
 
-fn append_slots<'a>(
+/// How a scan ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Scanned {
+    /// The last leaf that was taken.
+    pub last: Option<B256>,
+    /// Whether no leaf was refused.
+    pub took_all: bool,
+}
+
+/// Checks that the keys of a page ascend and lie in its span, and knows where the scan starts.
+struct Order<'a> {
+    span: &'a Span,
+    from: &'a B256,
+    last: Option<SplitKey<'a>>,
+    /// A key whose head lies strictly between these needs no other check.
+    after: u64,
+    before: u64,
+}
+
+impl<'a> Order<'a> {
+    #[inline(always)]
+    fn new(span: &'a Span, from: &'a B256) -> Self {
+        let after = head(from).max(head(&span.first));
+        Self { span, from, last: None, after, before: head(&span.last) }
+    }
+
+    /// Whether the scan has reached `from` with this key.
+    #[inline(always)]
+    fn is_wanted(&self, key: SplitKey<'_>) -> Result<bool, Malformed> {
+        if self.after < key.head && key.head < self.before {
+            return Ok(true);
+        }
+        require(
+            self.last.is_none_or(|last| last.precedes(key)) && self.span.contains(&key.join()),
+        )?;
+        Ok(!key.precedes(self.from.into()))
+    }
+
+    /// Notes that a leaf has been taken.
+    #[inline(always)]
+    fn pass(&mut self, key: SplitKey<'a>) {
+        self.last = Some(key);
+        self.after = key.head;
+    }
+
+    #[inline(always)]
+    fn end(self, took_all: bool) -> Scanned {
+        Scanned { last: self.last.map(SplitKey::join), took_all }
+    }
+}
+
+#[inline(always)]
+fn scan_slots<'a>(
     mut runs: Runs<'a>,
     mut changes: &'a [Change<'a>],
-    from: &B256,
-    out: &mut Leaves,
-) -> Result<(), Malformed> {
-    let start = out.len();
+    mut order: Order<'a>,
+    mut visit: impl FnMut(SplitKey<'_>, Value<'_>) -> bool,
+) -> Result<Scanned, Malformed> {
     loop {
-        let after = head(out.keys()[start..].last().unwrap_or(from));
-        let before = changes.first().map_or(u64::MAX, |change| head(change.key));
-        runs.append_between(after, before, out)?;
-        if runs.is_at_end() && changes.is_empty() {
-            return Ok(());
-        }
-        if let Some(Leaf { key, value, .. }) = next_leaf(Kind::Slot, &mut runs, &mut changes)? {
-            require(out.keys()[start..].last().is_none_or(|last| precedes(last, &key)))?;
-            require(Kind::Slot.admits(value.as_slice()))?;
-            if !precedes(&key, from) {
-                out.push_value(key, value);
+        // Nearly all slots lie plainly before the next change, and take this small loop.
+        let before = changes.first().map_or(u64::MAX, |change| head(change.key)).min(order.before);
+        while let Some((key, value)) = runs.next_slot_between(order.after, before)? {
+            if !visit(key, value) {
+                return Ok(order.end(false));
             }
+            order.pass(key);
+        }
+        if runs.is_at_end() && changes.is_empty() {
+            return Ok(order.end(true));
+        }
+        let leaf;
+        (leaf, runs, changes) = next_slot(runs, changes)?;
+        if let Some(Leaf { key, value, .. }) = leaf
+            && order.is_wanted(key)?
+        {
+            require(Kind::Slot.admits(value.as_slice()))?;
+            if !visit(key, value) {
+                return Ok(order.end(false));
+            }
+            order.pass(key);
         }
     }
+}
+
+/// [`next_leaf`], out of the way of that loop.
+#[inline(never)]
+fn next_slot<'a>(
+    mut runs: Runs<'a>,
+    mut changes: &'a [Change<'a>],
+) -> Result<(Option<Leaf<'a>>, Runs<'a>, &'a [Change<'a>]), Malformed> {
+    Ok((next_leaf(Kind::Slot, &mut runs, &mut changes)?, runs, changes))
 }
 
 /// Takes the first leaf of what `changes` make of `runs`.
@@ -159,8 +247,8 @@ fn next_leaf<'a>(
         let mut ahead = *runs;
         let mut packed = Value::default();
         match ahead.next(kind)? {
-            Some(old) if precedes(&old.key, key) => break,
-            Some(old) if old.key == *key => (*runs, packed) = (ahead, old.slots.packed),
+            Some(old) if old.key.precedes(key.into()) => break,
+            Some(old) if old.key == key.into() => (*runs, packed) = (ahead, old.slots.packed),
             _ => {}
         }
         let mut own;
@@ -171,12 +259,7 @@ fn next_leaf<'a>(
         }
         if let Some(last) = own.last() {
             let slots = InlineSlots { packed, changes: own };
-            // Copied in the two parts that an unpacked key has, so that the compiler keeps keys in
-            // registers on both paths.
-            let mut copy = B256::ZERO;
-            copy[..8].copy_from_slice(&head(key).to_be_bytes());
-            copy[8..].copy_from_slice(&key[8..]);
-            return Ok(Some(Leaf { key: copy, value: last.value.into(), slots }));
+            return Ok(Some(Leaf { key: key.into(), value: last.value.into(), slots }));
         }
     }
     runs.next(kind)
@@ -212,41 +295,30 @@ impl<'a> Runs<'a> {
         Self { rest, after_run: after_all, after_all, unpacker, depth: 0, head: 0 }
     }
 
+    #[inline(always)]
     fn is_at_end(&self) -> bool {
         self.rest.len() == self.after_all
     }
 
-    /// Appends slots for as long as they are well formed, and the heads of their keys ascend from
-    /// `after` and stay `before`. Nearly all go this way, in a loop that is kept small for that.
-    #[inline(never)]
-    fn append_between(
+    /// Takes the next slot if it is well formed, and the head of its key lies strictly between these.
+    #[inline(always)]
+    fn next_slot_between(
         &mut self,
-        mut after: u64,
+        after: u64,
         before: u64,
-        out: &mut Leaves,
-    ) -> Result<(), Malformed> {
-        loop {
-            let mut rest = self.rest;
-            let mut unpacker = self.unpacker;
-            while rest.len() > self.after_run {
-                let mut ahead = rest;
-                let (key, value) = unpacker.unpack(Kind::Slot, &mut ahead)?;
-                if head(&key) <= after || head(&key) >= before || value.as_slice()[0] == 0 {
-                    // The unpacker has moved on to this key. It can still unpack that key again, since
-                    // the prefix that it keeps is the key's own.
-                    self.rest = rest;
-                    self.unpacker = unpacker;
-                    return Ok(());
-                }
-                out.push_value(key, value);
-                rest = ahead;
-                after = head(&key);
-            }
-            self.rest = rest;
-            if !self.next_run()? {
-                return Ok(());
-            }
+    ) -> Result<Option<(SplitKey<'a>, Value<'a>)>, Malformed> {
+        if self.rest.len() <= self.after_run && !self.next_run()? {
+            return Ok(None);
         }
+        let mut rest = self.rest;
+        // The unpacker moves on to this key even if it is not taken. It can still unpack that key again,
+        // since the prefix that it keeps is the key's own.
+        let (key, value) = self.unpacker.unpack_split(Kind::Slot, &mut rest)?;
+        if key.head <= after || key.head >= before || value.as_slice()[0] == 0 {
+            return Ok(None);
+        }
+        self.rest = rest;
+        Ok(Some((key, value)))
     }
 
     #[inline(always)]
@@ -254,7 +326,7 @@ impl<'a> Runs<'a> {
         if self.rest.len() <= self.after_run && !self.next_run()? {
             return Ok(None);
         }
-        let (key, value) = self.unpacker.unpack(kind, &mut self.rest)?;
+        let (key, value) = self.unpacker.unpack_split(kind, &mut self.rest)?;
         let mut slots = InlineSlots::default();
         if kind == Kind::Account {
             let len = take_number(&mut self.rest)? as usize;

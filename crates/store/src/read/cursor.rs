@@ -1,13 +1,13 @@
 //! Reading the leaves of one version of the state.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Account, Leaves, Malformed, Path, Span, Tree, Value, precedes};
+use larkspur_trie::{Account, Malformed, Path, Span, SplitKey, Tree, Value};
 
 use super::nodes;
 use super::trail::{Place, Trail};
 use crate::Result;
 use crate::index::{Cell, Version};
-use crate::pages::{InlineSlots, Page, PageLeaves, RawPage};
+use crate::pages::{InlineSlots, Page, PageLeaves, RawPage, Scanned};
 use crate::shared::Shared;
 
 /// A reader of one [`View`](crate::View) that remembers the branches and pages that it last used.
@@ -54,80 +54,92 @@ impl<'a> Cursor<'a> {
         from: &B256,
         mut visit: impl FnMut(&B256, &[u8]) -> bool,
     ) -> Result<bool> {
-        let Tree::Storage(account) = tree else {
-            return self.scan_accounts(from, |key, value, _| visit(key, value.as_slice()));
+        let mut visit = |key: SplitKey<'_>, value: Value<'_>| visit(&key.join(), value.as_slice());
+        let scanned = match tree {
+            Tree::Accounts => self.scan_accounts(from, |key, value, _| visit(key, value))?,
+            Tree::Storage(account) => self.scan_slots(account, from, visit)?,
         };
-        self.append_slots(account, from, &mut Leaves::default(), |slots| {
-            let goes_on = slots.iter().all(|(key, value)| visit(key, value));
-            slots.truncate(0);
-            goes_on
-        })
+        Ok(scanned.took_all)
     }
 
-    /// Appends the slots of an account to `slots`, starting at `from`. After each page it asks
-    /// `go_on`. Returns whether that never said no.
-    pub fn append_slots(
+    /// Like [`Self::scan`] of an account's storage, without copying anything. `visit` returns whether it takes the slot.
+    #[expect(clippy::redundant_closure, reason = "a call through `&mut visit` is not inlined")]
+    pub fn scan_slots(
         &mut self,
         account: B256,
         from: &B256,
-        slots: &mut Leaves,
-        mut go_on: impl FnMut(&mut Leaves) -> bool,
-    ) -> Result<bool> {
-        self.scan_pages(Tree::Storage(account), from, |page| {
-            page.append_slots(from, slots)?;
-            Ok(go_on(slots))
+        mut visit: impl FnMut(SplitKey<'_>, Value<'_>) -> bool,
+    ) -> Result<Scanned> {
+        self.scan_pages(Tree::Storage(account), from, &mut |page| {
+            page.scan_slots(
+                from,
+                #[inline(always)]
+                |key, value| visit(key, value),
+            )
         })
     }
 
-    /// Like [`Self::scan`] of the account tree, but shows with each account the slots that lie beside
+    /// The same for the account tree. It shows with each account the slots that lie beside
     /// it. Those come at no cost, where a scan of each small tree would look them up again.
     pub fn scan_accounts(
         &mut self,
         from: &B256,
-        mut visit: impl FnMut(&B256, Value<'_>, Option<&InlineSlots<'_>>) -> bool,
-    ) -> Result<bool> {
+        mut visit: impl FnMut(SplitKey<'_>, Value<'_>, Option<&InlineSlots<'_>>) -> bool,
+    ) -> Result<Scanned> {
         let index = &self.shared.index;
         let version = self.version;
         let mut with_pages = index.read().next_with_pages(*from);
-        self.scan_pages(Tree::Accounts, from, |page| {
-            page.scan_accounts(from, |key, value, slots| {
-                let mut is_inline = !slots.is_empty();
-                // After a repair, pages may have taken the place of inline slots that are still there.
-                if is_inline && with_pages.is_some_and(|next| !precedes(key, &next)) {
-                    let index = index.read();
-                    is_inline = index.root_at(Tree::Storage(*key), version).is_none();
-                    with_pages = index.next_with_pages(*key);
-                }
-                visit(key, value, is_inline.then_some(slots))
-            })
+        self.scan_pages(Tree::Accounts, from, &mut |page| {
+            page.scan_accounts(
+                from,
+                #[inline(always)]
+                |key, value, slots| {
+                    let mut is_inline = !slots.is_empty();
+                    // After a repair, pages may have taken the place of inline slots that are still there.
+                    if is_inline
+                        && with_pages.as_ref().is_some_and(|next| !key.precedes(next.into()))
+                    {
+                        let index = index.read();
+                        is_inline = index.root_at(Tree::Storage(key.join()), version).is_none();
+                        with_pages = index.next_with_pages(key.join());
+                    }
+                    visit(key, value, is_inline.then_some(slots))
+                },
+            )
         })
     }
 
-    /// Shows `visit` the pages of `tree` from the one that `from` is in, for as long as it returns true.
+    /// Shows `visit` the pages of `tree` from the one that `from` is in, until it refuses a leaf.
     fn scan_pages(
         &mut self,
         tree: Tree,
         from: &B256,
-        mut visit: impl FnMut(PageLeaves<'_>) -> Result<bool, Malformed>,
-    ) -> Result<bool> {
+        visit: &mut dyn FnMut(PageLeaves<'_>) -> Result<Scanned, Malformed>,
+    ) -> Result<Scanned> {
         let mut raw = std::mem::take(&mut self.raw);
         let trail = self.trail(tree)?;
         if let Some(slots) = trail.inline() {
-            return Ok(visit(PageLeaves::of_inline(slots))?);
+            let scanned = visit(PageLeaves::of_inline(slots))?;
+            self.raw = raw;
+            return Ok(scanned);
         }
         let mut rest = Some(Span { first: *from, ..Span::ALL });
+        let mut last = None;
         while let Some(span) = rest {
             let (path, cell) = trail.read(&Path::new(&span.first, 64), &mut raw)?;
             if cell != Cell::Empty {
                 let reverts = trail.reverts(&path);
-                if !visit(PageLeaves::new(tree.kind(), &raw, reverts.iter().map(Vec::as_slice))?)? {
+                let page = PageLeaves::new(tree.kind(), &raw, reverts.iter().map(Vec::as_slice))?;
+                let scanned = visit(page)?;
+                last = scanned.last.or(last);
+                if !scanned.took_all {
                     break;
                 }
             }
             rest = span.after(&path.span().last);
         }
         self.raw = raw;
-        Ok(rest.is_none())
+        Ok(Scanned { last, took_all: rest.is_none() })
     }
 
     /// Like [`Self::scan`], for the leaves in `span` only. It keeps the last page decoded, so it is

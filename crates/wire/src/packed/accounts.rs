@@ -20,14 +20,14 @@ const LONG_LIST: u8 = EMPTY_LIST_CODE + 56;
 const USUAL_BYTES: usize = 32;
 
 /// One bit says whether an account has a storage root, and the next whether it has code.
-const FLAG_BITS: u32 = 2;
+pub(super) const FLAG_BITS: u32 = 2;
 
 /// A slim account, cut into its fields.
-struct Fields<'a> {
+pub(super) struct Fields<'a> {
     /// The RLP of the nonce, and of the balance.
-    numbers: Value<'a>,
-    storage_root: Option<&'a [u8; 32]>,
-    code_hash: Option<&'a [u8; 32]>,
+    pub numbers: Value<'a>,
+    pub storage_root: Option<&'a [u8; 32]>,
+    pub code_hash: Option<&'a [u8; 32]>,
 }
 
 /// Writes the accounts, and before them their count.
@@ -97,19 +97,19 @@ fn read_code_hash<'a>(
 }
 
 /// The bits that it takes to name one of `count` things.
-fn index_width(count: usize) -> u32 {
+pub(super) fn index_width(count: usize) -> u32 {
     count.next_power_of_two().ilog2()
 }
 
 impl<'a> Fields<'a> {
     /// What is written for a value that is not a valid account, so that the message does not decode
     /// either.
-    fn unreadable() -> Self {
+    pub(super) fn unreadable() -> Self {
         Self { numbers: [u8::MAX].as_slice().into(), storage_root: None, code_hash: None }
     }
 
     #[inline(always)]
-    fn of(slim: Value<'a>) -> Option<Self> {
+    pub(super) fn of(slim: Value<'a>) -> Option<Self> {
         let (header, len) = match *slim.as_slice() {
             [short @ EMPTY_LIST_CODE..LONG_LIST, ..] => (1, short - EMPTY_LIST_CODE),
             [LONG_LIST, long @ 56..=255, ..] => (2, long),
@@ -123,11 +123,24 @@ impl<'a> Fields<'a> {
         rest.is_empty().then_some(Self { numbers, storage_root, code_hash })
     }
 
+    /// The length of its slim encoding.
+    #[inline(always)]
+    pub(super) fn slim_len(&self) -> usize {
+        let len = self.payload_len();
+        len + if len < 56 { 1 } else { 2 }
+    }
+
+    #[inline(always)]
+    fn payload_len(&self) -> usize {
+        let hashes = [self.storage_root, self.code_hash];
+        self.numbers.as_slice().len() + 2 + 32 * hashes.iter().flatten().count()
+    }
+
     /// Appends this account to `slim`.
     #[inline(always)]
     fn join(&self, slim: &mut Vec<u8>) {
         let hashes = [self.storage_root, self.code_hash];
-        let len = self.numbers.as_slice().len() + 2 + 32 * hashes.iter().flatten().count();
+        let len = self.payload_len();
         if len < 56 {
             slim.push(EMPTY_LIST_CODE + len as u8);
         } else {

@@ -10,7 +10,9 @@ const MAX_WIDTH: u32 = 56;
 
 #[derive(Debug, Default)]
 pub(super) struct BitWriter {
-    bytes: Vec<u8>,
+    /// All the room that it has, and how many whole bytes of that are written.
+    bytes: Box<[u8]>,
+    len: usize,
     /// The bits of the last, unfinished byte, and how many they are.
     pending: u64,
     pending_width: u32,
@@ -18,7 +20,7 @@ pub(super) struct BitWriter {
 
 impl BitWriter {
     pub(super) fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+        Self { bytes: vec![0; bytes].into(), ..Self::default() }
     }
 
     /// Appends the `width` bits of `value`, which has no others.
@@ -27,19 +29,21 @@ impl BitWriter {
         debug_assert!(width <= MAX_WIDTH && value <= mask(width));
         let word = self.pending | value << self.pending_width;
         let width = self.pending_width + width;
-        let end = self.bytes.len() + width as usize / 8;
-        self.bytes.extend_from_slice(&word.to_le_bytes());
-        self.bytes.truncate(end);
+        if self.len + 8 > self.bytes.len() {
+            self.bytes = doubled(std::mem::take(&mut self.bytes));
+        }
+        self.bytes[self.len..self.len + 8].copy_from_slice(&word.to_le_bytes());
+        self.len += width as usize / 8;
         (self.pending, self.pending_width) = (word >> (width & !7), width % 8);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn put_flag(&mut self, flag: bool) {
         self.put(flag.into(), 1);
     }
 
     /// Appends `count` zeros and a one.
-    #[cold]
+    #[inline(always)]
     fn put_unary(&mut self, mut count: u64) {
         while count >= MAX_WIDTH.into() {
             self.put(0, MAX_WIDTH);
@@ -68,8 +72,18 @@ impl BitWriter {
 
     pub(super) fn finish(mut self) -> Vec<u8> {
         self.put(0, 7);
-        self.bytes
+        let mut bytes = self.bytes.into_vec();
+        bytes.truncate(self.len);
+        bytes
     }
+}
+
+/// It takes no reference to the writer, which would keep that out of the registers.
+#[cold]
+fn doubled(bytes: Box<[u8]>) -> Box<[u8]> {
+    let mut bytes = bytes.into_vec();
+    bytes.resize(2 * bytes.len() + 8, 0);
+    bytes.into()
 }
 
 /// Past the end of its string it reads zeros, and [`BitReader::finish`] then fails.

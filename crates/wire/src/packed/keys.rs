@@ -12,9 +12,9 @@ use super::streams::{Input, Output};
 use crate::Malformed;
 
 /// The leading bytes of a key that are sent as a gap. Nothing is lost below 2^40 leaves a tree.
-const HEAD_BYTES: usize = 5;
-const HEAD_BITS: u32 = 8 * HEAD_BYTES as u32;
-const TAIL_BYTES: usize = 32 - HEAD_BYTES;
+pub(super) const HEAD_BYTES: usize = 5;
+pub(super) const HEAD_BITS: u32 = 8 * HEAD_BYTES as u32;
+pub(super) const TAIL_BYTES: usize = 32 - HEAD_BYTES;
 
 /// The state that the writer and the reader of a run both keep.
 pub(super) struct KeyCoder {

@@ -7,6 +7,7 @@
 mod accounts;
 mod bits;
 mod keys;
+mod packer;
 mod slot_numbers;
 mod slots;
 mod streams;
@@ -16,6 +17,7 @@ use larkspur_chain::rlp::put_string;
 use larkspur_trie::Leaves;
 
 use self::bits::{BitReader, BitWriter};
+pub use self::packer::{LeafPacker, PackedLeaves};
 use self::streams::{Input, Output};
 use crate::Malformed;
 use crate::leaves::runs;

@@ -318,6 +318,6 @@ impl Process {
 
     /// Its answer to another node. No time passes while it is made.
     pub(crate) fn answer(&self, Asked { request, encoding, .. }: &Asked) -> Response {
-        self.access.answer(self.engine.chain(), request, *encoding, Duration::MAX)
+        self.access.answer(self.engine.chain(), request, *encoding, Duration::MAX).into_response()
     }
 }

@@ -1,7 +1,7 @@
 //! Finding one leaf of a page. Only the small subtree that it would be in is unpacked.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, precedes};
+use larkspur_trie::{Kind, Malformed, SplitKey};
 
 use super::{Change, Leaf, PageLeaves, Runs, next_leaf, sorted_changes};
 use crate::codec::require;
@@ -37,9 +37,9 @@ fn find<'a>(
     let mut changes = &changes[changes.partition_point(|change| change.key < key)..];
     runs.skip_before(kind, key)?;
     while let Some(leaf) = next_leaf(kind, &mut runs, &mut changes)? {
-        if !precedes(&leaf.key, key) {
+        if !leaf.key.precedes(key.into()) {
             require(kind.admits(leaf.value.as_slice()))?;
-            return Ok((leaf.key == *key).then_some(leaf));
+            return Ok((leaf.key == key.into()).then_some(leaf));
         }
     }
     Ok(None)
@@ -54,7 +54,7 @@ impl Runs<'_> {
             ahead.rest = &ahead.rest[left_in_run..];
             let at_start = ahead;
             match ahead.next(kind)? {
-                Some(first) if !precedes(key, &first.key) => *self = at_start,
+                Some(first) if !SplitKey::from(key).precedes(first.key) => *self = at_start,
                 _ => return Ok(()),
             }
         }

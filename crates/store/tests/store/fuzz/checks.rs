@@ -106,8 +106,8 @@ fn check_accounts(reader: &Reader, view: &View, state: &State) -> Result<()> {
     view.cursor().scan_accounts(&B256::ZERO, |key, _, slots| {
         if let Some(slots) = slots {
             let mut leaves = Leaves::default();
-            unpacked = slots.append_to(&mut leaves);
-            inline.push((*key, leaves));
+            unpacked = slots.scan(|slot, value| leaves.push_value(slot.join(), value));
+            inline.push((key.join(), leaves));
         }
         unpacked.is_ok()
     })?;

@@ -102,11 +102,13 @@ impl Running {
 
     fn make_answer(&self, asked: &Asked) -> Rc<Made> {
         let before = self.disk.traffic();
-        let response = self.process.answer(asked);
+        let answer = larkspur_wire::Answer::from(self.process.answer(asked));
+        let charged_bytes = larkspur_serve::cost(&asked.request, &answer, Duration::ZERO);
+        let response = answer.into_response();
         let work = Work {
             read_bytes: self.disk.traffic().read_bytes - before.read_bytes,
             served_bytes: response.bytes().saturating_sub(block_bytes(&response)) as u64,
-            charged_bytes: larkspur_serve::cost(&asked.request, &response, Duration::ZERO),
+            charged_bytes,
             ..Work::job()
         };
         Rc::new(Made { raw: response.encode(asked.id, asked.encoding), response, work })

@@ -1,0 +1,125 @@
+//! A response on its way out. A server packs the leaves of a range as it reads them, and so never has their list.
+
+use std::borrow::Cow;
+
+use alloy_primitives::Bytes;
+use alloy_rlp::Encodable;
+use larkspur_chain::rlp::put_list;
+
+use crate::packed::PackedLeaves;
+use crate::raw::{Code, Subject};
+use crate::response::{HEADER_ROOM, STORAGE_ROOT_BYTES};
+use crate::{Encoding, Inline, Raw, Response};
+
+/// A response that has yet to be encoded for its request.
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// Any response.
+    Plain(Response),
+    /// A range in [`Encoding::Packed`].
+    Packed(PackedRange),
+}
+
+/// The fields of a packed range that follow its id.
+#[derive(Clone, Debug)]
+pub struct PackedRange {
+    subject: Subject,
+    /// Its unpacked size and its list of trees, encoded.
+    heading: Vec<u8>,
+    /// How many counts that list has, in a range of storage.
+    counts: usize,
+    leaves: PackedLeaves,
+    proof: Vec<Bytes>,
+}
+
+impl From<Response> for Answer {
+    fn from(response: Response) -> Self {
+        Self::Plain(response)
+    }
+}
+
+impl Answer {
+    /// See [`Response::bytes`].
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Plain(response) => response.bytes(),
+            Self::Packed(PackedRange { leaves, proof, .. }) => {
+                leaves.unpacked_bytes + proof.iter().map(|node| node.len()).sum::<usize>()
+            }
+        }
+    }
+
+    /// How many trees it speaks for, if it is a range of storage.
+    pub fn storage_trees(&self) -> usize {
+        match self {
+            Self::Plain(Response::StorageRanges { counts, .. }) => counts.len(),
+            Self::Plain(_) => 0,
+            Self::Packed(range) => range.counts,
+        }
+    }
+
+    /// See [`Response::encode`].
+    pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
+        match self {
+            Self::Plain(response) => response.encode(id, encoding),
+            Self::Packed(range) => range.encode(id),
+        }
+    }
+
+    /// What its receiver will decode. For a packed range that is as much work as packing it was.
+    pub fn response(&self) -> Cow<'_, Response> {
+        match self {
+            Self::Plain(response) => Cow::Borrowed(response),
+            Self::Packed(range) => Cow::Owned(range.unpack()),
+        }
+    }
+
+    /// The same, without a copy.
+    pub fn into_response(self) -> Response {
+        match self {
+            Self::Plain(response) => response,
+            Self::Packed(range) => range.unpack(),
+        }
+    }
+}
+
+impl PackedRange {
+    /// See [`Response::AccountRange`]. The leaves must be well formed, with a run for each of `inline`.
+    pub fn accounts(leaves: PackedLeaves, inline: &[Inline], proof: Vec<Bytes>) -> Self {
+        let mut heading = Vec::new();
+        (leaves.unpacked_bytes + inline.len() * STORAGE_ROOT_BYTES).encode(&mut heading);
+        put_list(&mut heading, |out| {
+            let mut next = 0;
+            for tree in inline {
+                tree.account.wrapping_sub(next).encode(out);
+                tree.slots.encode(out);
+                next = tree.account.wrapping_add(1);
+            }
+        });
+        Self { subject: Subject::Accounts(Encoding::Packed), heading, counts: 0, leaves, proof }
+    }
+
+    /// See [`Response::StorageRanges`]. The leaves must be well formed, with a run for each of `counts`.
+    pub fn storage(leaves: PackedLeaves, counts: &[u32], proof: Vec<Bytes>) -> Self {
+        let mut heading = Vec::new();
+        leaves.unpacked_bytes.encode(&mut heading);
+        put_list(&mut heading, |out| counts.iter().for_each(|count| count.encode(out)));
+        let subject = Subject::Storage(Encoding::Packed);
+        Self { subject, heading, counts: counts.len(), leaves, proof }
+    }
+
+    pub(crate) fn encode(&self, id: u64) -> Raw {
+        let room = self.heading.len() + self.leaves.bytes() + self.proof.length() + HEADER_ROOM;
+        Raw::build(Code::Response(self.subject), room, |out| {
+            id.encode(out);
+            out.extend_from_slice(&self.heading);
+            self.leaves.put(out);
+            self.proof.encode(out);
+        })
+    }
+
+    fn unpack(&self) -> Response {
+        Response::decode(&self.encode(0))
+            .expect("its leaves are well formed, and its counts add up")
+    }
+}

@@ -1,0 +1,321 @@
+//! Packing leaves as they are read, with no list of them in between.
+//!
+//! A leaf's whole bytes go straight into their strings. Its bits must wait, since the width of a gap
+//! depends on all keys of its run. So it leaves a *stub* of eight bytes, and the bits are made of those.
+
+use std::collections::hash_map::Entry;
+
+use alloy_primitives::map::B256Map;
+use alloy_rlp::{Encodable, Header};
+use larkspur_trie::{SplitKey, Value};
+
+use super::accounts::{FLAG_BITS, Fields, index_width};
+use super::bits::{BitWriter, mask};
+use super::keys::{HEAD_BITS, HEAD_BYTES, TAIL_BYTES};
+use super::slot_numbers::{SLOT_NUMBERS, SlotNumbers};
+use super::slots::LENGTH_BITS;
+
+/// What a leaf of a large tree takes in the string of bits, rounded up.
+const USUAL_BIT_BYTES: usize = 4;
+
+/// The flags of an account.
+const HAS_ROOT: u64 = 1;
+const HAS_CODE: u64 = 2;
+
+/// The leaves of one range, as they are gathered: one run of accounts, and any number of runs of slots.
+pub struct LeafPacker {
+    accounts: Stream,
+    /// The size of their keys and values.
+    account_bytes: usize,
+    code_indexes: B256Map<u32>,
+    /// For each account that has code, the index of that if an earlier account had it.
+    earlier_codes: Vec<Option<u32>>,
+    slots: Stream,
+    values: Vec<u8>,
+    /// The slots that go by their numbers: the index of each, and its number.
+    numbered: Vec<(usize, u32)>,
+    numbers: &'static SlotNumbers,
+    /// Where among the slots each finished run ends.
+    run_ends: Vec<usize>,
+    run_start: RunStart,
+}
+
+/// Leaves in the three strings of a packed range.
+#[derive(Clone, Debug)]
+pub struct PackedLeaves {
+    /// The string of whole bytes: the accounts' part, and the slots'.
+    pub(crate) bytes: [Vec<u8>; 2],
+    pub(crate) bits: Vec<u8>,
+    pub(crate) values: Vec<u8>,
+    /// The size of their keys and values.
+    pub(crate) unpacked_bytes: usize,
+}
+
+struct Stream {
+    bytes: Vec<u8>,
+    stubs: Vec<Stub>,
+}
+
+/// The head of a key, and below that the leaf's flags or the length of its value.
+#[derive(Clone, Copy)]
+struct Stub(u64);
+
+/// How long the slots' lists were when the open run began.
+#[derive(Clone, Copy, Default)]
+struct RunStart {
+    stubs: usize,
+    bytes: usize,
+    values: usize,
+    numbered: usize,
+}
+
+impl std::fmt::Debug for LeafPacker {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("LeafPacker").finish_non_exhaustive()
+    }
+}
+
+impl LeafPacker {
+    /// A packer with room for about this many bytes of keys and values.
+    pub fn with_capacity(account_bytes: usize, slot_bytes: usize) -> Self {
+        Self {
+            accounts: Stream::with_capacity(account_bytes),
+            account_bytes: 0,
+            code_indexes: B256Map::with_capacity_and_hasher(account_bytes / 512, <_>::default()),
+            earlier_codes: Vec::new(),
+            slots: Stream::with_capacity(slot_bytes),
+            values: Vec::with_capacity(slot_bytes / 2),
+            numbered: Vec::new(),
+            numbers: &SLOT_NUMBERS,
+            run_ends: Vec::new(),
+            run_start: RunStart::default(),
+        }
+    }
+
+    /// Adds an account, with or without its storage root, and returns the size of its value as it is sent.
+    #[inline(always)]
+    pub fn push_account(&mut self, key: SplitKey<'_>, slim: Value<'_>, keeps_root: bool) -> usize {
+        let mut fields = Fields::of(slim).unwrap_or(Fields::unreadable());
+        let mut len = slim.as_slice().len();
+        if !keeps_root {
+            fields.storage_root = None;
+            len = fields.slim_len();
+        }
+        self.account_bytes += 32 + len;
+        self.accounts.put_key(key, 0);
+        fields.numbers.append_to(&mut self.accounts.bytes);
+        let mut flags = 0;
+        if let Some(root) = fields.storage_root {
+            flags |= HAS_ROOT;
+            self.accounts.bytes.extend_from_slice(root);
+        }
+        if let Some(hash) = fields.code_hash {
+            flags |= HAS_CODE;
+            self.put_code_hash(hash);
+        }
+        self.accounts.stubs.push(Stub::new(key, flags));
+        len
+    }
+
+    fn put_code_hash(&mut self, hash: &[u8; 32]) {
+        let known = self.code_indexes.len() as u32;
+        match self.code_indexes.entry(hash.into()) {
+            Entry::Occupied(entry) => self.earlier_codes.push(Some(*entry.get())),
+            Entry::Vacant(entry) => {
+                entry.insert(known);
+                self.earlier_codes.push(None);
+                self.accounts.bytes.extend_from_slice(hash);
+            }
+        }
+    }
+
+    /// Adds a slot to the open run.
+    #[inline(always)]
+    pub fn push_slot(&mut self, key: SplitKey<'_>, value: Value<'_>) {
+        match self.numbers.number(key) {
+            Some(number) => self.numbered.push((self.slots.stubs.len(), number)),
+            None => self.slots.put_key(key, self.run_start.stubs),
+        }
+        let length = (value.as_slice().len() as u64).wrapping_sub(1) & mask(LENGTH_BITS);
+        self.slots.stubs.push(Stub::new(key, length));
+        value.append_to(&mut self.values);
+    }
+
+    /// Ends the open run, and counts its slots.
+    #[inline]
+    pub fn end_run(&mut self) -> usize {
+        let stubs = self.slots.stubs.len();
+        let count = stubs - self.run_start.stubs;
+        self.run_ends.push(stubs);
+        self.run_start = RunStart {
+            stubs,
+            bytes: self.slots.bytes.len(),
+            values: self.values.len(),
+            numbered: self.numbered.len(),
+        };
+        count
+    }
+
+    /// How many slots the open run has, and the size of their keys and values.
+    #[inline(always)]
+    pub fn run_size(&self) -> (usize, usize) {
+        let count = self.slots.stubs.len() - self.run_start.stubs;
+        (count, 32 * count + self.values.len() - self.run_start.values)
+    }
+
+    /// Takes back the slots of the open run.
+    pub fn clear_run(&mut self) {
+        self.slots.stubs.truncate(self.run_start.stubs);
+        self.slots.bytes.truncate(self.run_start.bytes);
+        self.values.truncate(self.run_start.values);
+        self.numbered.truncate(self.run_start.numbered);
+    }
+
+    /// Makes the string of bits, for the accounts and for the runs that have been ended.
+    pub fn finish(self) -> PackedLeaves {
+        let leaves = self.accounts.stubs.len() + self.slots.stubs.len();
+        let bits = BitWriter::with_capacity(USUAL_BIT_BYTES * leaves);
+        let bits = self.put_slot_bits(self.put_account_bits(bits));
+        PackedLeaves {
+            unpacked_bytes: self.account_bytes + 32 * self.slots.stubs.len() + self.values.len(),
+            bytes: [self.accounts.bytes, self.slots.bytes],
+            bits: bits.finish(),
+            values: self.values,
+        }
+    }
+
+    /// This and the next own the writer while they run, so that it stays in registers.
+    #[inline(never)]
+    fn put_account_bits(&self, mut bits: BitWriter) -> BitWriter {
+        let stubs = &self.accounts.stubs[..];
+        bits.put_number(stubs.len() as u32);
+        let width = put_width(stubs, &mut bits);
+        let mut earlier_codes = self.earlier_codes.iter();
+        let mut known = 0;
+        for (index, stub) in stubs.iter().enumerate() {
+            match index.checked_sub(1) {
+                Some(before) => stub.put_after(stubs[before], width, FLAG_BITS, &mut bits),
+                None => bits.put(stub.more(), FLAG_BITS),
+            }
+            if stub.more() & HAS_CODE == 0 {
+                continue;
+            }
+            let earlier = earlier_codes.next().copied().flatten();
+            bits.put_flag(earlier.is_some());
+            match earlier {
+                Some(index) => bits.put(index.into(), index_width(known)),
+                None => known += 1,
+            }
+        }
+        bits
+    }
+
+    #[inline(never)]
+    fn put_slot_bits(&self, mut bits: BitWriter) -> BitWriter {
+        let stubs = &self.slots.stubs[..];
+        let mut numbered = self.numbered.iter().peekable();
+        let mut start = 0;
+        for &end in &self.run_ends {
+            let width = put_width(&stubs[start..end], &mut bits);
+            let mut at = start;
+            while at < end {
+                let next = numbered.next_if(|(index, _)| *index < end);
+                let keyed_end = next.map_or(end, |(index, _)| *index);
+                bits.put_number((keyed_end - at) as u32);
+                if at < keyed_end {
+                    if at == start {
+                        bits.put(stubs[at].more(), LENGTH_BITS);
+                        at += 1;
+                    }
+                    for pair in stubs[at - 1..keyed_end].windows(2) {
+                        pair[1].put_after(pair[0], width, LENGTH_BITS, &mut bits);
+                    }
+                }
+                if let Some(&(index, number)) = next {
+                    bits.put_number(number);
+                    bits.put(stubs[index].more(), LENGTH_BITS);
+                }
+                at = keyed_end + 1;
+            }
+            start = end;
+        }
+        bits
+    }
+}
+
+impl PackedLeaves {
+    /// The size of its strings.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes[0].len() + self.bytes[1].len() + self.bits.len() + self.values.len()
+    }
+
+    /// Appends them.
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        let [accounts, slots] = &self.bytes;
+        // No leaf has a single whole byte, which would be its own RLP.
+        Header { list: false, payload_length: accounts.len() + slots.len() }.encode(out);
+        out.extend_from_slice(accounts);
+        out.extend_from_slice(slots);
+        self.bits.as_slice().encode(out);
+        self.values.as_slice().encode(out);
+    }
+}
+
+impl Stream {
+    fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), stubs: Vec::with_capacity(bytes / 32) }
+    }
+
+    /// Writes the whole bytes of a key. The first of a run, which has index `first`, goes with its head.
+    #[inline(always)]
+    fn put_key(&mut self, key: SplitKey<'_>, first: usize) {
+        if self.stubs.len() == first {
+            self.bytes.extend_from_slice(&key.head.to_be_bytes()[..HEAD_BYTES]);
+        }
+        let mut tail = [0; TAIL_BYTES];
+        let (start, rest) = tail.split_at_mut(8 - HEAD_BYTES);
+        start.copy_from_slice(&key.head.to_be_bytes()[HEAD_BYTES..]);
+        rest.copy_from_slice(key.tail);
+        self.bytes.extend_from_slice(&tail);
+    }
+}
+
+impl Stub {
+    const MORE_BITS: u32 = u64::BITS - HEAD_BITS;
+
+    #[inline(always)]
+    fn new(key: SplitKey<'_>, more: u64) -> Self {
+        Self(key.head & !mask(Self::MORE_BITS) | more)
+    }
+
+    #[inline(always)]
+    fn more(self) -> u64 {
+        self.0 & mask(u8::BITS)
+    }
+
+    /// It wraps around, so that any order of keys can be written.
+    #[inline(always)]
+    fn gap_after(self, previous: Self) -> u64 {
+        self.0.wrapping_sub(previous.0 & !mask(Self::MORE_BITS)) >> Self::MORE_BITS
+    }
+
+    /// Writes its gap in a code of `width`, and then its own `more_width` bits.
+    #[inline(always)]
+    fn put_after(self, previous: Self, width: u32, more_width: u32, bits: &mut BitWriter) {
+        let gap = self.gap_after(previous);
+        let field = self.more() << width | gap & mask(width);
+        bits.put_unary_and(gap >> width, field, width + more_width);
+    }
+}
+
+/// Chooses how many low bits of each gap in `run` are sent as they are, and writes that.
+#[inline(always)]
+fn put_width(run: &[Stub], bits: &mut BitWriter) -> u32 {
+    if run.len() < 2 {
+        return 0;
+    }
+    let total: u64 = run.iter().zip(&run[1..]).map(|(a, b)| b.gap_after(*a)).sum();
+    let width = (total / (run.len() as u64 - 1)).max(1).ilog2();
+    bits.put_number(HEAD_BITS - 1 - width);
+    width
+}
