@@ -6,6 +6,8 @@
 use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
+use larkspur_store::Reach;
+use larkspur_trie::Span;
 use larkspur_wire::{Answer, Request, Response};
 
 /// The most that a request's soft limit counts for. It is what other snap/1 servers allow.
@@ -78,6 +80,11 @@ impl Budget {
     /// How far the answer is from its limit.
     pub(crate) fn bytes_left(&self) -> usize {
         self.limit.saturating_sub(self.bytes)
+    }
+
+    /// How far a scan of `span` will go.
+    pub(crate) fn reach(&self, span: Span) -> Reach {
+        Reach { span, bytes: self.bytes_left() }
     }
 
     /// Whether the answer would still fit one message with an item of `bytes`. The largest code

@@ -109,7 +109,7 @@ impl<S: Sink> Gather for AccountPiece<'_, S> {
         let (mut failure, mut took_all) = (None, true);
         let end = SplitKey::from(&span.last);
         let scanned = view.cursor().scan_accounts(
-            &span.first,
+            self.budget.reach(span),
             #[inline(always)]
             |key, value, beside| {
                 if end.precedes(key) {

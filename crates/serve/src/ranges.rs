@@ -4,7 +4,7 @@
 //! budget does. Its proof covers the key at which it was asked to start and its last leaf.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Cursor, Error, InlineSlots, Scanned, View};
+use larkspur_store::{Cursor, Error, InlineSlots, Reach, Scanned, View};
 use larkspur_trie::{Account, Span, SplitKey, Tree, Value, head};
 use larkspur_wire::{Answer, Encoding, Inline};
 
@@ -33,7 +33,7 @@ pub(crate) fn accounts<S: Sink>(
     let mut failure = None;
     let mut goes_on = true;
     let scanned = cursor.scan_accounts(
-        &span.first,
+        budget.reach(span),
         #[inline(always)]
         |key, value, beside| {
             if !goes_on {
@@ -175,10 +175,11 @@ impl<'a, S: Sink> SlotRun<'a, S> {
             is_past_span: false,
         };
         let sink = &mut *self.sink;
+        let reach = Reach { span, bytes: self.room.saturating_sub(sink.run_size().1) };
         let end_head = head(&span.last);
         // The limits are looked at only near the end of the span, and once these bytes have been taken.
         let mut unchecked_bytes = -1;
-        let mut scanned = cursor.scan_slots(self.account, &span.first, {
+        let mut scanned = cursor.scan_slots(self.account, reach, {
             let limits = &mut limits;
             #[inline(always)]
             move |key, value| {

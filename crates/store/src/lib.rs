@@ -63,6 +63,6 @@ pub use options::Options;
 pub use packed::{Packed, PackedRange};
 pub use pages::{InlineSlots, Scanned};
 pub use position::{NextBlock, Position, Progress};
-pub use read::{Cursor, OldBlocks, Reader, Sizes, Sources, View};
+pub use read::{Cursor, OldBlocks, Reach, Reader, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};
 pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};

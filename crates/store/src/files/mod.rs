@@ -18,6 +18,7 @@ mod record;
 mod records;
 mod retry;
 mod scan;
+mod stretch;
 mod system;
 
 pub(crate) use self::folder::{Folder, Name};
@@ -34,5 +35,6 @@ pub(crate) use self::record::{Location, Position, RecordKind, record_bytes};
 pub use self::records::Part;
 pub(crate) use self::records::{Records, SharedRecord, SharedRecords};
 pub(crate) use self::scan::{Found, Scanner, read_scattered};
+pub(crate) use self::stretch::Stretch;
 pub(crate) use self::system::SECTOR_BYTES;
 pub use self::system::{File, FileSystem, Lock};

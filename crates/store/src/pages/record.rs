@@ -35,7 +35,7 @@ use crate::codec::{
     put_bytes_with, put_location, put_node, put_path, put_tree, require, take, take_byte,
     take_bytes, take_location, take_node, take_path, take_tree,
 };
-use crate::files::{Location, Log, RecordKind, Records};
+use crate::files::{Location, Log, RecordKind, Records, Stretch};
 use crate::{Error, Result};
 
 /// Room in a page's buffer for the values that a block adds, so that it seldom has to grow.
@@ -210,6 +210,8 @@ pub(crate) struct RawPage {
     buffer: Vec<u8>,
     base: Range<usize>,
     delta: Option<Range<usize>>,
+    /// The bases that have been read ahead, and lie at the start of the buffer.
+    ahead: Option<Stretch>,
 }
 
 /// A small subtree of a page.
@@ -247,7 +249,7 @@ impl RawPage {
 
     /// The page whose base has this body.
     pub(crate) fn of_base(body: &[u8]) -> Self {
-        Self { buffer: body.to_vec(), base: 0..body.len(), delta: None }
+        Self { buffer: body.to_vec(), base: 0..body.len(), ..Self::default() }
     }
 
     /// Reads whichever page is there.
@@ -256,20 +258,48 @@ impl RawPage {
         raw.fill(log, stored).map(|()| raw)
     }
 
-    fn fill(&mut self, log: &Log, stored: &Stored) -> Result<()> {
-        let len = stored.bytes() as usize;
-        let split = stored.base().bytes() as usize;
+    /// Whether this base has been read ahead.
+    pub(crate) fn has_ahead(&self, base: Location) -> bool {
+        self.ahead.is_some_and(|bases| bases.contains(base))
+    }
+
+    /// Reads the bases of the pages that it is to have next, in place of the page that it had.
+    pub(crate) fn read_ahead(&mut self, log: &Log, bases: Stretch) {
+        self.make_room(0, bases.bytes());
+        self.ahead = bases.read(log, &mut self.buffer[..bases.bytes()]).then_some(bases);
+    }
+
+    /// Makes the buffer at least `len` long, and keeps its first `kept` bytes.
+    fn make_room(&mut self, kept: usize, len: usize) {
         if self.buffer.capacity() < len {
             // The allocator keeps up to half a megabyte for each thread and size class, so few sizes are used.
-            self.buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
+            let mut buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
+            buffer.extend_from_slice(&self.buffer[..kept]);
+            self.buffer = buffer;
         }
         self.buffer.resize(len.max(self.buffer.len()), 0);
-        let (base, delta) = self.buffer[..len].split_at_mut(split);
-        self.base = log.read(stored.base(), RecordKind::Page, base)?;
+    }
+
+    fn fill(&mut self, log: &Log, stored: &Stored) -> Result<()> {
+        let delta_bytes = stored.delta().map_or(0, |at| at.bytes() as usize);
+        let split;
+        if let Some(bases) = self.ahead
+            && let Some(body) = bases.body(log, stored.base(), RecordKind::Page, &self.buffer)
+        {
+            split = bases.bytes();
+            self.make_room(split, split + delta_bytes);
+            self.base = body;
+        } else {
+            split = stored.base().bytes() as usize;
+            self.ahead = None;
+            self.make_room(0, split + delta_bytes);
+            self.base = log.read(stored.base(), RecordKind::Page, &mut self.buffer[..split])?;
+        }
         // A copy of the base must not name the holes of an earlier time.
-        let mut body = &base[self.base.clone()];
+        let mut body = self.base();
         Holes::skip(&mut body)?;
         self.base.start = self.base.end - body.len();
+        let delta = &mut self.buffer[split..split + delta_bytes];
         let body = stored.delta().map(|at| log.read(at, RecordKind::Delta, delta)).transpose()?;
         self.delta = body.map(|body| split + body.start..split + body.end);
         Ok(())

@@ -4,9 +4,9 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{Account, Malformed, Path, Span, SplitKey, Tree, Value};
 
 use super::nodes;
-use super::trail::{Place, Trail};
+use super::trail::{Place, Reach, Trail};
 use crate::Result;
-use crate::index::{Cell, Version};
+use crate::index::Version;
 use crate::pages::{InlineSlots, Page, PageLeaves, RawPage, Scanned};
 use crate::shared::Shared;
 
@@ -55,9 +55,10 @@ impl<'a> Cursor<'a> {
         mut visit: impl FnMut(&B256, &[u8]) -> bool,
     ) -> Result<bool> {
         let mut visit = |key: SplitKey<'_>, value: Value<'_>| visit(&key.join(), value.as_slice());
+        let reach = Reach { span: Span { first: *from, ..Span::ALL }, bytes: usize::MAX };
         let scanned = match tree {
-            Tree::Accounts => self.scan_accounts(from, |key, value, _| visit(key, value))?,
-            Tree::Storage(account) => self.scan_slots(account, from, visit)?,
+            Tree::Accounts => self.scan_accounts(reach, |key, value, _| visit(key, value))?,
+            Tree::Storage(account) => self.scan_slots(account, reach, visit)?,
         };
         Ok(scanned.took_all)
     }
@@ -67,10 +68,11 @@ impl<'a> Cursor<'a> {
     pub fn scan_slots(
         &mut self,
         account: B256,
-        from: &B256,
+        reach: Reach,
         mut visit: impl FnMut(SplitKey<'_>, Value<'_>) -> bool,
     ) -> Result<Scanned> {
-        self.scan_pages(Tree::Storage(account), from, &mut |page| {
+        let from = &reach.span.first;
+        self.scan_pages(Tree::Storage(account), reach, &mut |page| {
             page.scan_slots(
                 from,
                 #[inline(always)]
@@ -83,13 +85,14 @@ impl<'a> Cursor<'a> {
     /// it. Those come at no cost, where a scan of each small tree would look them up again.
     pub fn scan_accounts(
         &mut self,
-        from: &B256,
+        reach: Reach,
         mut visit: impl FnMut(SplitKey<'_>, Value<'_>, Option<&InlineSlots<'_>>) -> bool,
     ) -> Result<Scanned> {
         let index = &self.shared.index;
         let version = self.version;
+        let from = &reach.span.first;
         let mut with_pages = index.read().next_with_pages(*from);
-        self.scan_pages(Tree::Accounts, from, &mut |page| {
+        self.scan_pages(Tree::Accounts, reach, &mut |page| {
             page.scan_accounts(
                 from,
                 #[inline(always)]
@@ -113,7 +116,7 @@ impl<'a> Cursor<'a> {
     fn scan_pages(
         &mut self,
         tree: Tree,
-        from: &B256,
+        mut reach: Reach,
         visit: &mut dyn FnMut(PageLeaves<'_>) -> Result<Scanned, Malformed>,
     ) -> Result<Scanned> {
         let mut raw = std::mem::take(&mut self.raw);
@@ -123,11 +126,12 @@ impl<'a> Cursor<'a> {
             self.raw = raw;
             return Ok(scanned);
         }
-        let mut rest = Some(Span { first: *from, ..Span::ALL });
+        let mut rest = Some(Span { first: reach.span.first, ..Span::ALL });
         let mut last = None;
         while let Some(span) = rest {
-            let (path, cell) = trail.read(&Path::new(&span.first, 64), &mut raw)?;
-            if cell != Cell::Empty {
+            let (path, cell) = trail.read(&Path::new(&span.first, 64), Some(&reach), &mut raw)?;
+            if let Some(stored) = cell.stored() {
+                reach.bytes = reach.bytes.saturating_sub(stored.base().bytes() as usize);
                 let reverts = trail.reverts(&path);
                 let page = PageLeaves::new(tree.kind(), &raw, reverts.iter().map(Vec::as_slice))?;
                 let scanned = visit(page)?;

@@ -13,4 +13,5 @@ pub use self::cursor::Cursor;
 pub use self::old_blocks::OldBlocks;
 pub use self::reader::{Reader, Sizes};
 pub use self::sharing::Sources;
+pub use self::trail::Reach;
 pub use self::view::View;

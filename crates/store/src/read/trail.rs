@@ -1,11 +1,24 @@
 //! The way down one tree at one version, which is kept since the next read is usually close by.
 
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{Path, Span, Tree};
 
+use crate::files::Stretch;
 use crate::index::{Cell, Children, Version, nibble_above};
 use crate::pages::{IndexedPage, Page, RawPage};
 use crate::shared::Shared;
 use crate::{Error, Result};
+
+/// The most that is read in one call. It should still be in the processor's second cache when it is scanned.
+const AHEAD_BYTES: usize = 96 << 10;
+
+/// Where a scan starts, and about how far it will go. Pages that lie within that are read together.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    /// The scan starts at its first key. It may end before the last, or after.
+    pub span: Span,
+    /// About how much it will take at most.
+    pub bytes: usize,
+}
 
 /// What a trail finds in the direction of a path.
 pub(super) enum Place<'a> {
@@ -70,7 +83,7 @@ impl<'a> Trail<'a> {
     pub(super) fn find(&mut self, path: &Path) -> Result<Place<'_>> {
         if self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
             let mut raw = RawPage::default();
-            let at = match self.read(path, &mut raw)? {
+            let at = match self.read(path, None, &mut raw)? {
                 (at, Cell::Empty) => return Ok(Place::Nothing(at)),
                 (at, Cell::Branch { .. }) => {
                     return Ok(Place::Branch(&self.levels[at.depth() + 1]));
@@ -87,7 +100,12 @@ impl<'a> Trail<'a> {
     }
 
     /// The cell at or above `path`, and where that is. If it is a page, `raw` gets its newest records.
-    pub(super) fn read(&mut self, path: &Path, raw: &mut RawPage) -> Result<(Path, Cell)> {
+    pub(super) fn read(
+        &mut self,
+        path: &Path,
+        reach: Option<&Reach>,
+        raw: &mut RawPage,
+    ) -> Result<(Path, Cell)> {
         loop {
             let (at, cell) = self.descend(path);
             let Cell::Page { node, stored } = cell else { return Ok((at, cell)) };
@@ -95,11 +113,33 @@ impl<'a> Trail<'a> {
             let nibble = nibble_above(&at, at.depth());
             let node = level.node_before_reverts(nibble).unwrap_or(node);
             let newest = IndexedPage { tree: self.tree, path: at, node, stored };
+            if let Some(reach) = reach
+                && !raw.has_ahead(stored.base())
+                && let Some(bases) = self.adjoining_bases(&at, reach)
+            {
+                raw.read_ahead(&self.shared.log, bases);
+            }
             match raw.read_another(&self.shared.log, &newest) {
                 Err(Error::Damaged(_)) if self.has_moved(&at, cell) => {}
                 read => return read.map(|()| (at, cell)),
             }
         }
+    }
+
+    /// The bases of `page` and of its next siblings, as far as they adjoin and are within `reach`.
+    fn adjoining_bases(&self, page: &Path, reach: &Reach) -> Option<Stretch> {
+        let parent = Path::new(page.first_key(), page.depth().checked_sub(1)?);
+        let mut last = 15;
+        if parent.covers(&reach.span.last) {
+            last = larkspur_trie::nibble(&reach.span.last, parent.depth());
+        }
+        let siblings = nibble_above(page, page.depth())..=last.into();
+        let cells = self.levels[page.depth()].cells().get(siblings)?;
+        let mut bases = cells
+            .iter()
+            .filter(|cell| !matches!(cell, Cell::Empty))
+            .map_while(|cell| Some(cell.stored()?.base()));
+        Stretch::of(bases.next()?, bases, reach.bytes.min(AHEAD_BYTES))
     }
 
     /// The changes that take the page which was just read back to the trail's version.

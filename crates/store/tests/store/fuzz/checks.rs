@@ -103,7 +103,8 @@ fn nodes_toward(cursor: &mut Cursor<'_>, tree: Tree, key: &B256) -> Result<Vec<B
 
 fn check_accounts(reader: &Reader, view: &View, state: &State) -> Result<()> {
     let (mut inline, mut unpacked) = (Vec::new(), Ok(()));
-    view.cursor().scan_accounts(&B256::ZERO, |key, _, slots| {
+    let reach = larkspur_store::Reach { span: larkspur_trie::Span::ALL, bytes: usize::MAX };
+    view.cursor().scan_accounts(reach, |key, _, slots| {
         if let Some(slots) = slots {
             let mut leaves = Leaves::default();
             unpacked = slots.scan(|slot, value| leaves.push_value(slot.join(), value));
