@@ -5,8 +5,9 @@ use std::borrow::Cow;
 use alloy_primitives::Bytes;
 use alloy_rlp::Encodable;
 use larkspur_chain::rlp::put_list;
+use larkspur_trie::Leaves;
 
-use crate::packed::PackedLeaves;
+use crate::packed::{PackedLeaves, pack};
 use crate::raw::{Code, Subject};
 use crate::response::{HEADER_ROOM, STORAGE_ROOT_BYTES};
 use crate::{Encoding, Inline, Raw, Response};
@@ -106,6 +107,21 @@ impl PackedRange {
         put_list(&mut heading, |out| counts.iter().for_each(|count| count.encode(out)));
         let subject = Subject::Storage(Encoding::Packed);
         Self { subject, heading, counts: counts.len(), leaves, proof }
+    }
+
+    /// Packs `response`, if it is a range. Nothing about it need be well formed.
+    pub(crate) fn of(response: &Response) -> Option<Self> {
+        match response {
+            Response::AccountRange { accounts, inline, slots, proof } => {
+                let leaves = pack(accounts, slots, inline.iter().map(|tree| tree.slots));
+                Some(Self::accounts(leaves, inline, proof.clone()))
+            }
+            Response::StorageRanges { slots, counts, proof } => {
+                let leaves = pack(&Leaves::default(), slots, counts.iter().copied());
+                Some(Self::storage(leaves, counts, proof.clone()))
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn encode(&self, id: u64) -> Raw {

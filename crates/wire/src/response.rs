@@ -14,7 +14,8 @@ use crate::raw::{Code, Subject};
 use crate::reader::Reader;
 use crate::request::{MAX_ACCESS_LISTS, MAX_SOFT_BYTES};
 use crate::{
-    Chunks, Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, codes, packed,
+    Chunks, Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, PackedRange, Raw, Request, codes,
+    packed,
 };
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
@@ -187,6 +188,11 @@ impl Response {
 
     /// Encodes it as the answer to request `id`, which came in `encoding`.
     pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
+        if encoding == Encoding::Packed
+            && let Some(range) = PackedRange::of(self)
+        {
+            return range.encode(id);
+        }
         let (subject, leaves, items) = match self {
             Self::AccountRange { accounts, slots, proof, .. } => {
                 (Subject::Accounts(encoding), accounts.len() + slots.len(), proof.len())
@@ -206,12 +212,12 @@ impl Response {
         Raw::build(Code::Response(subject), room, |out| {
             id.encode(out);
             match self {
-                Self::AccountRange { accounts, inline, slots, proof } => {
-                    put_accounts(encoding, accounts, inline, slots, out);
+                Self::AccountRange { accounts, proof, .. } => {
+                    put_list(out, |out| put_pairs(Kind::Account, accounts, 0..accounts.len(), out));
                     proof.encode(out);
                 }
                 Self::StorageRanges { slots, counts, proof } => {
-                    put_storage(encoding, slots, counts, out);
+                    put_storage(slots, counts, out);
                     proof.encode(out);
                 }
                 Self::ByteCodes(all) if encoding == Encoding::Packed => codes::put(all, out),
@@ -269,29 +275,6 @@ impl Response {
     }
 }
 
-fn put_accounts(
-    encoding: Encoding,
-    accounts: &Leaves,
-    inline: &[Inline],
-    slots: &Leaves,
-    out: &mut Vec<u8>,
-) {
-    let all = 0..accounts.len();
-    if encoding == Encoding::Snap {
-        return put_list(out, |out| put_pairs(Kind::Account, accounts, all, out));
-    }
-    (accounts.bytes() + slots.bytes() + inline.len() * STORAGE_ROOT_BYTES).encode(out);
-    put_list(out, |out| {
-        let mut next = 0;
-        for tree in inline {
-            tree.account.wrapping_sub(next).encode(out);
-            tree.slots.encode(out);
-            next = tree.account.wrapping_add(1);
-        }
-    });
-    packed::put(accounts, slots, inline.iter().map(|tree| tree.slots), out);
-}
-
 fn accounts(
     encoding: Encoding,
     fields: &mut Reader,
@@ -313,20 +296,12 @@ fn accounts(
     if next as usize <= accounts.len() { Ok((accounts, inline, slots)) } else { Err(Malformed) }
 }
 
-fn put_storage(encoding: Encoding, slots: &Leaves, counts: &[u32], out: &mut Vec<u8>) {
-    let counts = counts.iter().copied();
-    match encoding {
-        Encoding::Snap => put_list(out, |out| {
-            for tree in runs(counts, slots.len()) {
-                put_list(out, |out| put_pairs(Kind::Slot, slots, tree, out));
-            }
-        }),
-        Encoding::Packed => {
-            slots.bytes().encode(out);
-            put_list(out, |out| counts.clone().for_each(|count| count.encode(out)));
-            packed::put(&Leaves::default(), slots, counts, out);
+fn put_storage(slots: &Leaves, counts: &[u32], out: &mut Vec<u8>) {
+    put_list(out, |out| {
+        for tree in runs(counts.iter().copied(), slots.len()) {
+            put_list(out, |out| put_pairs(Kind::Slot, slots, tree, out));
         }
-    }
+    });
 }
 
 fn storage(encoding: Encoding, fields: &mut Reader) -> Result<(Leaves, Vec<u32>), Malformed> {

@@ -2,12 +2,11 @@
 //! earlier account of the run has had: many contracts are copies of a few.
 
 use alloy_primitives::B256;
-use alloy_primitives::map::B256Map;
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE};
 use larkspur_trie::{Leaves, Value};
 
 use super::keys::KeyCoder;
-use super::streams::{Input, Output};
+use super::streams::Input;
 use crate::Malformed;
 
 /// The RLP header of a hash, and of the longest number.
@@ -30,34 +29,7 @@ pub(super) struct Fields<'a> {
     pub code_hash: Option<&'a [u8; 32]>,
 }
 
-/// Writes the accounts, and before them their count.
-pub(super) fn put(accounts: &Leaves, out: &mut Output) {
-    out.bits.put_number(accounts.len() as u32);
-    let mut coder = KeyCoder::begin_writing(accounts.keys(), out);
-    let mut code_indexes = B256Map::with_capacity_and_hasher(accounts.len() / 4, <_>::default());
-    for (index, key) in accounts.keys().iter().enumerate() {
-        let fields = Fields::of(accounts.value_within(index)).unwrap_or(Fields::unreadable());
-        let flags =
-            u64::from(fields.storage_root.is_some()) | u64::from(fields.code_hash.is_some()) << 1;
-        coder.put(key, flags, FLAG_BITS, out);
-        fields.numbers.append_to(&mut out.bytes);
-        if let Some(root) = fields.storage_root {
-            out.bytes.extend_from_slice(root);
-        }
-        let Some(hash) = fields.code_hash else { continue };
-        let known = code_indexes.len();
-        let earlier = code_indexes.get(hash).copied();
-        out.bits.put_flag(earlier.is_some());
-        if let Some(index) = earlier {
-            out.bits.put(index, index_width(known));
-        } else {
-            code_indexes.insert(B256::from(hash), known as u64);
-            out.bytes.extend_from_slice(hash);
-        }
-    }
-}
-
-/// Reads what [`put`] wrote, and fails if it is more than `most_bytes`.
+/// Reads the accounts, and fails if they are more than `most_bytes`.
 pub(super) fn read(most_bytes: usize, input: &mut Input) -> Result<Leaves, Malformed> {
     let count = input.bits.number(u32::MAX)?;
     let mut coder = KeyCoder::begin_reading(count, input)?;
@@ -121,6 +93,18 @@ impl<'a> Fields<'a> {
         let numbers = Value::within(slim.with_rest(), header..header + length);
         let (storage_root, code_hash) = (split_hash(&mut rest)?, split_hash(&mut rest)?);
         rest.is_empty().then_some(Self { numbers, storage_root, code_hash })
+    }
+
+    /// The same without a check. Most accounts are too short for a hash, and need not be parsed.
+    #[inline(always)]
+    pub(super) fn of_well_formed(slim: Value<'a>) -> Self {
+        match slim.as_slice().len() {
+            len @ 3..=32 => {
+                let numbers = Value::within(slim.with_rest(), 1..len - 2);
+                Self { numbers, storage_root: None, code_hash: None }
+            }
+            _ => Self::of(slim).unwrap_or_else(Self::unreadable),
+        }
     }
 
     /// The length of its slim encoding.

@@ -11,7 +11,7 @@ const MAX_WIDTH: u32 = 56;
 #[derive(Debug, Default)]
 pub(super) struct BitWriter {
     /// All the room that it has, and how many whole bytes of that are written.
-    bytes: Box<[u8]>,
+    bytes: Vec<u8>,
     len: usize,
     /// The bits of the last, unfinished byte, and how many they are.
     pending: u64,
@@ -20,7 +20,7 @@ pub(super) struct BitWriter {
 
 impl BitWriter {
     pub(super) fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: vec![0; bytes].into(), ..Self::default() }
+        Self { bytes: vec![0; bytes], ..Self::default() }
     }
 
     /// Appends the `width` bits of `value`, which has no others.
@@ -30,7 +30,7 @@ impl BitWriter {
         let word = self.pending | value << self.pending_width;
         let width = self.pending_width + width;
         if self.len + 8 > self.bytes.len() {
-            self.bytes = doubled(std::mem::take(&mut self.bytes));
+            self.grow();
         }
         self.bytes[self.len..self.len + 8].copy_from_slice(&word.to_le_bytes());
         self.len += width as usize / 8;
@@ -43,7 +43,7 @@ impl BitWriter {
     }
 
     /// Appends `count` zeros and a one.
-    #[inline(always)]
+    #[cold]
     fn put_unary(&mut self, mut count: u64) {
         while count >= MAX_WIDTH.into() {
             self.put(0, MAX_WIDTH);
@@ -63,6 +63,45 @@ impl BitWriter {
         }
     }
 
+    /// Does that for each `high` and `field` of `codes`. Nearly all leaves take this loop, which is kept
+    /// small enough for the registers.
+    #[inline(never)]
+    pub(super) fn put_all(&mut self, mut codes: impl Iterator<Item = (u64, u64)>, width: u32) {
+        while let Some((high, field)) = self.put_while_short(&mut codes, width) {
+            self.put_unary_and(high, field, width);
+        }
+    }
+
+    /// Returns the first code that is too long for one word, or for the room that is left.
+    #[inline(always)]
+    fn put_while_short(
+        &mut self,
+        codes: &mut impl Iterator<Item = (u64, u64)>,
+        width: u32,
+    ) -> Option<(u64, u64)> {
+        let all_bytes = self.bytes.len();
+        let mut room = &mut self.bytes[self.len..];
+        let mut pending = self.pending;
+        let mut pending_width = u64::from(self.pending_width);
+        let mut left_over = None;
+        for (high, field) in codes {
+            let end = pending_width + high + u64::from(width + 1);
+            if end >= u64::BITS.into() || room.len() < 8 {
+                left_over = Some((high, field));
+                break;
+            }
+            let word = pending | (2 * field + 1) << (pending_width + high);
+            room[..8].copy_from_slice(&word.to_le_bytes());
+            room = &mut room[end as usize / 8..];
+            pending = word >> (end & !7);
+            pending_width = end % 8;
+        }
+        self.len = all_bytes - room.len();
+        self.pending = pending;
+        self.pending_width = pending_width as u32;
+        left_over
+    }
+
     /// Appends the Elias gamma code of `number + 1`, in which small numbers take few bits.
     #[inline(always)]
     pub(super) fn put_number(&mut self, number: u32) {
@@ -72,18 +111,14 @@ impl BitWriter {
 
     pub(super) fn finish(mut self) -> Vec<u8> {
         self.put(0, 7);
-        let mut bytes = self.bytes.into_vec();
-        bytes.truncate(self.len);
-        bytes
+        self.bytes.truncate(self.len);
+        self.bytes
     }
-}
 
-/// It takes no reference to the writer, which would keep that out of the registers.
-#[cold]
-fn doubled(bytes: Box<[u8]>) -> Box<[u8]> {
-    let mut bytes = bytes.into_vec();
-    bytes.resize(2 * bytes.len() + 8, 0);
-    bytes.into()
+    #[cold]
+    fn grow(&mut self) {
+        self.bytes.resize(2 * self.bytes.len() + 8, 0);
+    }
 }
 
 /// Past the end of its string it reads zeros, and [`BitReader::finish`] then fails.

@@ -8,7 +8,7 @@
 use alloy_primitives::B256;
 
 use super::bits::mask;
-use super::streams::{Input, Output};
+use super::streams::Input;
 use crate::Malformed;
 
 /// The leading bytes of a key that are sent as a gap. Nothing is lost below 2^40 leaves a tree.
@@ -16,7 +16,7 @@ pub(super) const HEAD_BYTES: usize = 5;
 pub(super) const HEAD_BITS: u32 = 8 * HEAD_BYTES as u32;
 pub(super) const TAIL_BYTES: usize = 32 - HEAD_BYTES;
 
-/// The state that the writer and the reader of a run both keep.
+/// The state that the reader of a run keeps.
 pub(super) struct KeyCoder {
     /// How many low bits of a gap are sent as they are. The rest of it is sent in unary.
     width: u32,
@@ -32,18 +32,6 @@ impl KeyCoder {
         Self { width, previous: None, unary_left: 2 * count as u64 }
     }
 
-    /// Begins to write a run of these keys.
-    #[inline(always)]
-    pub(super) fn begin_writing(keys: &[B256], out: &mut Output) -> Self {
-        if keys.len() < 2 {
-            return Self::new(0, 0);
-        }
-        let total: u64 = keys.windows(2).map(|pair| gap(head(&pair[0]), head(&pair[1]))).sum();
-        let width = (total / (keys.len() as u64 - 1)).max(1).ilog2();
-        out.bits.put_number(HEAD_BITS - 1 - width);
-        Self::new(width, keys.len())
-    }
-
     /// Begins to read a run of `count` keys.
     #[inline(always)]
     pub(super) fn begin_reading(count: u32, input: &mut Input) -> Result<Self, Malformed> {
@@ -53,19 +41,7 @@ impl KeyCoder {
         Ok(Self::new(HEAD_BITS - 1 - input.bits.number(HEAD_BITS - 1)?, count as usize))
     }
 
-    /// Writes a key, and then the `more_width` bits of `more` that its leaf has next.
-    #[inline(always)]
-    pub(super) fn put(&mut self, key: &B256, more: u64, more_width: u32, out: &mut Output) {
-        let Some(previous) = self.previous.replace(head(key)) else {
-            out.bytes.extend_from_slice(key.as_slice());
-            return out.bits.put(more, more_width);
-        };
-        let (gap, width) = (gap(previous, head(key)), self.width);
-        out.bits.put_unary_and(gap >> width, more << width | gap & mask(width), width + more_width);
-        out.bytes.extend_from_slice(&key[HEAD_BYTES..]);
-    }
-
-    /// Reads what [`Self::put`] wrote. The key is added to `keys`, and the bits after it are returned.
+    /// Reads a key and the `more_width` bits that its leaf has next. The key is added to `keys`, and the bits are returned.
     #[inline(always)]
     pub(super) fn read(
         &mut self,
@@ -105,10 +81,4 @@ impl KeyCoder {
 #[inline]
 fn head(key: &B256) -> u64 {
     u64::from_be_bytes(key.as_chunks::<8>().0[0]) >> (64 - HEAD_BITS)
-}
-
-/// It wraps around, so that any order of keys can be written.
-#[inline]
-fn gap(from: u64, to: u64) -> u64 {
-    to.wrapping_sub(from) % (1 << HEAD_BITS)
 }

@@ -12,44 +12,47 @@ mod slot_numbers;
 mod slots;
 mod streams;
 
-use alloy_rlp::Encodable;
-use larkspur_chain::rlp::put_string;
+use std::ops::Range;
+
 use larkspur_trie::Leaves;
 
-use self::bits::{BitReader, BitWriter};
+use self::bits::BitReader;
 pub use self::packer::{LeafPacker, PackedLeaves};
-use self::streams::{Input, Output};
+use self::streams::Input;
 use crate::Malformed;
 use crate::leaves::runs;
 use crate::reader::Reader;
 
-/// What a leaf of a large tree takes in the string of bits, rounded up.
-const USUAL_BIT_BYTES: usize = 4;
-
 /// The string of bits that has only the number 0.
 const NO_ACCOUNTS: &[u8] = &[1];
 
-/// Appends the three strings that hold `accounts`, and `slots` in runs of these sizes.
-pub(crate) fn put(
+/// Packs `accounts`, and `slots` in runs of these sizes.
+pub(crate) fn pack(
     accounts: &Leaves,
     slots: &Leaves,
     counts: impl Iterator<Item = u32>,
-    out: &mut Vec<u8>,
-) {
-    let mut bits = Vec::new();
-    put_string(out, |bytes| {
-        let bit_bytes = USUAL_BIT_BYTES * (accounts.len() + slots.len());
-        let mut out =
-            Output { bytes: std::mem::take(bytes), bits: BitWriter::with_capacity(bit_bytes) };
-        accounts::put(accounts, &mut out);
-        runs(counts, slots.len()).for_each(|tree| slots::put_run(slots, tree, &mut out));
-        (*bytes, bits) = (out.bytes, out.bits.finish());
-    });
-    bits.as_slice().encode(out);
-    slots.values(0..slots.len()).encode(out);
+) -> PackedLeaves {
+    let mut packer = LeafPacker::with_capacity(accounts.bytes(), slots.bytes());
+    for (index, key) in accounts.keys().iter().enumerate() {
+        packer.push_any_account(key.into(), accounts.value_within(index));
+    }
+    let push_slots = |packer: &mut LeafPacker, at: Range<usize>| {
+        for index in at {
+            packer.push_slot((&slots.keys()[index]).into(), slots.value_within(index));
+        }
+    };
+    let mut end = 0;
+    for run in runs(counts, slots.len()) {
+        end = run.end;
+        push_slots(&mut packer, run);
+        packer.end_run();
+    }
+    // Slots that are in no run make a message that does not decode.
+    push_slots(&mut packer, end..slots.len());
+    packer.finish()
 }
 
-/// Reads what [`put`] wrote: accounts and slots, which must come to exactly `size` bytes.
+/// Reads what [`pack`] made: accounts and slots, which must come to exactly `size` bytes.
 pub(crate) fn read(
     size: usize,
     counts: impl Iterator<Item = u32> + Clone,

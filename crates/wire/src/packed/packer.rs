@@ -92,15 +92,27 @@ impl LeafPacker {
         }
     }
 
-    /// Adds an account, with or without its storage root, and returns the size of its value as it is sent.
+    /// Adds a well-formed account, with or without its storage root, and returns the size of its value as it is sent.
     #[inline(always)]
     pub fn push_account(&mut self, key: SplitKey<'_>, slim: Value<'_>, keeps_root: bool) -> usize {
-        let mut fields = Fields::of(slim).unwrap_or(Fields::unreadable());
+        let mut fields = Fields::of_well_formed(slim);
         let mut len = slim.as_slice().len();
         if !keeps_root {
             fields.storage_root = None;
             len = fields.slim_len();
         }
+        self.push_fields(key, &fields, len);
+        len
+    }
+
+    /// Adds whatever a peer may be made to claim as an account.
+    pub(super) fn push_any_account(&mut self, key: SplitKey<'_>, slim: Value<'_>) {
+        let fields = Fields::of(slim).unwrap_or_else(Fields::unreadable);
+        self.push_fields(key, &fields, slim.as_slice().len());
+    }
+
+    #[inline(always)]
+    fn push_fields(&mut self, key: SplitKey<'_>, fields: &Fields<'_>, len: usize) {
         self.account_bytes += 32 + len;
         self.accounts.put_key(key, 0);
         fields.numbers.append_to(&mut self.accounts.bytes);
@@ -114,7 +126,6 @@ impl LeafPacker {
             self.put_code_hash(hash);
         }
         self.accounts.stubs.push(Stub::new(key, flags));
-        len
     }
 
     fn put_code_hash(&mut self, hash: &[u8; 32]) {
@@ -174,8 +185,9 @@ impl LeafPacker {
     /// Makes the string of bits, for the accounts and for the runs that have been ended.
     pub fn finish(self) -> PackedLeaves {
         let leaves = self.accounts.stubs.len() + self.slots.stubs.len();
-        let bits = BitWriter::with_capacity(USUAL_BIT_BYTES * leaves);
-        let bits = self.put_slot_bits(self.put_account_bits(bits));
+        let mut bits = BitWriter::with_capacity(USUAL_BIT_BYTES * leaves);
+        self.put_account_bits(&mut bits);
+        self.put_slot_bits(&mut bits);
         PackedLeaves {
             unpacked_bytes: self.account_bytes + 32 * self.slots.stubs.len() + self.values.len(),
             bytes: [self.accounts.bytes, self.slots.bytes],
@@ -184,17 +196,18 @@ impl LeafPacker {
         }
     }
 
-    /// This and the next own the writer while they run, so that it stays in registers.
-    #[inline(never)]
-    fn put_account_bits(&self, mut bits: BitWriter) -> BitWriter {
+    fn put_account_bits(&self, bits: &mut BitWriter) {
         let stubs = &self.accounts.stubs[..];
         bits.put_number(stubs.len() as u32);
-        let width = put_width(stubs, &mut bits);
+        let width = put_width(stubs, bits);
         let mut earlier_codes = self.earlier_codes.iter();
         let mut known = 0;
         for (index, stub) in stubs.iter().enumerate() {
             match index.checked_sub(1) {
-                Some(before) => stub.put_after(stubs[before], width, FLAG_BITS, &mut bits),
+                Some(before) => {
+                    let (high, field) = stub.code(stubs[before], width);
+                    bits.put_unary_and(high, field, width + FLAG_BITS);
+                }
                 None => bits.put(stub.more(), FLAG_BITS),
             }
             if stub.more() & HAS_CODE == 0 {
@@ -207,16 +220,14 @@ impl LeafPacker {
                 None => known += 1,
             }
         }
-        bits
     }
 
-    #[inline(never)]
-    fn put_slot_bits(&self, mut bits: BitWriter) -> BitWriter {
+    fn put_slot_bits(&self, bits: &mut BitWriter) {
         let stubs = &self.slots.stubs[..];
         let mut numbered = self.numbered.iter().peekable();
         let mut start = 0;
         for &end in &self.run_ends {
-            let width = put_width(&stubs[start..end], &mut bits);
+            let width = put_width(&stubs[start..end], bits);
             let mut at = start;
             while at < end {
                 let next = numbered.next_if(|(index, _)| *index < end);
@@ -227,9 +238,9 @@ impl LeafPacker {
                         bits.put(stubs[at].more(), LENGTH_BITS);
                         at += 1;
                     }
-                    for pair in stubs[at - 1..keyed_end].windows(2) {
-                        pair[1].put_after(pair[0], width, LENGTH_BITS, &mut bits);
-                    }
+                    let pairs = stubs[at - 1..].iter().zip(&stubs[at..keyed_end]);
+                    let codes = pairs.map(move |(before, stub)| stub.code(*before, width));
+                    bits.put_all(codes, width + LENGTH_BITS);
                 }
                 if let Some(&(index, number)) = next {
                     bits.put_number(number);
@@ -239,7 +250,6 @@ impl LeafPacker {
             }
             start = end;
         }
-        bits
     }
 }
 
@@ -272,11 +282,12 @@ impl Stream {
         if self.stubs.len() == first {
             self.bytes.extend_from_slice(&key.head.to_be_bytes()[..HEAD_BYTES]);
         }
-        let mut tail = [0; TAIL_BYTES];
-        let (start, rest) = tail.split_at_mut(8 - HEAD_BYTES);
-        start.copy_from_slice(&key.head.to_be_bytes()[HEAD_BYTES..]);
-        rest.copy_from_slice(key.tail);
-        self.bytes.extend_from_slice(&tail);
+        // The fourth byte of the first store is written over by the second.
+        let start = (key.head as u32) << 8;
+        self.bytes.extend_from_slice(&[0; TAIL_BYTES]);
+        let room = self.bytes.last_chunk_mut::<TAIL_BYTES>().expect("it was just added");
+        room[..4].copy_from_slice(&start.to_be_bytes());
+        room[8 - HEAD_BYTES..].copy_from_slice(key.tail);
     }
 }
 
@@ -299,12 +310,11 @@ impl Stub {
         self.0.wrapping_sub(previous.0 & !mask(Self::MORE_BITS)) >> Self::MORE_BITS
     }
 
-    /// Writes its gap in a code of `width`, and then its own `more_width` bits.
+    /// The high part of its gap, and a field with the low `width` bits of that and then its own.
     #[inline(always)]
-    fn put_after(self, previous: Self, width: u32, more_width: u32, bits: &mut BitWriter) {
+    fn code(self, previous: Self, width: u32) -> (u64, u64) {
         let gap = self.gap_after(previous);
-        let field = self.more() << width | gap & mask(width);
-        bits.put_unary_and(gap >> width, field, width + more_width);
+        (gap >> width, self.more() << width | gap & mask(width))
     }
 }
 

@@ -5,7 +5,6 @@
 
 use std::sync::LazyLock;
 
-use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, keccak256};
 use larkspur_trie::SplitKey;
 
@@ -24,7 +23,6 @@ pub(super) static SLOT_NUMBERS: LazyLock<SlotNumbers> = LazyLock::new(SlotNumber
 pub(super) struct SlotNumbers {
     /// The key of each number.
     keys: Vec<B256>,
-    numbers: B256Map<u32>,
     /// A bit for the first two bytes of each key. It rules out 63 other keys in 64, and unlike a
     /// table it stays in the processor's cache while a reply passes through.
     filter: [u8; 1 << 13],
@@ -59,7 +57,7 @@ impl SlotNumbers {
             let free = places(key.into()).find(|place| table[*place] == FREE);
             table[free.expect("most places are free")] = number;
         }
-        Self { table, numbers: keys.iter().copied().zip(0..).collect(), keys, filter }
+        Self { table, keys, filter }
     }
 
     /// The key of slot `number`, which is at most [`MAX_NUMBER`].
@@ -78,19 +76,5 @@ impl SlotNumbers {
     fn look_up(&self, key: SplitKey<'_>) -> Option<u32> {
         let mut numbers = places(key).map(|place| self.table[place]).take_while(|it| *it != FREE);
         numbers.find(|number| key == (&self.keys[usize::from(*number)]).into()).map(u32::from)
-    }
-
-    /// The index of the first of `keys` that is of a slot with a small number, and that number.
-    #[inline]
-    pub(super) fn find(&self, keys: &[B256]) -> Option<(usize, u32)> {
-        for (index, key) in keys.iter().enumerate() {
-            let (byte, bit) = place(key.into());
-            if self.filter[byte] & bit != 0
-                && let Some(number) = self.numbers.get(key)
-            {
-                return Some((index, *number));
-            }
-        }
-        None
     }
 }

@@ -1,13 +1,8 @@
 //! The two strings that a reply's leaves are read from by turns: one of whole bytes for what is
 //! random, and one of bits for the lengths, flags and gaps that say what those bytes are.
 
-use super::bits::{BitReader, BitWriter};
+use super::bits::BitReader;
 use crate::Malformed;
-
-pub(super) struct Output {
-    pub bytes: Vec<u8>,
-    pub bits: BitWriter,
-}
 
 #[derive(Clone, Copy)]
 pub(super) struct Input<'a> {
