@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
-use larkspur_serve::{answer, answer_within, cost};
+use larkspur_serve::{RecentPieces, answer, answer_within, cost};
 use larkspur_store::{Options, Reader, Store, View};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Path, Span, Tree};
 use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
@@ -143,7 +143,13 @@ fn costliest(root: B256) -> [(&'static str, Request); 4] {
 impl Meter {
     fn ask(&mut self, request: &Request) -> Result<Response> {
         let start = Instant::now();
-        let response = answer_within(&self.reader, request, self.encoding, Duration::MAX)?;
+        let response = answer_within(
+            &self.reader,
+            &RecentPieces::default(),
+            request,
+            self.encoding,
+            Duration::MAX,
+        )?;
         let read = Instant::now();
         let raw = response.encode(1, self.encoding);
         drop(response);

@@ -15,28 +15,35 @@ use larkspur_wire::{
 
 use crate::budget::{Budget, MAX_BLOBS};
 use crate::sink::{Lists, Sink};
-use crate::{pieces, ranges};
+use crate::{RecentPieces, pieces, ranges};
 
 /// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
 ///
 /// Blocks are not in the store, so a request for them is refused.
 pub fn answer(reader: &Reader, request: &Request, encoding: Encoding) -> Result<Response, Error> {
-    answer_on::<Lists>(Budget::new(request, None), reader, request, encoding)
-        .map(Answer::into_response)
+    answer_on::<Lists>(
+        Budget::new(request, None),
+        reader,
+        &RecentPieces::default(),
+        request,
+        encoding,
+    )
+    .map(Answer::into_response)
 }
 
 /// Answers like [`answer`], but starts no new lookup once `time` has passed, and soon ends a range.
 /// A packed range goes from its pages straight into its encoding.
 pub fn answer_within(
     reader: &Reader,
+    recent: &RecentPieces,
     request: &Request,
     encoding: Encoding,
     time: Duration,
 ) -> Result<Answer, Error> {
     let budget = Budget::new(request, Instant::now().checked_add(time));
     match encoding {
-        Encoding::Snap => answer_on::<Lists>(budget, reader, request, encoding),
-        Encoding::Packed => answer_on::<LeafPacker>(budget, reader, request, encoding),
+        Encoding::Snap => answer_on::<Lists>(budget, reader, recent, request, encoding),
+        Encoding::Packed => answer_on::<LeafPacker>(budget, reader, recent, request, encoding),
     }
 }
 
@@ -44,6 +51,7 @@ pub fn answer_within(
 /// then only lark's requests by hash. It answers no request for the leaves under a root of the state.
 pub fn answer_while_joining(
     reader: &Reader,
+    recent: &RecentPieces,
     request: &Request,
     encoding: Encoding,
     time: Duration,
@@ -64,7 +72,7 @@ pub fn answer_while_joining(
         _ => {
             let sources = Sources { complete: Vec::new(), ..reader.sources() };
             // Its slots are hashed before they go with their accounts, which takes their list.
-            pieces::answer::<Lists>(&sources, request, encoding, budget)
+            pieces::answer::<Lists>(&sources, recent, request, encoding, budget)
         }
     }
 }
@@ -72,6 +80,7 @@ pub fn answer_while_joining(
 fn answer_on<S: Sink>(
     budget: Budget,
     reader: &Reader,
+    recent: &RecentPieces,
     request: &Request,
     encoding: Encoding,
 ) -> Result<Answer, Error> {
@@ -92,7 +101,7 @@ fn answer_on<S: Sink>(
             codes(reader, hashes, *bytes, budget).map(Answer::from)
         }
         _ if request.is_for_pieces() => {
-            pieces::answer::<S>(&reader.sources(), request, encoding, budget)
+            pieces::answer::<S>(&reader.sources(), recent, request, encoding, budget)
         }
         _ => Ok(Response::refusal(request).into()),
     }

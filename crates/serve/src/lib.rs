@@ -10,8 +10,10 @@ mod log;
 mod owed;
 mod pieces;
 mod ranges;
+mod recent;
 mod sink;
 
 pub use answer::{answer, answer_while_joining, answer_within};
 pub use budget::cost;
 pub use log::{Entry, Piece, RequestLog, Subject};
+pub use recent::RecentPieces;

@@ -9,6 +9,7 @@ use larkspur_store::{Error, Scanned, Sources};
 use larkspur_trie::{Account, NodeName, Span, SplitKey, Tree, prove_piece};
 use larkspur_wire::{Answer, Encoding, Request, Response};
 
+use crate::RecentPieces;
 use crate::budget::Budget;
 use crate::finder::{Candidate, Finder, Part, Walk};
 use crate::owed::without_owed_storage;
@@ -18,22 +19,21 @@ use crate::sink::Sink;
 /// Any other request is refused.
 pub(crate) fn answer<S: Sink>(
     sources: &Sources,
+    recent: &RecentPieces,
     request: &Request,
     encoding: Encoding,
     mut budget: Budget,
 ) -> Result<Answer, Error> {
     let (finder, budget) = (&mut Finder::new(sources), &mut budget);
     let found = match request {
-        Request::GetPiece { node, span, .. } => match node.tree {
-            _ if span.first > span.last || !node.path.span().encloses(span) => None,
-            Tree::Accounts => accounts::<S>(finder, node, *span, encoding, budget)?,
-            Tree::Storage(account) => storage::<S>(finder, [(account, *node, *span)], budget)?,
-        },
+        Request::GetPiece { node, span, .. } => {
+            piece::<S>(finder, recent, node, *span, encoding, budget)?
+        }
         Request::GetTrees { trees, .. } => {
             let whole = |&(account, root): &(B256, B256)| {
                 (account, NodeName::top(Tree::Storage(account), root), Span::ALL)
             };
-            storage::<S>(finder, trees.iter().map(whole), budget)?
+            storage::<S>(finder, trees.iter().map(whole), budget)?.map(|piece| piece.answer)
         }
         Request::GetNodes { nodes: names, keys, .. } => {
             Some(nodes(finder, names, keys, budget)?.into())
@@ -41,6 +41,36 @@ pub(crate) fn answer<S: Sink>(
         _ => None,
     };
     Ok(found.unwrap_or_else(|| Response::refusal(request).into()))
+}
+
+/// An answer, and the last key that it speaks for.
+struct Piece {
+    answer: Answer,
+    end: B256,
+}
+
+fn piece<S: Sink>(
+    finder: &mut Finder<'_>,
+    recent: &RecentPieces,
+    node: &NodeName,
+    span: Span,
+    encoding: Encoding,
+    budget: &mut Budget,
+) -> Result<Option<Answer>, Error> {
+    if span.first > span.last || !node.path.span().encloses(&span) {
+        return Ok(None);
+    }
+    let is_packed = encoding == Encoding::Packed;
+    if is_packed && let Some(answer) = recent.get(node, span, budget.bytes_left()) {
+        // A node that is no longer held is refused, as a root is.
+        return Ok(finder.node(node)?.map(|_| answer));
+    }
+    let piece = match node.tree {
+        Tree::Accounts => accounts::<S>(finder, node, span, encoding, budget)?,
+        Tree::Storage(account) => storage::<S>(finder, [(account, *node, span)], budget)?,
+    };
+    let Some(Piece { answer, end }) = piece else { return Ok(None) };
+    Ok(Some(if is_packed && end == span.last { recent.keep(node, span, answer) } else { answer }))
 }
 
 /// The leaves of a piece, as they are gathered.
@@ -51,13 +81,14 @@ trait Gather {
     fn is_full(&self) -> bool;
 }
 
-/// Gathers the first leaves of `span` under `top`, and returns their proof. `None` if nothing can be proven.
+/// Gathers the first leaves of `span` under `top`, and returns their proof and the last key that it
+/// speaks for. `None` if nothing can be proven.
 fn gather(
     finder: &mut Finder<'_>,
     top: &NodeName,
     span: Span,
     leaves: &mut impl Gather,
-) -> Result<Option<Vec<Bytes>>, Error> {
+) -> Result<Option<(Vec<Bytes>, B256)>, Error> {
     let mut walk = Walk::new(top, span);
     let mut last = None;
     let end = loop {
@@ -80,7 +111,8 @@ fn gather(
         }
     };
     let Some(end) = end else { return Ok(None) };
-    prove_piece(top, span, last.as_ref(), end, |name| finder.node(name))
+    let proof = prove_piece(top, span, last.as_ref(), end, |name| finder.node(name))?;
+    Ok(proof.map(|proof| (proof, end)))
 }
 
 fn accounts<S: Sink>(
@@ -89,11 +121,12 @@ fn accounts<S: Sink>(
     span: Span,
     encoding: Encoding,
     budget: &mut Budget,
-) -> Result<Option<Answer>, Error> {
+) -> Result<Option<Piece>, Error> {
     let reply = Accounts::<S>::new(encoding, budget);
     let mut piece = AccountPiece { reply, doubtful: Vec::new(), budget };
-    let proof = gather(finder, top, span, &mut piece)?;
-    Ok(proof.map(|proof| without_owed_storage(piece.reply.with_proof(proof), &piece.doubtful)))
+    let Some((proof, end)) = gather(finder, top, span, &mut piece)? else { return Ok(None) };
+    let answer = without_owed_storage(piece.reply.with_proof(proof), &piece.doubtful);
+    Ok(Some(Piece { answer, end }))
 }
 
 struct AccountPiece<'a, S> {
@@ -149,16 +182,18 @@ fn storage<S: Sink>(
     finder: &mut Finder<'_>,
     wanted: impl IntoIterator<Item = (B256, NodeName, Span)>,
     budget: &mut Budget,
-) -> Result<Option<Answer>, Error> {
+) -> Result<Option<Piece>, Error> {
     let mut sink = S::with_capacity(0, budget.bytes_left_in_tree());
     let (mut counts, mut proof) = (Vec::new(), Vec::new());
+    let mut end = None;
     for (index, (account, top, span)) in wanted.into_iter().enumerate() {
         let mut run = SlotRun::new(&mut sink, account, budget.bytes_left_in_tree(), budget);
-        if let Some(nodes) = gather(finder, &top, span, &mut run)? {
+        if let Some((nodes, last)) = gather(finder, &top, span, &mut run)? {
             budget.add(sink.run_size().1);
             counts.resize(index, 0);
             counts.push(sink.end_run() as u32);
             proof = nodes;
+            end = Some(last);
         } else {
             sink.clear_run();
         }
@@ -167,7 +202,7 @@ fn storage<S: Sink>(
             break;
         }
     }
-    Ok((!counts.is_empty()).then(|| sink.into_storage(counts, proof)))
+    Ok(end.map(|end| Piece { answer: sink.into_storage(counts, proof), end }))
 }
 
 impl<S: Sink> Gather for SlotRun<'_, S> {

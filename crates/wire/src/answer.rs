@@ -67,6 +67,14 @@ impl Answer {
         }
     }
 
+    /// The same answer, packed if it is a range.
+    pub fn packed(self) -> Self {
+        match &self {
+            Self::Plain(response) => PackedRange::of(response).map_or(self, Self::Packed),
+            Self::Packed(_) => self,
+        }
+    }
+
     /// What its receiver will decode. For a packed range that is as much work as packing it was.
     pub fn response(&self) -> Cow<'_, Response> {
         match self {

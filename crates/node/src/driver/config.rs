@@ -35,6 +35,9 @@ const HISTORY_DIVISOR: u64 = 3;
 /// the recent blocks and a submitted one leave of the least memory allowed.
 const WRITE_DIVISOR: u64 = 10;
 
+/// The same for pieces that have been sent. By default that is several seconds of a home uplink.
+const RECENT_PIECES_DIVISOR: u64 = 64;
+
 /// One write lies in one file of the log, which has less than 4 GiB.
 const MAX_WRITE_BYTES: u64 = 1 << 30;
 
@@ -64,6 +67,10 @@ fn share(settings: &Settings, divisor: u64) -> u64 {
 /// allowed has room for that of one megabyte.
 pub(super) fn large_block_bytes(settings: &Settings) -> usize {
     (1 << 20) + (settings.memory_bytes.saturating_sub(MIN_MEMORY_BYTES) / 32) as usize
+}
+
+pub(super) fn recent_piece_bytes(settings: &Settings) -> usize {
+    share(settings, RECENT_PIECES_DIVISOR) as usize
 }
 
 pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) -> Folder {

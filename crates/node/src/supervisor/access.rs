@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::TrustedHeader;
-use larkspur_serve::{answer_while_joining, answer_within};
+use larkspur_serve::{RecentPieces, answer_while_joining, answer_within};
 use larkspur_store::{Error, Reader, Result, View};
 use larkspur_sync::{ChainReader, Checkpoint, Event, ReadSketches, Ready, Verify};
 use larkspur_trie::VerifiedNodes;
@@ -19,6 +19,7 @@ pub struct Access {
     state: RwLock<State>,
     tell: Box<dyn Fn(Event) + Send + Sync>,
     checks_in_background: bool,
+    recent_piece_bytes: usize,
 }
 
 /// What is known of a store's files.
@@ -37,6 +38,8 @@ pub(super) enum Files {
 struct State {
     /// Present from when the store is open until it fails.
     reader: Option<Reader>,
+    /// What has been served from this opening of it.
+    recent_pieces: Arc<RecentPieces>,
     /// Why it is not open, or is about to be closed.
     failure: Option<Error>,
     files: Files,
@@ -49,7 +52,17 @@ struct State {
 impl Access {
     /// `tell` passes an event on to the engine, in order.
     pub fn new(tell: impl Fn(Event) + Send + Sync + 'static) -> Self {
-        Self { state: RwLock::default(), tell: Box::new(tell), checks_in_background: false }
+        Self {
+            state: RwLock::default(),
+            tell: Box::new(tell),
+            checks_in_background: false,
+            recent_piece_bytes: 0,
+        }
+    }
+
+    /// The same, but it keeps this much of the pieces that it has sent, to send them again.
+    pub fn keeping_pieces(self, recent_piece_bytes: usize) -> Self {
+        Self { recent_piece_bytes, ..self }
     }
 
     /// The same, but answers need not wait for [`Self::check_files`] unless damage has shown.
@@ -125,10 +138,11 @@ impl Access {
         let is_ready = state.ready.get().is_some();
         let may_answer = is_ready || self.may_answer_from(state.files);
         let reader = if may_answer { state.reader.clone() } else { None };
+        let recent = state.recent_pieces.clone();
         drop(state);
         let Some(reader) = reader else { return Response::refusal(request).into() };
         let answer = if is_ready { answer_within } else { answer_while_joining };
-        answer(&reader, request, encoding, time).unwrap_or_else(|error| {
+        answer(&reader, &recent, request, encoding, time).unwrap_or_else(|error| {
             self.read_failed(&error);
             Response::refusal(request).into()
         })
@@ -215,7 +229,8 @@ impl Access {
     }
 
     pub(super) fn open(&self, reader: Reader, files: Files) -> Arc<OnceLock<Ready>> {
-        let state = State { reader: Some(reader), files, ..State::default() };
+        let recent_pieces = Arc::new(RecentPieces::new(self.recent_piece_bytes));
+        let state = State { reader: Some(reader), recent_pieces, files, ..State::default() };
         let ready = state.ready.clone();
         *self.state.write() = state;
         ready

@@ -5,7 +5,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_queue::FairQueue;
-use larkspur_serve::{answer_within, cost};
+use larkspur_serve::{RecentPieces, answer_within, cost};
 use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree, verify_storage};
 use larkspur_wire::{Encoding, Host, LARGE_ITEM_BYTES, MAX_ITEMS, Request, Response};
 
@@ -93,9 +93,15 @@ fn one_diff_stops_reading_when_time_is_up_and_sends_hashes() {
     let world = World::new(&[0; 70]);
     let leaves_sent = |time| {
         let request = all_leaves(world.root(), 1, ROOMY);
-        let response = answer_within(&world.reader(), &request, Encoding::Packed, time)
-            .unwrap()
-            .into_response();
+        let response = answer_within(
+            &world.reader(),
+            &RecentPieces::default(),
+            &request,
+            Encoding::Packed,
+            time,
+        )
+        .unwrap()
+        .into_response();
         let Response::TrieDiffs(diffs) = response else { panic!() };
         let diff = Diff::decode(Kind::Account, Path::ROOT, &diffs[0]).unwrap();
         diff.0.iter().any(|(_, entry)| matches!(entry, Entry::Leaves(_)))
@@ -127,9 +133,15 @@ fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
         all_leaves(root, 2, bytes),
     ] {
         let within = |time| {
-            answer_within(&world.reader(), &request, Encoding::Packed, time)
-                .unwrap()
-                .into_response()
+            answer_within(
+                &world.reader(),
+                &RecentPieces::default(),
+                &request,
+                Encoding::Packed,
+                time,
+            )
+            .unwrap()
+            .into_response()
         };
         let (hurried, whole) = (within(Duration::ZERO), within(Duration::MAX));
         assert!(!hurried.is_refusal() && hurried.bytes() < whole.bytes(), "{request:?}");
@@ -168,7 +180,13 @@ fn a_range_that_makes_no_lookups_also_ends_when_time_is_up_and_is_still_worth_it
         Request::GetAccountRange { root, span, bytes, known: 0 },
         Request::GetStorageRanges { root, accounts: vec![giant], span, bytes, known: 0 },
     ] {
-        let hurried = answer_within(&world.reader(), &request, Encoding::Snap, Duration::ZERO);
+        let hurried = answer_within(
+            &world.reader(),
+            &RecentPieces::default(),
+            &request,
+            Encoding::Snap,
+            Duration::ZERO,
+        );
         let proven = match hurried.unwrap().into_response() {
             Response::StorageRanges { slots, counts, proof } => {
                 let trees = [(giant, larkspur_trie::root(Kind::Slot, &world.storage[&giant]))];

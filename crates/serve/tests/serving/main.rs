@@ -3,6 +3,7 @@
 mod bounds;
 mod logging;
 mod lookups;
+mod packing;
 mod pieces;
 mod ranges;
 mod roots;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes, keccak256};
-use larkspur_serve::answer_while_joining;
+use larkspur_serve::{RecentPieces, answer_while_joining};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{
     Anchor, Kind, NodeName, Path, Proven, Span, Tree, VerifiedNodes, verify_named_nodes,
@@ -34,7 +34,13 @@ struct Joiner {
 impl Server for Joiner {
     fn serve(&self, request: &Request) -> Response {
         let reader = self.store.reader();
-        let response = answer_while_joining(&reader, request, Encoding::Packed, Duration::MAX);
+        let response = answer_while_joining(
+            &reader,
+            &RecentPieces::default(),
+            request,
+            Encoding::Packed,
+            Duration::MAX,
+        );
         Response::decode(&response.unwrap().encode(1, Encoding::Packed)).unwrap()
     }
 }

@@ -25,7 +25,7 @@ pub(crate) struct World {
     /// The accounts' keys, ascending.
     pub keys: Vec<B256>,
     pub storage: BTreeMap<B256, Leaves>,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl World {
@@ -47,7 +47,7 @@ impl World {
         }
         let root = import.finish().unwrap();
         store.declare(header(0, B256::ZERO, root)).unwrap();
-        Self { store, keys, storage, _dir: dir }
+        Self { store, keys, storage, dir }
     }
 
     pub(crate) fn root(&self) -> B256 {
@@ -66,27 +66,41 @@ impl World {
 
     /// The same, for the slot with this key.
     pub(crate) fn set_slot(&mut self, slot: B256) -> Block {
-        let parent = self.store.head().unwrap();
-        let number = parent.number + 1;
+        let number = self.store.head().unwrap().number + 1;
         let state = AccountState { nonce: number, balance: U256::ONE, code_hash: EMPTY_CODE };
         let slots = Leaves::from_iter([(slot, [number as u8])]);
         let change =
             |&key| AccountChange { key, wipe: false, state: Some(state), slots: slots.clone() };
         let block = Block { accounts: self.keys.iter().map(change).collect(), codes: Vec::new() };
-        let prepared = self.store.prepare(std::slice::from_ref(&block)).unwrap();
-        let header = header(number, parent.hash(), prepared.root());
-        self.store.commit(prepared, header).unwrap();
+        self.apply(block.clone());
         block
     }
 
     /// Applies a block that brings `codes`.
     pub(crate) fn deploy(&mut self, codes: Vec<Bytes>) {
-        let parent = self.store.head().unwrap();
         let account = |code| {
             let state = AccountState { nonce: 1, balance: U256::ONE, code_hash: keccak256(code) };
             AccountChange { key: state.code_hash, state: Some(state), ..AccountChange::default() }
         };
-        let block = Block { accounts: codes.iter().map(account).collect(), codes };
+        self.apply(Block { accounts: codes.iter().map(account).collect(), codes });
+    }
+
+    /// Flips a bit wherever its files have `bytes`.
+    pub(crate) fn damage(&self, bytes: &[u8]) {
+        for entry in std::fs::read_dir(self.dir.path()).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|it| it == "log") {
+                let mut file = std::fs::read(&path).unwrap();
+                if let Some(at) = file.windows(bytes.len()).position(|it| it == bytes) {
+                    file[at] ^= 1;
+                    std::fs::write(path, file).unwrap();
+                }
+            }
+        }
+    }
+
+    pub(crate) fn apply(&mut self, block: Block) {
+        let parent = self.store.head().unwrap();
         let prepared = self.store.prepare(&[block]).unwrap();
         let header = header(parent.number + 1, parent.hash(), prepared.root());
         self.store.commit(prepared, header).unwrap();

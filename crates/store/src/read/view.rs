@@ -70,7 +70,7 @@ fn find(
     look: impl FnOnce(PageLeaves<'_>) -> Result<Option<Vec<u8>>, Malformed>,
 ) -> Result<Option<Vec<u8>>> {
     let mut raw = RawPage::default();
-    let (path, cell) = trail.read(&Path::new(key, 64), &mut raw)?;
+    let (path, cell) = trail.read(&Path::new(key, 64), None, &mut raw)?;
     if cell == Cell::Empty {
         return Ok(None);
     }
