@@ -7,14 +7,13 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_trie::{EMPTY_ROOT, head};
+use alloy_rlp::{BufMut, Decodable, EMPTY_STRING_CODE, Encodable, Header};
+use larkspur_trie::{EMPTY_ROOT, Span, head};
 
 use crate::Gaps;
 
 /// What an account names and the store does not have.
-#[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
-#[rlp(trailing)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Debt {
     /// The storage root that the account names.
     pub storage_root: B256,
@@ -54,6 +53,54 @@ impl Debt {
     pub fn owes_storage(&self) -> bool {
         self.storage_root != self.local_root
     }
+
+    fn fields(&self) -> impl Iterator<Item = &dyn Encodable> {
+        let fields: [Option<&dyn Encodable>; 4] = [
+            Some(if self.storage_root == EMPTY_ROOT { b"" } else { &self.storage_root }),
+            Some(if self.local_root == EMPTY_ROOT { b"" } else { &self.local_root }),
+            Some(if self.gaps.spans() == [Span::ALL] { b"" } else { &self.gaps }),
+            self.code.as_ref().map(|code| code as _),
+        ];
+        fields.into_iter().flatten()
+    }
+
+    fn payload_length(&self) -> usize {
+        self.fields().map(Encodable::length).sum()
+    }
+}
+
+/// A list of its fields, without the code if that is not missing. Nearly every debt has an empty root, or all
+/// keys as its gaps, and the empty string stands for those. Format 10 spells them out.
+impl Encodable for Debt {
+    fn encode(&self, out: &mut dyn BufMut) {
+        Header { list: true, payload_length: self.payload_length() }.encode(out);
+        self.fields().for_each(|field| field.encode(out));
+    }
+
+    fn length(&self) -> usize {
+        Header { list: true, payload_length: self.payload_length() }.length_with_payload()
+    }
+}
+
+impl Decodable for Debt {
+    fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Self> {
+        let fields = &mut Header::decode_bytes(input, true)?;
+        let debt = Self {
+            storage_root: unless_empty(fields)?.unwrap_or(EMPTY_ROOT),
+            local_root: unless_empty(fields)?.unwrap_or(EMPTY_ROOT),
+            gaps: unless_empty(fields)?.unwrap_or_else(Gaps::all),
+            code: if fields.is_empty() { None } else { Some(B256::decode(fields)?) },
+        };
+        if fields.is_empty() { Ok(debt) } else { Err(alloy_rlp::Error::UnexpectedLength) }
+    }
+}
+
+fn unless_empty<T: Decodable>(fields: &mut &[u8]) -> alloy_rlp::Result<Option<T>> {
+    if let [EMPTY_STRING_CODE, rest @ ..] = fields {
+        *fields = rest;
+        return Ok(None);
+    }
+    T::decode(fields).map(Some)
 }
 
 /// An account's debt after a write.
@@ -141,12 +188,33 @@ impl Debts {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_trie::Span;
-
     use super::*;
 
     const NAMED: B256 = B256::repeat_byte(1);
     const OTHER: B256 = B256::repeat_byte(2);
+
+    #[test]
+    fn a_debt_is_read_back_from_its_short_form_and_from_that_of_format_10() {
+        let mut begun = Gaps::all();
+        begun.remove(Span::only(OTHER));
+        for (storage_root, local_root, gaps, code, bytes) in [
+            (EMPTY_ROOT, EMPTY_ROOT, Gaps::default(), Some(OTHER), 37),
+            (NAMED, EMPTY_ROOT, Gaps::all(), None, 36),
+            (NAMED, OTHER, begun, Some(OTHER), 235),
+        ] {
+            let debt = Debt { storage_root, local_root, gaps, code };
+            let mut fields: Vec<&dyn Encodable> = vec![&storage_root, &local_root, &debt.gaps];
+            if let Some(code) = &code {
+                fields.push(code);
+            }
+            let (short, mut long) = (alloy_rlp::encode(&debt), Vec::new());
+            alloy_rlp::encode_list::<_, dyn Encodable>(&fields, &mut long);
+            assert_eq!((short.len(), debt.length()), (bytes, bytes));
+            for encoded in [short, long] {
+                assert_eq!(alloy_rlp::decode_exact(encoded).as_ref(), Ok(&debt));
+            }
+        }
+    }
 
     #[test]
     fn a_tree_is_downloaded_if_none_of_it_is_there_and_is_otherwise_healed() {

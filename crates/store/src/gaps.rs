@@ -3,7 +3,7 @@
 //! Gaps only say where to fetch ranges rather than heal. Whether a tree is complete is decided by its hash.
 
 use alloy_primitives::B256;
-use alloy_rlp::{BufMut, Decodable, Encodable};
+use alloy_rlp::{BufMut, Decodable, Encodable, Header};
 use larkspur_trie::Span;
 
 /// A set of keys, as ascending spans that neither overlap nor touch.
@@ -59,11 +59,23 @@ impl Gaps {
         }
         self.0.splice(from..to, [span]);
     }
+
+    fn rlp_header(&self) -> Header {
+        Header { list: true, payload_length: 2 * self.0.len() * B256::ZERO.length() }
+    }
 }
 
 impl Encodable for Gaps {
     fn encode(&self, out: &mut dyn BufMut) {
-        self.0.iter().flat_map(|gap| [gap.first, gap.last]).collect::<Vec<_>>().encode(out);
+        self.rlp_header().encode(out);
+        for gap in &self.0 {
+            gap.first.encode(out);
+            gap.last.encode(out);
+        }
+    }
+
+    fn length(&self) -> usize {
+        self.rlp_header().length_with_payload()
     }
 }
 
