@@ -245,7 +245,7 @@ impl Recorder {
 fn giants(snap: &SnapSync) -> Vec<Giant> {
     let giants = snap.debts().downloads().filter_map(|(account, ranges)| {
         let bytes = ranges.total_bytes().filter(|bytes| *bytes >= GIANT_BYTES)? as u64;
-        Some(Giant { account: *account, done: 1.0 - ranges.open().share() as f32, bytes })
+        Some(Giant { account, done: 1.0 - ranges.open().share() as f32, bytes })
     });
     let mut giants: Vec<_> = giants.collect();
     giants.sort_by_key(|giant| std::cmp::Reverse(giant.bytes));

@@ -41,8 +41,7 @@ const GUESSES_PER_LARGE_CODE: usize = 2;
 #[derive(Debug, Default)]
 pub(super) struct ByteCodes {
     missing: B256Map<Code>,
-    /// Those that nobody is counted on to send, each under its pivot.
-    free: BTreeSet<(Option<Pivot>, B256)>,
+    free: Free,
     code_bytes: Ewma,
     /// How many more codes may be taken for large at their first refusal.
     guesses: usize,
@@ -59,12 +58,39 @@ struct Code {
     refusals: usize,
     is_large: bool,
     is_accepted: bool,
+    is_free: bool,
+}
+
+/// The missing codes that nobody is counted on to send.
+#[derive(Debug, Default)]
+struct Free {
+    count: usize,
+    /// Those that are confirmed, each under its pivot.
+    requestable: BTreeSet<(Option<Pivot>, B256)>,
+}
+
+impl Free {
+    /// Searching the set is most of what a small code costs, so that is done only to change it.
+    fn set(&mut self, hash: B256, code: &mut Code, is_free: bool) {
+        if std::mem::replace(&mut code.is_free, is_free) == is_free {
+            return;
+        }
+        self.count = if is_free { self.count + 1 } else { self.count - 1 };
+        if code.confirmed.is_none() {
+            return;
+        }
+        if is_free {
+            self.requestable.insert((code.confirmed, hash));
+        } else {
+            self.requestable.remove(&(code.confirmed, hash));
+        }
+    }
 }
 
 impl ByteCodes {
     /// About how many bytes have yet to be asked for.
     pub(super) fn free_bytes(&self) -> f64 {
-        self.free.len() as f64 * self.code_bytes.get().unwrap_or(CODE_BYTES)
+        self.free.count as f64 * self.code_bytes.get().unwrap_or(CODE_BYTES)
     }
 
     /// Notes that an account which owed the code `old` now owes `new`.
@@ -73,7 +99,7 @@ impl ByteCodes {
             let code = self.missing.entry(hash).or_default();
             code.accounts += 1;
             if code.accounts == 1 {
-                self.free.insert((None, hash));
+                self.free.set(hash, code, true);
             }
         }
         if let Some(hash) = old
@@ -81,7 +107,7 @@ impl ByteCodes {
         {
             code.accounts -= 1;
             if code.accounts == 0 {
-                self.free.remove(&(code.confirmed, hash));
+                self.free.set(hash, code, false);
                 self.missing.remove(&hash);
             }
         }
@@ -95,10 +121,10 @@ impl ByteCodes {
         if let Some(code) = self.missing.get_mut(&hash)
             && code.confirmed != Some(pivot)
         {
-            if self.free.remove(&(code.confirmed, hash)) {
-                self.free.insert((Some(pivot), hash));
-            }
+            let is_free = code.is_free;
+            self.free.set(hash, code, false);
             code.confirmed = Some(pivot);
+            self.free.set(hash, code, is_free);
             code.owner = Cells::number(account);
         }
     }
@@ -110,7 +136,7 @@ impl ByteCodes {
 
     /// Code for `peer` to send.
     pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let (pivot, hashes) = super::first_held(&self.free, peer)?;
+        let (pivot, hashes) = super::first_held(&self.free.requestable, peer)?;
         let hashes = hashes.take(self.fit(peer).0).collect();
         Some(self.assign(hashes, pivot, peer))
     }
@@ -119,7 +145,7 @@ impl ByteCodes {
     pub(super) fn pick(&mut self, picker: &mut Picker<'_>, pivot: Pivot) -> Option<Assignment> {
         let item = |hash: &B256| Item::code(hash, self.missing[hash].owner);
         let (count, _) = self.fit(picker.peer);
-        let sample = picker.sample(&self.free, pivot, count);
+        let sample = picker.sample(&self.free.requestable, pivot, count);
         let offered = sample.filter(|hash| picker.cells(item(hash), pivot) == Cells::ALL);
         let hashes = Vec::from_iter(offered.take(count));
         let pieces = Vec::from_iter(hashes.iter().map(|hash| item(hash).piece(Span::ALL)));
@@ -134,12 +160,12 @@ impl ByteCodes {
     fn assign(&mut self, hashes: Vec<B256>, pivot: Pivot, peer: &Capacity) -> Assignment {
         let large = hashes.iter().find(|hash| self.missing[*hash].is_large);
         if let Some(&hash) = large {
-            self.free.remove(&(Some(pivot), hash));
+            self.set_free(hash, false);
             let task = Task::ByteCodes(vec![hash]);
             return Assignment::new(task, pivot, MAX_BLOCK_BYTES, MAX_BLOCK_BYTES);
         }
         for hash in &hashes {
-            self.free.remove(&(Some(pivot), *hash));
+            self.set_free(*hash, false);
         }
         let expected = hashes.len() * self.fit(peer).1;
         Assignment::new(Task::ByteCodes(hashes), pivot, expected, peer.bytes)
@@ -148,9 +174,13 @@ impl ByteCodes {
     /// Frees those of `hashes` that are still open.
     pub(super) fn release(&mut self, hashes: &[B256]) {
         for hash in hashes {
-            if let Some(code) = self.missing.get(hash).filter(|code| !code.is_accepted) {
-                self.free.insert((code.confirmed, *hash));
-            }
+            self.set_free(*hash, true);
+        }
+    }
+
+    fn set_free(&mut self, hash: B256, is_free: bool) {
+        if let Some(code) = self.missing.get_mut(&hash).filter(|code| !code.is_accepted) {
+            self.free.set(hash, code, is_free);
         }
     }
 
@@ -177,7 +207,7 @@ impl ByteCodes {
         let mut wanted = false;
         for hash in hashes {
             if let Some(code) = self.missing.get_mut(hash) {
-                self.free.remove(&(code.confirmed, *hash));
+                self.free.set(*hash, code, false);
                 wanted |= !code.is_accepted;
                 code.is_accepted = true;
             }
