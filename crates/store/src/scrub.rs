@@ -77,7 +77,7 @@ impl Shared {
         }
         // These come last, since a page can become held during the walk.
         self.index.read().held_pages(|page| visit(Live::Held(page)));
-        for (hash, at) in self.index.read().codes() {
+        for (hash, at) in self.index.read().codes().iter() {
             visit(Live::Code(*hash, *at));
         }
         found.sort_unstable_by_key(Live::start);

@@ -8,6 +8,7 @@
 //! Cells are changed in place, and earlier versions are read by undoing the changes since.
 
 mod cell;
+mod codes;
 mod history;
 mod rehash;
 mod trees;

@@ -1,6 +1,6 @@
 //! The index itself: its branches, and the ways in which they change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::mem;
 
@@ -10,6 +10,7 @@ use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
 use twox_hash::XxHash3_64;
 
 use super::cell::{BranchId, Cell};
+use super::codes::Codes;
 use super::history::{Children, History, Link, Version};
 use crate::files::Location;
 use crate::pages::Stored;
@@ -59,8 +60,7 @@ pub(crate) struct Index {
     branches: Vec<Branch>,
     free: Vec<BranchId>,
     history: History,
-    /// A hash table would take three times as much for a moment, whenever it doubles.
-    codes: BTreeMap<B256, Location>,
+    codes: Codes,
     /// See [`Self::codes_digest`].
     codes_digest: u64,
     /// See [`Meta::orphans`](crate::meta::Meta::orphans). Each has the first version whose readers
@@ -343,7 +343,7 @@ impl Index {
     }
 
     /// Where each code is.
-    pub(crate) fn codes(&self) -> &BTreeMap<B256, Location> {
+    pub(crate) fn codes(&self) -> &Codes {
         &self.codes
     }
 
@@ -366,8 +366,8 @@ impl Index {
 
     /// What that will be once the codes `added`, and then those `dropped`, have been set.
     pub(crate) fn codes_digest_after(&self, added: &B256Set, dropped: &B256Set) -> u64 {
-        let new = added.difference(dropped).filter(|hash| !self.codes.contains_key(*hash));
-        let gone = dropped.iter().filter(|hash| self.codes.contains_key(*hash));
+        let new = added.difference(dropped).filter(|hash| !self.codes.contains_key(hash));
+        let gone = dropped.iter().filter(|hash| self.codes.contains_key(hash));
         new.chain(gone).fold(self.codes_digest, |digest, hash| digest ^ code_digest(hash))
     }
 

@@ -238,7 +238,7 @@ impl Collector {
     /// Ends the marking. Code that an earlier collection will sweep is left to that one.
     fn list_unnamed(&mut self, marking: Marking, writer: &Writer) {
         let Marking { mut collection, flat_bytes, named, .. } = marking;
-        for (hash, record) in writer.shared().index.read().codes() {
+        for (hash, record) in writer.shared().index.read().codes().iter() {
             if !named.contains(hash) && !self.waiting().any(|it| it.unnamed.contains_key(hash)) {
                 collection.insert(*hash, *record);
             }
