@@ -114,8 +114,8 @@ fn codes(
     mut budget: Budget,
 ) -> Result<Response, Error> {
     let (mut codes, largest) = (Vec::new(), LARGE_ITEM_BYTES.max(bytes as usize));
-    for hash in hashes.iter().take(MAX_BLOBS) {
-        let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { reader.code(hash)? };
+    for (hash, code) in hashes.iter().take(MAX_BLOBS).zip(reader.codes(hashes)) {
+        let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { code? };
         budget.looked_up();
         if let Some(code) = code.filter(|code| code.len() <= largest) {
             if !budget.has_room_for(code.len()) {

@@ -1,15 +1,14 @@
 //! What the writer and all readers of a store share: the log, and the index of it.
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::B256;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
+use crate::Result;
 use crate::block_log::BlockLog;
-use crate::code::take_code;
-use crate::files::{Location, Log, RecordKind};
+use crate::files::Log;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
-use crate::{Error, Result};
 
 /// Pages that one thread asks for at a time, which is enough to keep a device busy.
 pub(crate) const READ_TOGETHER: usize = 64;
@@ -54,35 +53,11 @@ impl Shared {
         }
     }
 
-    /// The code with this hash.
-    pub(crate) fn code(&self, hash: &B256) -> Result<Option<Bytes>> {
-        let locate = || self.index.read().codes().get(hash).copied();
-        loop {
-            let Some(location) = locate() else { return Ok(None) };
-            match self.read_code(hash, location) {
-                // The cleaner has moved it, and removed its file, since it was looked up.
-                Err(Error::Damaged(_)) if locate() != Some(location) => {}
-                read => return read.map(Some),
-            }
-        }
-    }
-
     /// The hashes of all code, in the order in which it lies in the log.
     pub(crate) fn code_hashes(&self) -> Vec<B256> {
         let mut codes =
             Vec::from_iter(self.index.read().codes().iter().map(|(hash, at)| (*at, *hash)));
         codes.sort_unstable();
         codes.into_iter().map(|(_, hash)| hash).collect()
-    }
-
-    fn read_code(&self, hash: &B256, location: Location) -> Result<Bytes> {
-        let mut buffer = vec![0; location.bytes() as usize];
-        let body = self.log.read(location, RecordKind::Code, &mut buffer)?;
-        let (found, code) = take_code(&buffer[body])?;
-        if found != *hash {
-            return Err(Error::replaced(location));
-        }
-        let start = buffer.len() - code.len();
-        Ok(Bytes::from(buffer).slice(start..))
     }
 }

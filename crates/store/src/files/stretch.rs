@@ -3,7 +3,6 @@
 //! Nothing here reports an error. A record that cannot be had in this way is read alone, so damage to its
 //! neighbours costs it nothing, and its own is found in the usual way.
 
-use std::num::NonZeroU32;
 use std::ops::Range;
 
 use super::log::Log;
@@ -14,23 +13,21 @@ use super::record::{self, Location, RecordKind};
 pub(crate) struct Stretch(Location);
 
 impl Stretch {
-    /// `first` and as many of `next` as adjoin it, in up to `most_bytes`. `None` if none does.
+    /// `first` and as many of `next` as adjoin it, in up to `most_bytes`.
     pub(crate) fn of(
         first: Location,
         next: impl Iterator<Item = Location>,
         most_bytes: usize,
-    ) -> Option<Self> {
-        let mut bytes = first.bytes();
+    ) -> Self {
+        let mut all = first;
         for record in next {
-            if record.start != first.start.after(bytes)
-                || bytes + record.bytes() > most_bytes as u64
-            {
+            let fits = all.bytes() + record.bytes() <= most_bytes as u64;
+            if !fits || record.start != all.start.after(all.bytes()) {
                 break;
             }
-            bytes += record.bytes();
+            all.len = all.len.saturating_add(record.len.get());
         }
-        let len = NonZeroU32::new(bytes.try_into().ok()?)?;
-        (len > first.len).then_some(Self(Location { len, ..first }))
+        Self(all)
     }
 
     pub(crate) fn bytes(self) -> usize {

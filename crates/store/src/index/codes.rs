@@ -5,6 +5,7 @@
 //! one table would take three times its size for a moment whenever it doubled, and hold up every reader meanwhile.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::DefaultHashBuilder;
@@ -64,6 +65,14 @@ impl Codes {
         self.find(hash).is_some()
     }
 
+    /// Brings what lookups of these will read into the processor's cache. Their misses overlap here, since
+    /// nothing else lies between them.
+    pub(crate) fn prefetch<'a>(&self, hashes: impl Iterator<Item = &'a B256>) {
+        for hash in hashes {
+            black_box(self.get(hash).copied());
+        }
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (&B256, &Location)> {
         self.list.0.iter().flat_map(|chunk| chunk.hashes.iter().zip(&chunk.locations))
     }
@@ -82,19 +91,19 @@ impl Codes {
         }
         let Self { list, tables, hasher } = self;
         let index = list.push(hash, location);
-        let key = hasher.hash_one(hash);
-        tables[table_of(key)].insert_unique(key, index, |other| hasher.hash_one(list.hash(*other)));
+        let key = key_of(hasher, &hash);
+        tables[table_of(key)].insert_unique(key, index, |other| key_of(hasher, list.hash(*other)));
         None
     }
 
     pub(super) fn remove(&mut self, hash: &B256) -> Option<Location> {
         let Self { list, tables, hasher } = self;
-        let key = hasher.hash_one(hash);
+        let key = key_of(hasher, hash);
         let entry = tables[table_of(key)].find_entry(key, |it| list.hash(*it) == hash).ok()?;
         let (index, _) = entry.remove();
         let table = &mut tables[table_of(key)];
         if table.len() < table.capacity() / 4 {
-            table.shrink_to_fit(|other| hasher.hash_one(list.hash(*other)));
+            table.shrink_to_fit(|other| key_of(hasher, list.hash(*other)));
         }
         // The last of the list takes its place.
         let (last, location) = list.pop();
@@ -102,16 +111,22 @@ impl Codes {
         if index == last_index {
             return Some(location);
         }
-        let key = hasher.hash_one(last);
+        let key = key_of(hasher, &last);
         *tables[table_of(key)].find_mut(key, |it| *it == last_index).expect("it is listed") = index;
         Some(list.replace(index, last, location))
     }
 
     #[inline]
     fn find(&self, hash: &B256) -> Option<u32> {
-        let key = self.hasher.hash_one(hash);
+        let key = key_of(&self.hasher, hash);
         self.tables[table_of(key)].find(key, |index| self.list.hash(*index) == hash).copied()
     }
+}
+
+/// Half of a hash is hashed in one multiplication, and nobody can make many codes that share as much.
+#[inline]
+fn key_of(hasher: &DefaultHashBuilder, hash: &B256) -> u64 {
+    hasher.hash_one(u128::from_ne_bytes(hash.as_chunks().0[0]))
 }
 
 /// A table itself uses the lowest bits of a key, and the highest.

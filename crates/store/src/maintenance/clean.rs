@@ -75,17 +75,29 @@ impl Cleaning {
         if self.pages.is_empty() {
             self.move_held(writer, bytes, &mut changes)?;
         }
-        while (changes.records.len() as u64) < bytes
-            && let Some((_, hash)) = self.codes.pop()
-        {
-            if let Some(code) = writer.shared().code(&hash)? {
-                changes.add_code(hash, &code);
+        let hashes = self.next_codes(bytes.saturating_sub(changes.records.len() as u64));
+        for (hash, code) in hashes.iter().zip(writer.shared().codes(&hashes)) {
+            if let Some(code) = code? {
+                changes.add_code(*hash, &code);
             }
         }
         if changes.records.len() > 0 {
             writer.apply(changes, writer.meta().clone(), Durability::Now)?;
         }
         Ok(())
+    }
+
+    /// The next codes, whose records had about `bytes`.
+    fn next_codes(&mut self, bytes: u64) -> Vec<B256> {
+        let mut hashes = Vec::new();
+        let mut taken_bytes = 0;
+        while taken_bytes < bytes
+            && let Some((record, hash)) = self.codes.pop()
+        {
+            taken_bytes += record.bytes();
+            hashes.push(hash);
+        }
+        hashes
     }
 
     /// The next pages that still have a record in its files. Moving them writes about `bytes`.

@@ -1,5 +1,6 @@
 //! Reading: held roots, their leaves, and their trie nodes. No read waits for the writer's disk.
 
+mod codes;
 mod cursor;
 mod nodes;
 mod old_blocks;

@@ -201,6 +201,11 @@ impl Reader {
         self.shared.code(hash)
     }
 
+    /// The same for each of `hashes`, and faster if they are small.
+    pub fn codes(&self, hashes: &[B256]) -> impl Iterator<Item = Result<Option<Bytes>>> {
+        self.shared.codes(hashes)
+    }
+
     /// Has the device start on the pages at or above these paths, unless they seem to be cached.
     pub fn prefetch(&self, places: impl Iterator<Item = (Tree, larkspur_trie::Path)>) {
         let index = self.shared.index.read();

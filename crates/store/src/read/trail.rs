@@ -126,7 +126,7 @@ impl<'a> Trail<'a> {
         }
     }
 
-    /// The bases of `page` and of its next siblings, as far as they adjoin and are within `reach`.
+    /// The bases of `page` and of its next siblings, as far as they adjoin and are within `reach`, if any does.
     fn adjoining_bases(&self, page: &Path, reach: &Reach) -> Option<Stretch> {
         let parent = Path::new(page.first_key(), page.depth().checked_sub(1)?);
         let mut last = 15;
@@ -139,7 +139,9 @@ impl<'a> Trail<'a> {
             .iter()
             .filter(|cell| !matches!(cell, Cell::Empty))
             .map_while(|cell| Some(cell.stored()?.base()));
-        Stretch::of(bases.next()?, bases, reach.bytes.min(AHEAD_BYTES))
+        let first = bases.next()?;
+        let all = Stretch::of(first, bases, reach.bytes.min(AHEAD_BYTES));
+        (all.bytes() as u64 > first.bytes()).then_some(all)
     }
 
     /// The changes that take the page which was just read back to the trail's version.

@@ -326,14 +326,20 @@ impl Writer {
         }
         let added =
             changes.codes.iter().map(|(hash, record)| (*hash, Some(start.locate(record.clone()))));
-        for (hash, location) in added.chain(changes.dropped_codes.iter().map(|hash| (*hash, None)))
-        {
-            let old = index.write().set_code(hash, location);
-            if let Some(old) = old {
-                self.space.release_code(old);
-            }
-            if let Some(new) = location {
-                self.space.add_code(new);
+        let mut codes =
+            added.chain(changes.dropped_codes.iter().map(|hash| (*hash, None))).peekable();
+        while codes.peek().is_some() {
+            let codes = Vec::from_iter(codes.by_ref().take(SET_TOGETHER));
+            index.read().codes().prefetch(codes.iter().map(|(hash, _)| hash));
+            let mut index = index.write();
+            for (hash, location) in codes {
+                let old = index.set_code(hash, location);
+                if let Some(old) = old {
+                    self.space.release_code(old);
+                }
+                if let Some(new) = location {
+                    self.space.add_code(new);
+                }
             }
         }
     }

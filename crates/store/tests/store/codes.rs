@@ -21,6 +21,23 @@ fn set_codes(store: &mut Store, codes: impl IntoIterator<Item = (u64, Bytes)>) {
     commit_block(store, block);
 }
 
+#[test]
+fn codes_that_are_read_together_are_those_that_are_read_one_by_one() {
+    let mut store = SimFs::default().open_store(options()).unwrap();
+    let code = |number: u64| Bytes::from(key(number).repeat(number as usize % 20 + 1));
+    set_codes(&mut store, (0..150).map(|number| (number, code(number))));
+    let reader = store.reader();
+    // In the order of the log, out of it, twice over, and missing.
+    let numbers = (0..150).chain((0..200).map(|number| number * 7 % 200)).chain([3, 3]);
+    let mut hashes = Vec::from_iter(numbers.map(|number| keccak256(code(number))));
+    for _ in 0..2 {
+        let alone = Vec::from_iter(hashes.iter().map(|hash| reader.code(hash).unwrap()));
+        assert_eq!(alone.iter().flatten().count(), 302);
+        assert!(reader.codes(&hashes).map(Result::unwrap).eq(alone));
+        hashes.sort();
+    }
+}
+
 /// Gives 20 accounts a code that others have too, and takes it away, for longer than a flat size is remembered.
 fn share_and_let_go(shared_codes: u64) {
     let options = Options { retained_roots: 128, slack_bytes: 200_000, ..options() };
