@@ -17,8 +17,8 @@ use super::source::StateSource;
 /// How many blocks a cursor remembers: a default window. It bounds the memory of all filters.
 const REMEMBERED_BLOCKS: usize = 128;
 
-/// How often that task looks: little beside the time that a block takes to apply.
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often that task looks: little beside a root interval. Each look wakes a node that may be idle.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Heads {
     source: Arc<dyn StateSource>,
