@@ -46,6 +46,7 @@ mod recovery;
 mod scrub;
 mod shared;
 mod store;
+mod undo_log;
 mod write;
 
 pub use block_log::SavedBlock;

@@ -170,3 +170,23 @@ fn sighup_has_the_network_file_read_again_and_a_wrong_one_stops_nothing() {
     node.stop();
     assert!(!place.path("data/state/RUNNING").exists());
 }
+
+#[test]
+fn a_node_answers_at_its_earlier_blocks_after_a_kill_and_after_a_stop() {
+    let (place, mut node) = network();
+    for number in 1..=4 {
+        set_balance(&place, "data", KEPT, 5 + number);
+        if number % 2 == 0 {
+            node.stop();
+        } else {
+            drop(node);
+        }
+        node = place.start(&format!("{RUN} --background-check"));
+    }
+    set_balance(&place, "data", KEPT, 10);
+    assert_eq!(node.wait_for_block(5)["unbroken_from"], 0);
+    for number in 0..=5 {
+        let answer = node.call("eth_getBalance", json!([KEPT, format!("{number:#x}")]));
+        assert_eq!(answer["result"], format!("{:#x}", 5 + number), "{answer}");
+    }
+}

@@ -34,6 +34,8 @@ pub(crate) enum Name {
     Reserve,
     /// A part of the block log. Numbers start at one.
     BlockLog(u32),
+    /// The same for the undo log.
+    Undo(u32),
     /// In format 10, blocks that waited to be applied.
     Blocks,
     BlocksDraft,
@@ -68,6 +70,7 @@ impl Name {
             _ => match name.split_once('.')? {
                 ("applied", place) => Self::Applied(place.parse().ok()?),
                 ("blocks", number) if number.len() >= 8 => Self::BlockLog(number.parse().ok()?),
+                ("undo", number) if number.len() >= 8 => Self::Undo(number.parse().ok()?),
                 _ => Self::Log(log_number(name)?),
             },
         })
@@ -117,6 +120,7 @@ impl Folder {
             Name::BaseMark => self.dir.join("base.mark"),
             Name::Reserve => self.dir.join("reserve"),
             Name::BlockLog(number) => self.dir.join(format!("blocks.{number:08}")),
+            Name::Undo(number) => self.dir.join(format!("undo.{number:08}")),
             Name::Blocks => self.dir.join("blocks"),
             Name::BlocksDraft => self.dir.join("blocks.draft"),
             Name::Submitted => self.dir.join("submitted"),
@@ -156,7 +160,11 @@ impl Folder {
 
     /// The numbers of the block log's files, ascending.
     pub(crate) fn block_log_numbers(&self) -> Result<Vec<u32>> {
-        let number = |name| if let Name::BlockLog(number) = name { Some(number) } else { None };
+        self.numbers(|name| if let Name::BlockLog(number) = name { Some(number) } else { None })
+    }
+
+    /// The numbers of the files that `number` gives one, ascending.
+    pub(crate) fn numbers(&self, number: impl Fn(Name) -> Option<u32>) -> Result<Vec<u32>> {
         let mut numbers = Vec::from_iter(self.names()?.into_iter().filter_map(number));
         numbers.sort_unstable();
         Ok(numbers)

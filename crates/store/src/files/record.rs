@@ -104,6 +104,8 @@ pub(crate) enum RecordKind {
     UncheckedBlock,
     /// The end of an append to the block log, with the headers that were declared and confirmed.
     Floor,
+    /// In the undo log, what it takes to undo one write.
+    Undo,
     /// All deletions up to some position. Only a replay without a snapshot needs it.
     Deletions = 32,
 }
@@ -128,6 +130,7 @@ impl RecordKind {
             Block,
             UncheckedBlock,
             Floor,
+            Undo,
             Deletions,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)

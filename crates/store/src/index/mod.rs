@@ -11,12 +11,14 @@ mod cell;
 mod codes;
 mod history;
 mod rehash;
+mod rewind;
 mod trees;
 mod walk;
 
 pub(crate) use self::cell::Cell;
 pub(crate) use self::history::{Children, Version};
 pub(crate) use self::rehash::{Without, hashes_match, prune, rehash};
+pub(crate) use self::rewind::{Earlier, Rewind, Subtree};
 pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
 pub(crate) use self::walk::{Walk, pages_under};
 pub(crate) use crate::pages::IndexedPage;

@@ -44,10 +44,10 @@ enum Holder {
 }
 
 #[derive(Debug, Default)]
-struct Branch {
+pub(super) struct Branch {
     /// Sixteen, or one in the branch that holds the root of a tree.
-    cells: Box<[Cell]>,
-    latest: Link,
+    pub(super) cells: Box<[Cell]>,
+    pub(super) latest: Link,
 }
 
 /// See the [module](super).
@@ -57,9 +57,11 @@ pub(crate) struct Index {
     trees: HashMap<Tree, BranchId>,
     /// The same trees, in order.
     order: BTreeSet<Tree>,
-    branches: Vec<Branch>,
+    pub(super) branches: Vec<Branch>,
     free: Vec<BranchId>,
-    history: History,
+    pub(super) history: History,
+    /// See [`Self::pages_digest`].
+    pages_digest: u64,
     codes: Codes,
     /// See [`Self::codes_digest`].
     codes_digest: u64,
@@ -206,6 +208,7 @@ impl Index {
         if !revert.is_empty() {
             self.history.node_changes(latest, nibble, node, revert);
         }
+        self.pages_digest ^= self.digest_under(old) ^ self.digest_under(cell);
         old
     }
 
@@ -237,7 +240,7 @@ impl Index {
     }
 
     /// The branch that holds the root of `tree`, which is made if there is none.
-    fn holder_of(&mut self, tree: Tree) -> BranchId {
+    pub(super) fn holder_of(&mut self, tree: Tree) -> BranchId {
         self.trees.get(&tree).copied().unwrap_or_else(|| {
             let id = self.new_branch(1);
             self.trees.insert(tree, id);
@@ -247,6 +250,7 @@ impl Index {
     }
 
     fn replace(&mut self, id: BranchId, nibble: usize, cell: Cell) -> Cell {
+        self.pages_digest ^= self.digest_under(self.cells(id)[nibble]) ^ self.digest_under(cell);
         let Branch { cells, latest } = &mut self.branches[id.0 as usize];
         let old = mem::replace(&mut cells[nibble], cell);
         if self.history.newest().is_some() {
@@ -257,7 +261,7 @@ impl Index {
         old
     }
 
-    fn new_branch(&mut self, cells: usize) -> BranchId {
+    pub(super) fn new_branch(&mut self, cells: usize) -> BranchId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.branches.push(Branch::default());
             BranchId(self.branches.len() as u32 - 1)
@@ -338,6 +342,24 @@ impl Index {
                     self.order.remove(&tree);
                     self.free_branch(id);
                 }
+            }
+        }
+    }
+
+    /// A digest of the hash and the location of every page. The order in which they came does not matter.
+    pub(crate) fn pages_digest(&self) -> u64 {
+        self.pages_digest
+    }
+
+    /// What the pages under `cell` add to that, by XOR.
+    pub(crate) fn digest_under(&self, cell: Cell) -> u64 {
+        match cell {
+            Cell::Empty => 0,
+            Cell::Page { node, stored } => {
+                XxHash3_64::oneshot_with_seed(stored.digest(), node.as_slice())
+            }
+            Cell::Branch { id, .. } => {
+                self.cells(id).iter().fold(0, |digest, cell| digest ^ self.digest_under(*cell))
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use larkspur_trie::{NodeRef, Path, Tree};
+use twox_hash::XxHash3_64;
 
 use crate::files::{Location, Position};
 
@@ -56,6 +57,10 @@ impl Stored {
     #[inline]
     pub(crate) fn delta(&self) -> Option<Location> {
         Self::unpack(self.0[1])
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        XxHash3_64::oneshot(self.0.as_flattened())
     }
 
     pub(crate) fn records(&self) -> impl Iterator<Item = Location> + Clone + use<> {

@@ -70,6 +70,7 @@ impl Logged {
             | RecordKind::Block
             | RecordKind::UncheckedBlock
             | RecordKind::Floor
+            | RecordKind::Undo
             | RecordKind::Note => return Err(Malformed),
         }))
     }

@@ -23,6 +23,7 @@ use crate::meta::Meta;
 use crate::pages::{Heading, RawPage, Stored};
 use crate::position::Step;
 use crate::shared::Shared;
+use crate::undo_log::UndoLog;
 use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
 use crate::{Error, Options, Result};
 
@@ -96,6 +97,8 @@ pub(crate) fn repair(
     let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
         replayed;
     unfinished.take_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
+    // The pages that only earlier roots read have not been checked.
+    UndoLog::remove_from(folder)?;
     renew_mark(&shared.log, &options)?;
     let lone = prune(&mut shared.index.write());
 

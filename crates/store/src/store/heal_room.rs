@@ -19,6 +19,9 @@ impl Store {
         let Some(head) = self.head() else { return Ok(()) };
         let blocks = number.saturating_sub(head.number);
         let bytes = blocks.saturating_mul(self.writer.options().largest_block_bytes());
+        if bytes > self.writer.options().usual_write_bytes() {
+            self.drop_roots_without_room(bytes);
+        }
         self.maintenance.clean_before_heal(&mut self.writer, bytes)
     }
 

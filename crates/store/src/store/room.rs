@@ -125,7 +125,7 @@ impl Store {
         if let Some(head) = self.head().filter(|head| Some(head) == newest.as_ref()) {
             self.reader.hold(head, self.writer.options().retained_roots);
         }
-        self.reader.drop_roots_before(self.maintenance.oldest_within_bound(&self.writer));
+        self.reader.drop_roots_before(self.maintenance.oldest_within_bound(&self.writer, 0));
     }
 
     /// No layout can leave a branch with a lone page. So a block that empties the others has that page

@@ -27,7 +27,7 @@ impl Content {
     }
 
     /// Its cell in the index, once the records have been written at `start`.
-    pub(super) fn cell(&self, start: Position) -> Cell {
+    pub(crate) fn cell(&self, start: Position) -> Cell {
         let Self::Page { node, base, record } = self else { return Cell::Empty };
         let stored = Stored::of_record(start.locate(record.clone()), *base);
         Cell::Page { node: *node, stored }
@@ -59,6 +59,14 @@ pub(crate) struct HeldCopy {
     pub page: HeldPage,
     pub base: Range<usize>,
     pub delta: Option<Range<usize>>,
+}
+
+impl HeldCopy {
+    /// Where the copy is, once the records have been written at `start`.
+    pub(crate) fn stored(&self, start: Position) -> Stored {
+        let delta = self.delta.clone().map(|delta| start.locate(delta));
+        Stored::new(start.locate(self.base.clone()), delta)
+    }
 }
 
 /// The records of a write, and what they do to the index and to the debts.

@@ -106,6 +106,16 @@ impl Space {
         self.live_bytes
     }
 
+    /// The size of all files.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes).sum()
+    }
+
+    /// Whether `record` lies in one of them, live or not.
+    pub(crate) fn has(&self, record: Location) -> bool {
+        self.files.get(&record.start.file).is_some_and(|file| record.end() <= file.bytes)
+    }
+
     /// The size of the files that no clone shares.
     pub(crate) fn own_bytes(&self) -> u64 {
         self.files.values().filter(|file| !file.is_shared).map(|file| file.bytes).sum()

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
+use larkspur_chain::TrustedHeader;
 use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 
-use super::changes::{Changes, HeldCopy, PageChange};
+use super::changes::{Changes, PageChange};
 use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
@@ -20,9 +21,9 @@ use crate::debts::Debts;
 use crate::files::{Note, Position};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
-use crate::pages::Stored;
 use crate::read::View;
 use crate::shared::Shared;
+use crate::undo_log::{LoggedWrite, UndoLog};
 use crate::{DebtChange, Error, Options, Result};
 
 /// Cells that are set under one lock of the index. A reader waits for at most this many.
@@ -52,6 +53,7 @@ pub(crate) struct Writer {
     debts: Debts,
     known_codes: KnownCodes,
     space: Space,
+    undo_log: UndoLog,
     deletions: CarriedDeletions,
     holed_trees: HoledTrees,
     /// Whether [`Self::name_all_holes`] has been done in this opening.
@@ -92,6 +94,7 @@ impl Writer {
         }
         let shared = Arc::new(shared);
         Ok(Self {
+            undo_log: UndoLog::new(&shared.log, &options),
             options,
             shared,
             meta: meta.compared(&debts),
@@ -160,16 +163,49 @@ impl Writer {
         View::new(self.shared.clone(), self.newest().clone())
     }
 
+    /// Takes in the undo log of a store that has just been opened. Returns the roots before its head
+    /// that can be read again, oldest first.
+    pub(crate) fn restore_history(&mut self) -> Result<Vec<(TrustedHeader, View)>> {
+        let roots = self.undo_log.restore(&self.shared, &self.space, &self.meta, &self.options)?;
+        let index = self.shared.index.read();
+        let mut views = Vec::new();
+        if index.version() != self.version() {
+            index.held_pages(|page| self.space.add_page(page.stored));
+            self.versions.clear();
+            for (header, version) in roots {
+                self.versions.push_back(Arc::new(version));
+                views.push((header, self.view()));
+            }
+            self.versions.push_back(Arc::new(index.version()));
+            drop(index);
+            // The oldest layers may lead to no root.
+            self.expire_index();
+        }
+        Ok(views)
+    }
+
+    pub(crate) fn undo_log(&self) -> &UndoLog {
+        &self.undo_log
+    }
+
+    /// Lets the undo log take `bytes`, less what is written to the log from now on.
+    pub(crate) fn allow_undo_log(&mut self, bytes: u64) {
+        let log_bytes = self.space.bytes();
+        self.undo_log.allow(if bytes > 0 { log_bytes.saturating_add(bytes) } else { 0 }, log_bytes);
+    }
+
     /// Drops the history that no view needs any more, and returns the oldest version that is left.
     pub(crate) fn expire(&mut self) -> Version {
         while self.versions.len() > 1 && Arc::strong_count(&self.versions[0]) == 1 {
             self.versions.pop_front();
-            self.shared
-                .index
-                .write()
-                .expire(*self.versions[0], |page| self.space.release_page(page.stored));
+            self.expire_index();
         }
         *self.versions[0]
+    }
+
+    fn expire_index(&mut self) {
+        let mut index = self.shared.index.write();
+        index.expire(*self.versions[0], |page| self.space.release_page(page.stored));
     }
 
     /// While this is set, every write adds to it the code that its accounts name or named.
@@ -243,9 +279,15 @@ impl Writer {
         } else {
             self.space.file_bytes(&self.options)
         };
+        let log_bytes = self.space.bytes() + self.last_write_bytes;
+        self.undo_log.make_way_for(log_bytes);
         let start = log.append(records, file_bytes, is_bulk, |note, end| {
             note_commit(note, &commit.meta, end)
         })?;
+        let start = start.after(spare_bytes);
+        // From here on the write outlasts a kill, and a kill is likeliest during the sync.
+        let write = LoggedWrite { changes: &changes, start, before: &self.meta, commit: &commit };
+        self.undo_log.append(&self.shared.index.read(), write, *self.versions[0], log_bytes);
         if durability == Durability::Now {
             log.sync()?;
         }
@@ -254,7 +296,7 @@ impl Writer {
         self.space.grow_to(log.end());
         changes.branches.sort_by_key(|branch| branch.page);
         let was_pinned = self.meta.position.pinned_end().is_some();
-        self.adopt(&changes, start.after(spare_bytes), commit);
+        self.adopt(&changes, start, commit);
         // If damage takes this commit, no repair may go back to a base that has been left, and cleaned since.
         let position = &self.meta.position;
         if was_pinned && position.pinned_end().is_none() && !position.is_returning() {
@@ -318,11 +360,11 @@ impl Writer {
                 done += 1;
             }
         }
-        for HeldCopy { page, base, delta } in changes.held_copies.iter().cloned() {
-            let copy = Stored::new(start.locate(base), delta.map(|delta| start.locate(delta)));
-            index.write().move_held(&page, copy);
-            self.space.release_page(page.stored);
-            self.space.add_page(copy);
+        for copy in &changes.held_copies {
+            let stored = copy.stored(start);
+            index.write().move_held(&copy.page, stored);
+            self.space.release_page(copy.page.stored);
+            self.space.add_page(stored);
         }
         let added =
             changes.codes.iter().map(|(hash, record)| (*hash, Some(start.locate(record.clone()))));

@@ -103,7 +103,7 @@ fn assert_recovers(disk: &SimFs, allowed: &Allowed) {
     let store = open_checked(&disk).unwrap();
     position(&store, allowed);
     world::assert_consistent(&store);
-    assert!(store.reader().held().len() <= 1, "it holds {:?}", store.reader().held());
+    world::assert_earlier_roots_are_whole(&store);
     if let Some((header, view)) = store.reader().latest()
         && !store.is_complete_at(header.root)
     {

@@ -35,4 +35,5 @@ mod syncs;
 mod trials;
 mod twins;
 mod unchecked;
+mod undo_log;
 mod world;

@@ -63,7 +63,8 @@ fn whichever_file_is_harmed_the_store_is_sound_or_is_repaired_and_can_be_healed(
     let (world, sound, source) = followed(1);
     for path in sound.files().into_iter().filter(|path| !path.ends_with("reserve")) {
         let bytes = sound.read(&path);
-        let harms = (0..=12).flat_map(|part| {
+        // A power cut leaves a file of the undo log empty.
+        let harms = (0..=12).filter(|_| !bytes.is_empty()).flat_map(|part| {
             let (at, mut flipped) = ((bytes.len() - 1) * part / 12, bytes.clone());
             flipped[at] ^= 4;
             [Some(flipped), Some(bytes[..at].to_vec())]

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, Thread};
 
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, FileSystem, Result, Store};
+use larkspur_store::{Error, FileSystem, Options, Result, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::chain::Chain;
-use super::checks::read_along;
+use super::checks::{check_a_held_root, read_along};
 use super::features::{Features, PAGE_SIZES, pick};
 use super::steps::Session;
 use crate::snapshots;
@@ -32,6 +32,8 @@ pub(super) struct Life {
     pub is_harmed: bool,
     /// Whether the block log has been harmed since the last opening.
     pub is_block_log_harmed: bool,
+    /// Whether it has been told to free all room since then, which costs its undo log.
+    pub has_reclaimed: bool,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
     /// The folder of the last backup that was finished.
@@ -52,6 +54,7 @@ pub(super) fn live(seed: u64, features: Features) {
         held: None,
         is_harmed: false,
         is_block_log_harmed: false,
+        has_reclaimed: false,
         is_replayable: false,
         backup: None,
     };
@@ -69,9 +72,10 @@ pub(super) fn live(seed: u64, features: Features) {
     life.features.skip_scrub = Default::default();
     let mut store = life.open(found_damage);
     Session::new(&mut life, &mut store).finish().unwrap();
-    // Only one root is held after an opening, so cleaning can take every record that deleted anything.
+    // With only one root held, cleaning can take every record that deleted anything.
     drop(store);
-    let mut store = life.disk.open_store(life.features.options.clone()).unwrap();
+    let options = Options { retained_roots: 1, ..life.features.options.clone() };
+    let mut store = life.disk.open_store(options).unwrap();
     store.reclaim().unwrap();
     life.assert_log_is_enough(&store);
 }
@@ -134,12 +138,32 @@ impl Life {
         assert!(!store.must_reopen(), "a trial has outlasted an opening");
         self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_block_log_harmed = false;
+        self.has_reclaimed = false;
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
             self.assert_log_is_enough(&store);
         }
         store
+    }
+
+    /// All do in a complete store that has the room for them.
+    fn assert_roots_outlast_a_kill(&self, store: &Store) {
+        let (options, usual) = (&self.features.options, Options::default());
+        let reader = self.disk.copy().open_store(options.clone()).unwrap().reader();
+        let mut rng = self.rng.clone();
+        for _ in 1..reader.held().len().min(4) {
+            check_a_held_root(&reader, &self.chain.truth, &mut rng).unwrap();
+        }
+        if store.head().is_some()
+            && !self.has_reclaimed
+            && options.slack_bytes >= usual.slack_bytes
+            && options.history_bytes >= usual.history_bytes
+        {
+            let [before, after] = [store.reader().held(), reader.held()]
+                .map(|held| Vec::from_iter(held.iter().map(|header| header.number)));
+            assert!(after.ends_with(&before), "it held {before:?}, and would hold {after:?}");
+        }
     }
 
     /// The loss of the snapshot would cost a complete store nothing.
@@ -197,6 +221,9 @@ impl Life {
         }
         self.declared = store.base().map(|base| base.number);
         self.held = store.reader().latest().map(|(header, _)| header.number);
+        if errors.is_empty() && !is_faulty && !self.is_harmed {
+            self.assert_roots_outlast_a_kill(&store);
+        }
         if errors.is_empty() && self.rng.random() {
             errors.extend(store.close().err());
         } else {

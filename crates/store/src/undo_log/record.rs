@@ -1,0 +1,231 @@
+//! A record of the undo log: what it takes to undo one write.
+//!
+//! ```text
+//! summary | the held pages that it has copied | for each tree: its changes, each with its path
+//! ```
+//!
+//! It is worked out from the write's plan, and from the index as that is before the write.
+
+use alloy_rlp::{Decodable, Encodable, RlpDecodable, RlpEncodable};
+use larkspur_chain::TrustedHeader;
+use larkspur_trie::{Malformed, Path, Tree, shared_nibbles};
+
+use crate::codec::{
+    put_bytes, put_location, put_node, put_number, put_path, put_tree, require, take_byte,
+    take_bytes, take_location, take_node, take_number, take_path, take_tree,
+};
+use crate::files::Position;
+use crate::index::{Cell, Earlier, Index, Subtree};
+use crate::pages::{IndexedPage, Stored};
+use crate::write::{Changes, PageChange};
+
+/// Pages whose cells are brought into the processor's cache at a time.
+const FOUND_TOGETHER: usize = 64;
+
+/// The byte before each change. `TREE` says that those which follow are of another tree.
+const TREE: u8 = 0;
+const NODE: u8 = 1;
+const SUBTREE: u8 = 2;
+
+/// The byte before each cell of a subtree.
+const EMPTY: u8 = 0;
+const PAGE: u8 = 1;
+const BRANCH: u8 = 2;
+
+/// What a record begins with.
+#[derive(Debug, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
+pub(super) struct Summary {
+    /// The [fingerprints](super::fingerprint) of the store before and after the write.
+    pub before: u64,
+    pub after: u64,
+    /// The number of the oldest root that could still be read. Earlier ones may have lost their code.
+    pub oldest: u64,
+    /// The header that the store was complete at, if the write takes it on from there.
+    pub left: Option<TrustedHeader>,
+}
+
+/// The changes of one write, encoded.
+pub(super) struct Undoing<'a> {
+    index: &'a Index,
+    bytes: Vec<u8>,
+    /// What [`Index::pages_digest`] is after the write.
+    pub pages_digest: u64,
+    /// The place of the last change.
+    last: Option<(Tree, Path)>,
+    /// The last subtree that is replaced outright. Changes under it need no undoing.
+    replaced: Option<(Tree, Path)>,
+}
+
+impl<'a> Undoing<'a> {
+    /// For `changes` whose records are at `start`.
+    pub(super) fn of(index: &'a Index, changes: &Changes, start: Position) -> Self {
+        let mut bytes = Vec::with_capacity(changes.reverts.len() + 128 * changes.pages.len());
+        put_number(changes.held_copies.len(), &mut bytes);
+        for copy in &changes.held_copies {
+            put_stored(copy.page.stored, &mut bytes);
+            put_stored(copy.stored(start), &mut bytes);
+        }
+        let mut undoing =
+            Self { index, bytes, pages_digest: index.pages_digest(), last: None, replaced: None };
+        let mut pages = Vec::from_iter(&changes.pages);
+        pages.sort_by_key(|page| (&page.tree, &page.path));
+        for pages in pages.chunks(FOUND_TOGETHER) {
+            index.prefetch(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
+            for PageChange { tree, path, revert, content } in pages {
+                undoing.pages_digest ^= index.digest_under(content.cell(start));
+                let revert = revert.clone().map(|at| &changes.reverts[at]);
+                undoing.add(*tree, path, revert);
+            }
+        }
+        undoing
+    }
+
+    pub(super) fn put(&self, summary: &Summary, out: &mut Vec<u8>) {
+        summary.encode(out);
+        out.extend_from_slice(&self.bytes);
+    }
+
+    fn add(&mut self, tree: Tree, path: &Path, revert: Option<&[u8]>) {
+        if self.replaced.is_some_and(|(of, above)| of == tree && above.leads_to(path)) {
+            return;
+        }
+        if revert.is_some_and(<[u8]>::is_empty) {
+            self.pages_digest ^= self.index.digest_under(self.index.cell(tree, path));
+            return;
+        }
+        // The branches above the last change have been put.
+        let mut known_depths = 0;
+        if let Some((_, last)) = self.last.filter(|(of, _)| *of == tree) {
+            known_depths = last.depth().min(shared_nibbles(last.first_key(), path.first_key()) + 1);
+        } else {
+            self.bytes.push(TREE);
+            put_tree(tree, &mut self.bytes);
+        }
+        let (mut cell, mut depth) = (self.index.root(tree), 0);
+        while depth < path.depth()
+            && let Cell::Branch { id, .. } = cell
+        {
+            if depth >= known_depths {
+                self.put_change(&Path::new(path.first_key(), depth), cell, Some(&[]));
+            }
+            cell = self.index.cells(id)[usize::from(path.nibble(depth))];
+            depth += 1;
+        }
+        let place = Path::new(path.first_key(), depth);
+        self.put_change(&place, cell, revert);
+        self.pages_digest ^= self.index.digest_under(cell);
+        self.last = Some((tree, place));
+        if revert.is_none() {
+            self.replaced = self.last;
+        }
+    }
+
+    fn put_change(&mut self, path: &Path, old: Cell, revert: Option<&[u8]>) {
+        if let Some((node, revert)) = old.node().zip(revert) {
+            self.bytes.push(NODE);
+            put_path(path, &Path::ROOT, &mut self.bytes);
+            put_node(&node, &mut self.bytes);
+            put_bytes(revert, &mut self.bytes);
+        } else {
+            self.bytes.push(SUBTREE);
+            put_path(path, &Path::ROOT, &mut self.bytes);
+            self.put_subtree(old);
+        }
+    }
+
+    fn put_subtree(&mut self, cell: Cell) {
+        match cell {
+            Cell::Empty => self.bytes.push(EMPTY),
+            Cell::Page { node, stored } => {
+                self.bytes.push(PAGE);
+                put_node(&node, &mut self.bytes);
+                put_stored(stored, &mut self.bytes);
+            }
+            Cell::Branch { node, id } => {
+                self.bytes.push(BRANCH);
+                put_node(&node, &mut self.bytes);
+                for child in self.index.cells(id) {
+                    self.put_subtree(*child);
+                }
+            }
+        }
+    }
+}
+
+fn put_stored(stored: Stored, out: &mut Vec<u8>) {
+    put_location(Some(stored.base()), out);
+    put_location(stored.delta(), out);
+}
+
+fn take_stored(input: &mut &[u8]) -> Result<Stored, Malformed> {
+    Ok(Stored::new(take_location(input)?.ok_or(Malformed)?, take_location(input)?))
+}
+
+/// A record, decoded.
+pub(super) struct Record<'a> {
+    pub summary: Summary,
+    rest: &'a [u8],
+}
+
+/// Says where a page that was replaced is now, unless it is gone.
+pub(super) type Locate<'a> = &'a dyn Fn(IndexedPage) -> Option<Stored>;
+
+impl<'a> Record<'a> {
+    pub(super) fn new(mut body: &'a [u8]) -> Result<Self, Malformed> {
+        let summary = Summary::decode(&mut body).map_err(|_| Malformed)?;
+        Ok(Self { summary, rest: body })
+    }
+
+    /// From where to where its write has copied held pages. This comes first.
+    pub(super) fn take_copies(&mut self) -> Result<Vec<(Stored, Stored)>, Malformed> {
+        let input = &mut self.rest;
+        (0..take_number(input)?).map(|_| Ok((take_stored(input)?, take_stored(input)?))).collect()
+    }
+
+    pub(super) fn take_changes(
+        &mut self,
+        locate: Locate<'_>,
+    ) -> Result<Vec<(Tree, Path, Earlier<'a>)>, Malformed> {
+        let input = &mut self.rest;
+        let (mut changes, mut tree) = (Vec::new(), Tree::Accounts);
+        while let Ok(tag) = take_byte(input) {
+            if tag == TREE {
+                tree = take_tree(input)?;
+                continue;
+            }
+            let path = take_path(input, &Path::ROOT)?;
+            let earlier = match tag {
+                NODE => Earlier::Node(take_node(input)?, take_bytes(input)?),
+                SUBTREE => Earlier::Subtree(take_subtree(input, tree, path, locate)?),
+                _ => return Err(Malformed),
+            };
+            changes.push((tree, path, earlier));
+        }
+        Ok(changes)
+    }
+}
+
+fn take_subtree(
+    input: &mut &[u8],
+    tree: Tree,
+    path: Path,
+    locate: Locate<'_>,
+) -> Result<Subtree, Malformed> {
+    match take_byte(input)? {
+        EMPTY => Ok(Subtree::Cell(Cell::Empty)),
+        PAGE => {
+            let node = take_node(input)?;
+            let page = IndexedPage { tree, path, node, stored: take_stored(input)? };
+            Ok(Subtree::Cell(Cell::Page { node, stored: locate(page).ok_or(Malformed)? }))
+        }
+        BRANCH => {
+            require(path.depth() < 64)?;
+            let node = take_node(input)?;
+            let children =
+                (0..16).map(|nibble| take_subtree(input, tree, path.child(nibble), locate));
+            Ok(Subtree::Branch(node, children.collect::<Result<_, _>>()?))
+        }
+        _ => Err(Malformed),
+    }
+}
