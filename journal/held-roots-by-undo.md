@@ -1,6 +1,6 @@
 # Held roots are read by undoing, so that replaced records are garbage at once
 
-**Status: stands.** Only the limit on a heal over a held root has changed: see [provisional heals](provisional-heals.md).
+**Status: stands.** Only the limit on a heal over a held root has changed: see [provisional heals](provisional-heals.md). The history now also [outlasts a restart](undo-log.md).
 
 **The problem.** 128 roots must stay readable. Records are never overwritten, so the obvious way is for a held root to be
 a set of old pointers. But the disk may be at most 1.5 times the state, also for 20 million leaves (1 GB) under uniform changes.

@@ -355,9 +355,7 @@ impl Index {
     pub(crate) fn digest_under(&self, cell: Cell) -> u64 {
         match cell {
             Cell::Empty => 0,
-            Cell::Page { node, stored } => {
-                XxHash3_64::oneshot_with_seed(stored.digest(), node.as_slice())
-            }
+            Cell::Page { node, stored } => stored.digest_with(&node),
             Cell::Branch { id, .. } => {
                 self.cells(id).iter().fold(0, |digest, cell| digest ^ self.digest_under(*cell))
             }

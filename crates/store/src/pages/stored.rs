@@ -59,8 +59,13 @@ impl Stored {
         Self::unpack(self.0[1])
     }
 
-    pub(crate) fn digest(&self) -> u64 {
-        XxHash3_64::oneshot(self.0.as_flattened())
+    /// A digest of these locations, and of the `node` of their page.
+    pub(crate) fn digest_with(&self, node: &NodeRef) -> u64 {
+        let mut bytes = [0; size_of::<Self>() + 32];
+        let (locations, rest) = bytes.split_at_mut(size_of::<Self>());
+        locations.copy_from_slice(self.0.as_flattened());
+        rest[..node.as_slice().len()].copy_from_slice(node.as_slice());
+        XxHash3_64::oneshot(&bytes)
     }
 
     pub(crate) fn records(&self) -> impl Iterator<Item = Location> + Clone + use<> {
