@@ -42,6 +42,7 @@ What the extra bytes cost on a real disk, and the opening on a heavy chain, were
 - **The changes of a write are not in order.** A clear and the pages under it can lie far apart, so a replaced subtree was counted twice, and the fingerprint was wrong. That cost only the roots, as it should.
 - **A reopening had been what gave up old roots on a full disk.** A destroyed tree now stayed held, and the disk could not be cleaned. Cleaning a full disk now gives them up itself.
 - **The same before a large heal,** which pinned those pages with the base and passed the size limit by 1%. A node that had not been restarted could always meet that.
+- **A record named every page of a destroyed tree,** which took 5 MB of memory for 65,536 pages. It now names about 8,000 at most, and a larger deletion ends the undo log.
 - **A store that opened in a heal and had no undo log** did not know that it held its base, and recorded nothing. The fuzzer found it.
 
 ## Left
@@ -50,4 +51,4 @@ A power cut takes the last record, and with it all earlier roots. Under a root s
 
 ## Tests
 
-`crates/store/tests/store/undo_log.rs`. The crash sweeps hash every root that an opening holds, and the fuzzer opens a copy of the disk after each session and asks for all roots.
+`crates/store/tests/store/undo_log.rs`. The crash sweeps hash the oldest root that an opening holds, and the fuzzer opens a copy of the disk after each session and asks for all roots.

@@ -135,7 +135,7 @@ impl UndoLog {
             return;
         }
 
-        let undoing = Undoing::of(index, changes, start);
+        let Some(undoing) = Undoing::of(index, changes, start) else { return self.clear() };
         let summary = Summary {
             before: fingerprint(index.pages_digest(), index.codes_digest(), before),
             after: fingerprint(undoing.pages_digest, commit.codes_digest, &commit.meta),

@@ -22,6 +22,10 @@ use crate::write::{Changes, PageChange};
 /// Pages whose cells are brought into the processor's cache at a time.
 const FOUND_TOGETHER: usize = 64;
 
+/// A record is built in memory, and one deletion can replace millions of pages. So it names only this many
+/// more than its write has changes, which is half a megabyte.
+const MAX_EXTRA_PAGES: usize = 8192;
+
 /// The byte before each change. `TREE` says that those which follow are of another tree.
 const TREE: u8 = 0;
 const NODE: u8 = 1;
@@ -51,6 +55,8 @@ pub(super) struct Undoing<'a> {
     bytes: Vec<u8>,
     /// What [`Index::pages_digest`] is after the write.
     pub pages_digest: u64,
+    /// How many more replaced pages it may name.
+    pages_left: usize,
     /// The place of the last change.
     last: Option<(Tree, Path)>,
     /// The last subtree that is replaced outright. Changes under it need no undoing.
@@ -58,16 +64,22 @@ pub(super) struct Undoing<'a> {
 }
 
 impl<'a> Undoing<'a> {
-    /// For `changes` whose records are at `start`.
-    pub(super) fn of(index: &'a Index, changes: &Changes, start: Position) -> Self {
+    /// For `changes` whose records are at `start`, unless they replace too many pages.
+    pub(super) fn of(index: &'a Index, changes: &Changes, start: Position) -> Option<Self> {
         let mut bytes = Vec::with_capacity(changes.reverts.len() + 128 * changes.pages.len());
         put_number(changes.held_copies.len(), &mut bytes);
         for copy in &changes.held_copies {
             put_stored(copy.page.stored, &mut bytes);
             put_stored(copy.stored(start), &mut bytes);
         }
-        let mut undoing =
-            Self { index, bytes, pages_digest: index.pages_digest(), last: None, replaced: None };
+        let mut undoing = Self {
+            index,
+            bytes,
+            pages_digest: index.pages_digest(),
+            pages_left: changes.pages.len() + MAX_EXTRA_PAGES,
+            last: None,
+            replaced: None,
+        };
         let mut pages = Vec::from_iter(&changes.pages);
         pages.sort_by_key(|page| (&page.tree, &page.path));
         for pages in pages.chunks(FOUND_TOGETHER) {
@@ -78,7 +90,7 @@ impl<'a> Undoing<'a> {
                 undoing.add(*tree, path, revert);
             }
         }
-        undoing
+        (undoing.pages_left > 0).then_some(undoing)
     }
 
     pub(super) fn put(&self, summary: &Summary, out: &mut Vec<u8>) {
@@ -136,8 +148,10 @@ impl<'a> Undoing<'a> {
 
     fn put_subtree(&mut self, cell: Cell) {
         match cell {
+            _ if self.pages_left == 0 => {}
             Cell::Empty => self.bytes.push(EMPTY),
             Cell::Page { node, stored } => {
+                self.pages_left -= 1;
                 self.bytes.push(PAGE);
                 put_node(&node, &mut self.bytes);
                 put_stored(stored, &mut self.bytes);

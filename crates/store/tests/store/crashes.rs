@@ -103,7 +103,7 @@ fn assert_recovers(disk: &SimFs, allowed: &Allowed) {
     let store = open_checked(&disk).unwrap();
     position(&store, allowed);
     world::assert_consistent(&store);
-    world::assert_earlier_roots_are_whole(&store);
+    world::assert_oldest_root_is_whole(&store);
     if let Some((header, view)) = store.reader().latest()
         && !store.is_complete_at(header.root)
     {

@@ -102,19 +102,17 @@ pub(crate) fn assert_consistent(store: &Store) {
     store.check_debts().unwrap();
 }
 
-/// Each root that is held before the newest has the leaves and the code that its header names.
-pub(crate) fn assert_earlier_roots_are_whole(store: &Store) {
+/// The oldest of several held roots, which is read through all later ones, has the leaves and code that it names.
+pub(crate) fn assert_oldest_root_is_whole(store: &Store) {
     let reader = store.reader();
-    let roots = reader.held().into_iter().rev().skip(1).map(|header| header.root);
-    for root in std::collections::BTreeSet::from_iter(roots) {
-        let view = reader.at(&root).unwrap();
-        let accounts = read(&view, Tree::Accounts);
-        assert_eq!(accounts_root(&accounts), root);
-        for (key, slim) in accounts.iter() {
-            let (storage_root, code_hash) = Account::links(slim);
-            assert_eq!(slots_root(&read(&view, Tree::Storage(*key))), storage_root);
-            assert!(code_hash == EMPTY_CODE || reader.code(&code_hash).unwrap().is_some());
-        }
+    let [oldest, _, ..] = &reader.held()[..] else { return };
+    let view = reader.at(&oldest.root).unwrap();
+    let accounts = read(&view, Tree::Accounts);
+    assert_eq!(accounts_root(&accounts), oldest.root);
+    for (key, slim) in accounts.iter() {
+        let (storage_root, code_hash) = Account::links(slim);
+        assert_eq!(slots_root(&read(&view, Tree::Storage(*key))), storage_root);
+        assert!(code_hash == EMPTY_CODE || reader.code(&code_hash).unwrap().is_some());
     }
 }
 
