@@ -32,8 +32,8 @@ pub(super) struct Life {
     pub is_harmed: bool,
     /// Whether the block log has been harmed since the last opening.
     pub is_block_log_harmed: bool,
-    /// Whether it has been told to free all room since then, which costs its undo log.
-    pub has_reclaimed: bool,
+    /// Whether that was in a heal which may have given up its roots, or it has been told to free all room since.
+    pub may_lack_undo_log: bool,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
     /// The folder of the last backup that was finished.
@@ -54,7 +54,7 @@ pub(super) fn live(seed: u64, features: Features) {
         held: None,
         is_harmed: false,
         is_block_log_harmed: false,
-        has_reclaimed: false,
+        may_lack_undo_log: false,
         is_replayable: false,
         backup: None,
     };
@@ -138,7 +138,7 @@ impl Life {
         assert!(!store.must_reopen(), "a trial has outlasted an opening");
         self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_block_log_harmed = false;
-        self.has_reclaimed = false;
+        self.may_lack_undo_log = store.head().is_none() && store.reader().held().len() == 1;
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
@@ -156,7 +156,7 @@ impl Life {
             check_a_held_root(&reader, &self.chain.truth, &mut rng).unwrap();
         }
         if store.head().is_some()
-            && !self.has_reclaimed
+            && !self.may_lack_undo_log
             && options.slack_bytes >= usual.slack_bytes
             && options.history_bytes >= usual.history_bytes
         {

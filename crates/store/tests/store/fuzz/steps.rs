@@ -94,9 +94,9 @@ impl<'a> Session<'a> {
             Some(head) => self.follow(head.number)?,
             None => self.heal()?,
         }
-        let Life { rng, features, has_reclaimed, .. } = self.life;
+        let Life { rng, features, may_lack_undo_log, .. } = self.life;
         if features.reclaim.hits(rng) && !self.store.must_reopen() {
-            *has_reclaimed = true;
+            *may_lack_undo_log = true;
             self.store.reclaim()?;
         }
         if features.idle.hits(rng) {
