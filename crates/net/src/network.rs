@@ -99,19 +99,19 @@ impl NetworkHandle {
         id: u64,
         encoding: Encoding,
         request: &Request,
-        answer: &Answer,
+        answer: Answer,
     ) {
         let Some(handle) = self.hub.handle(peer) else { return };
         if request.is_for_leaves_by_hash() {
             self.hub.uplink.queue().handle_piece(peer, answer.bytes());
         }
         let mut class = Class::State;
-        if let Answer::Plain(response) = answer {
+        if let Answer::Plain(response) = &answer {
             let bonus_bytes = self.hub.code_bonus.take(peer, request, response);
             handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
             class = self.hub.uplink.queue().classify(peer, response);
         }
-        handle.send_as(class, answer.encode(id, encoding));
+        handle.send_answer(class, answer.into_outgoing(id, encoding));
     }
 
     /// The bytes queued for `peer` that its socket has not taken yet.

@@ -152,7 +152,6 @@ impl Meter {
         )?;
         let read = Instant::now();
         let raw = response.encode(1, self.encoding);
-        drop(response);
         self.sent += raw.payload.len();
         let encoded = Instant::now();
         let response = Response::decode(&raw)?;

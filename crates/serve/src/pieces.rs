@@ -183,7 +183,7 @@ fn storage<S: Sink>(
     wanted: impl IntoIterator<Item = (B256, NodeName, Span)>,
     budget: &mut Budget,
 ) -> Result<Option<Piece>, Error> {
-    let mut sink = S::with_capacity(0, budget.bytes_left_in_tree());
+    let mut sink = S::with_capacity(None, budget.bytes_left_in_tree());
     let (mut counts, mut proof) = (Vec::new(), Vec::new());
     let mut end = None;
     for (index, (account, top, span)) in wanted.into_iter().enumerate() {

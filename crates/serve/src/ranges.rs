@@ -66,7 +66,12 @@ impl<S: Sink> Accounts<S> {
     pub(crate) fn new(encoding: Encoding, budget: &Budget) -> Self {
         let room = budget.bytes_left_in_tree();
         let slot_room = if encoding == Encoding::Packed { room } else { 0 };
-        Self { sink: S::with_capacity(room, slot_room), count: 0, inline: Vec::new(), encoding }
+        Self {
+            sink: S::with_capacity(Some(room), slot_room),
+            count: 0,
+            inline: Vec::new(),
+            encoding,
+        }
     }
 
     /// Adds an account as a scan shows it. Given a cursor for its `storage`, that is added too if it is small.
@@ -237,7 +242,7 @@ pub(crate) fn storage<S: Sink>(
     mut budget: Budget,
 ) -> Result<Answer, Error> {
     let mut cursor = view.cursor();
-    let mut sink = S::with_capacity(0, budget.bytes_left_in_tree());
+    let mut sink = S::with_capacity(None, budget.bytes_left_in_tree());
     let (mut counts, mut proof) = (Vec::new(), Vec::new());
     for account in accounts {
         let mut run = SlotRun::new(&mut sink, *account, budget.bytes_left_in_tree(), &budget);

@@ -6,7 +6,7 @@ use larkspur_wire::{Answer, Inline, LeafPacker, PackedRange, Response};
 
 /// It takes accounts, and slots in *runs* of one tree each. [`LeafPacker`] says what each call does.
 pub(crate) trait Sink {
-    fn with_capacity(account_bytes: usize, slot_bytes: usize) -> Self;
+    fn with_capacity(account_bytes: Option<usize>, slot_bytes: usize) -> Self;
     fn push_account(&mut self, key: SplitKey<'_>, slim: Value<'_>, keeps_root: bool) -> usize;
     fn push_slot(&mut self, key: SplitKey<'_>, value: Value<'_>);
     fn run_size(&self) -> (usize, usize);
@@ -17,7 +17,7 @@ pub(crate) trait Sink {
 }
 
 impl Sink for LeafPacker {
-    fn with_capacity(account_bytes: usize, slot_bytes: usize) -> Self {
+    fn with_capacity(account_bytes: Option<usize>, slot_bytes: usize) -> Self {
         Self::with_capacity(account_bytes, slot_bytes)
     }
 
@@ -64,8 +64,8 @@ pub(crate) struct Lists {
 }
 
 impl Sink for Lists {
-    fn with_capacity(account_bytes: usize, slot_bytes: usize) -> Self {
-        let accounts = Leaves::with_capacity(account_bytes);
+    fn with_capacity(account_bytes: Option<usize>, slot_bytes: usize) -> Self {
+        let accounts = Leaves::with_capacity(account_bytes.unwrap_or(0));
         let slots = Leaves::with_capacity(slot_bytes);
         Self { accounts, slots, run_start: 0, rootless: Vec::new() }
     }

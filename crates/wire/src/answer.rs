@@ -3,14 +3,17 @@
 use std::borrow::Cow;
 
 use alloy_primitives::Bytes;
-use alloy_rlp::Encodable;
+use alloy_rlp::{Encodable, Header};
 use larkspur_chain::rlp::put_list;
 use larkspur_trie::Leaves;
 
 use crate::packed::{PackedLeaves, pack};
 use crate::raw::{Code, Subject};
-use crate::response::{HEADER_ROOM, STORAGE_ROOT_BYTES};
-use crate::{Encoding, Inline, Raw, Response};
+use crate::response::STORAGE_ROOT_BYTES;
+use crate::{Encoding, Inline, Protocol, Raw, Response};
+
+/// The room on either side of a packed range, for the head of its frame and for the tag.
+const SPARE_BYTES: usize = 16;
 
 /// A response that has yet to be encoded for its request.
 #[derive(Clone, Debug)]
@@ -31,6 +34,25 @@ pub struct PackedRange {
     counts: usize,
     leaves: PackedLeaves,
     proof: Vec<Bytes>,
+}
+
+/// A message in a buffer that may have room around it, so that it need not be moved to become a frame.
+#[derive(Debug)]
+pub struct Outgoing {
+    /// See [`Raw`].
+    pub protocol: Protocol,
+    /// See [`Raw`].
+    pub code: u8,
+    /// It ends with the payload.
+    pub buffer: Vec<u8>,
+    /// Where that starts.
+    pub start: usize,
+}
+
+impl From<Outgoing> for Raw {
+    fn from(Outgoing { protocol, code, buffer, start }: Outgoing) -> Self {
+        Self { protocol, code, payload: Bytes::from(buffer).slice(start..) }
+    }
 }
 
 impl From<Response> for Answer {
@@ -60,9 +82,17 @@ impl Answer {
     }
 
     /// See [`Response::encode`].
-    pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
+    pub fn encode(self, id: u64, encoding: Encoding) -> Raw {
+        self.into_outgoing(id, encoding).into()
+    }
+
+    /// The same, for a connection to make its frame of.
+    pub fn into_outgoing(self, id: u64, encoding: Encoding) -> Outgoing {
         match self {
-            Self::Plain(response) => response.encode(id, encoding),
+            Self::Plain(response) => {
+                let Raw { protocol, code, payload } = response.encode(id, encoding);
+                Outgoing { protocol, code, buffer: payload.0.into(), start: 0 }
+            }
             Self::Packed(range) => range.encode(id),
         }
     }
@@ -132,18 +162,20 @@ impl PackedRange {
         }
     }
 
-    pub(crate) fn encode(&self, id: u64) -> Raw {
-        let room = self.heading.len() + self.leaves.bytes() + self.proof.length() + HEADER_ROOM;
-        Raw::build(Code::Response(self.subject), room, |out| {
-            id.encode(out);
-            out.extend_from_slice(&self.heading);
-            self.leaves.put(out);
-            self.proof.encode(out);
-        })
+    pub(crate) fn encode(self, id: u64) -> Outgoing {
+        let proof = alloy_rlp::encode(&self.proof);
+        let payload_length = id.length() + self.heading.len() + self.leaves.length() + proof.len();
+        let mut before = Vec::new();
+        Header { list: true, payload_length }.encode(&mut before);
+        id.encode(&mut before);
+        before.extend_from_slice(&self.heading);
+        let (buffer, start) = self.leaves.between(&before, &proof, SPARE_BYTES);
+        let Raw { protocol, code, .. } = Raw::build(Code::Response(self.subject), 0, |_| {});
+        Outgoing { protocol, code, buffer, start }
     }
 
     fn unpack(&self) -> Response {
-        Response::decode(&self.encode(0))
+        Response::decode(&self.clone().encode(0).into())
             .expect("its leaves are well formed, and its counts add up")
     }
 }

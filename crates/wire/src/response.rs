@@ -28,7 +28,7 @@ const LEAF_OVERHEAD: usize = 5;
 pub(crate) const STORAGE_ROOT_BYTES: usize = 33;
 
 /// Room for a message's id and outer headers, and for those of one item in a list.
-pub(crate) const HEADER_ROOM: usize = 32;
+const HEADER_ROOM: usize = 32;
 
 /// The most handovers in one answer. It bounds the signature checks that one answer can cause.
 const MAX_HANDOVERS: usize = 64;
@@ -191,7 +191,7 @@ impl Response {
         if encoding == Encoding::Packed
             && let Some(range) = PackedRange::of(self)
         {
-            return range.encode(id);
+            return range.encode(id).into();
         }
         let (subject, leaves, items) = match self {
             Self::AccountRange { accounts, slots, proof, .. } => {

@@ -21,7 +21,7 @@ use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::limits::{Charge, Meter, PeerBudget};
 use crate::rlpx::{
-    self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
+    self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer, Unsealed,
 };
 use crate::uplink::Sink;
 
@@ -158,16 +158,20 @@ pub(super) struct Writer {
 
 impl Writer {
     /// Frees the frames before it waits, so that a peer that does not read holds only one copy.
-    pub(super) async fn send(&mut self, class: Class, frames: Vec<Frame>) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        for frame in frames {
+    pub(super) async fn send(
+        &mut self,
+        class: Class,
+        frames: Vec<impl Into<Unsealed>>,
+    ) -> io::Result<()> {
+        let (mut bytes, mut start) = (Vec::new(), 0);
+        for message in frames.into_iter().map(Into::into) {
             if bytes.is_empty() {
-                bytes = self.sealer.seal_in_place(frame);
+                (bytes, start) = self.sealer.seal_in_place(message);
             } else {
-                self.sealer.seal(frame.id, &frame.payload, &mut bytes);
+                self.sealer.seal(message.id, message.payload(), &mut bytes);
             }
         }
-        self.sink.write(class, &bytes).await
+        self.sink.write(class, &bytes[start..]).await
     }
 
     /// Writes the last bytes. Dropping the half then tells the other side that no more will come.

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use larkspur_queue::Class;
-use larkspur_wire::{Raw, Request};
+use larkspur_wire::{Outgoing, Raw, Request};
 
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
 pub(crate) use self::traffic::Traffic;
 use crate::event::PeerInfo;
 use crate::limits::PeerBudget;
-use crate::rlpx::{Frame, Layout};
+use crate::rlpx::{Frame, Layout, Unsealed};
 
 pub(crate) struct ConnectionHandle {
     pub(crate) info: PeerInfo,
@@ -41,11 +41,7 @@ impl ConnectionHandle {
 
     /// Queues `raw`, unless the peer does not speak its protocol.
     pub(crate) fn send(&self, raw: Raw) {
-        self.send_as(Class::of(&raw), raw);
-    }
-
-    /// The same, for a message whose class is known.
-    pub(crate) fn send_as(&self, class: Class, raw: Raw) {
+        let class = Class::of(&raw);
         if raw.class() == Ok(larkspur_wire::Class::Request) && self.layout.id(&raw).is_some() {
             let request = Request::decode(&raw);
             let allowed = request.map(|(_, encoding, it)| it.max_accepted_bytes(encoding));
@@ -53,6 +49,14 @@ impl ConnectionHandle {
         }
         let Some(frame) = self.frame(raw) else { return };
         self.outbox.push(class, frame);
+    }
+
+    /// The same for an answer.
+    pub(crate) fn send_answer(&self, class: Class, answer: Outgoing) {
+        let Outgoing { protocol, code, buffer, start } = answer;
+        if let Some(id) = self.layout.id(&Raw { protocol, code, payload: Default::default() }) {
+            self.outbox.push(class, Unsealed::new(id, buffer, start));
+        }
     }
 
     /// Queues a message of the base protocol.

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::limits::{Charge, PeerBudget};
-use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer};
+use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer, Unsealed};
 
 /// Several of the largest replies. A peer that lets more pile up is asking without reading.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -26,7 +26,7 @@ pub(crate) type FinalBytes = Box<dyn FnOnce(&mut Sealer) -> Vec<u8> + Send>;
 /// What to write next.
 pub(crate) enum Next {
     /// The charges go back to [`Outbox::written`] once the socket has taken the frames.
-    Frames(Class, Vec<Frame>, Vec<Charge>),
+    Frames(Class, Vec<Unsealed>, Vec<Charge>),
     Final(FinalBytes),
 }
 
@@ -40,7 +40,7 @@ pub(crate) struct Outbox {
 #[derive(Default)]
 struct State {
     /// By [`Class`].
-    queues: [VecDeque<(Frame, Charge)>; 3],
+    queues: [VecDeque<(Unsealed, Charge)>; 3],
     /// What is charged for the queues, and for the batch that is being written.
     unsent: Unsent,
     /// All who were told that there is no room, each once. Blocks and state are served by different threads.
@@ -60,14 +60,15 @@ impl Outbox {
         Self { budget, state: Mutex::default(), filled: Notify::new(), closing: Notify::new() }
     }
 
-    pub(super) fn push(&self, class: Class, frame: Frame) {
+    pub(super) fn push(&self, class: Class, frame: impl Into<Unsealed>) {
+        let frame = frame.into();
         let mut state = self.state.lock();
         if state.unsent.queued() > MAX_QUEUED_BYTES {
             drop(state);
             self.close(DisconnectReason::TIMEOUT);
         } else if !state.closed {
-            let charge = self.budget.charge_memory(frame.payload.len());
-            state.unsent.queued_bytes[class as usize] += charge.bytes();
+            let charge = self.budget.charge_memory(frame.memory_bytes());
+            state.unsent.queued_bytes[class as usize] += unsent_bytes(&frame, &charge);
             state.queues[class as usize].push_back((frame, charge));
             drop(state);
             self.filled.notify_one();
@@ -148,7 +149,7 @@ impl Outbox {
         while bytes < BATCH_BYTES
             && let Some((frame, charge)) = state.queues[class as usize].pop_front()
         {
-            bytes += charge.bytes();
+            bytes += unsent_bytes(&frame, &charge);
             frames.push(frame);
             charges.push(charge);
         }
@@ -163,6 +164,11 @@ impl Outbox {
         }
         Some(Next::Frames(class, frames, charges))
     }
+}
+
+/// What `frame` is charged, less the room around it.
+fn unsent_bytes(frame: &Unsealed, charge: &Charge) -> usize {
+    charge.bytes() - (frame.memory_bytes() - frame.payload().len())
 }
 
 fn wake_waiters(mut state: MutexGuard<'_, State>) {

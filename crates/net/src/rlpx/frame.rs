@@ -9,7 +9,7 @@ use super::breach::Breach;
 use super::gcm::{self, Gcm};
 use super::handshake::MAX_PACKET_BYTES;
 use super::keccak_mac::{self, KeccakMac};
-use super::message::{DISCONNECT, Frame, Framing};
+use super::message::{DISCONNECT, Frame, Framing, Unsealed};
 use super::secrets::Secrets;
 use super::snappy;
 
@@ -62,21 +62,23 @@ impl Sealer {
         });
     }
 
-    /// The frame of a message, in the payload's own buffer if nobody else has that. Moving it along
-    /// in there costs a fraction of copying it to memory that is in no cache.
-    pub fn seal_in_place(&mut self, Frame { id, payload }: Frame) -> Vec<u8> {
+    /// A buffer that ends with the frame of a message, and where that starts. It is the message's own buffer if
+    /// nobody else has that. A payload without room for the head is moved along in there, which costs a fraction
+    /// of copying it to memory that is in no cache.
+    pub fn seal_in_place(&mut self, message: Unsealed) -> (Vec<u8>, usize) {
         let mut out = Vec::new();
-        if self.0.framing != Framing::Gcm || !payload.is_unique() {
-            self.seal(id, &payload, &mut out);
-            return out;
+        if self.0.framing != Framing::Gcm || !message.buffer.is_unique() {
+            self.seal(message.id, message.payload(), &mut out);
+            return (out, 0);
         }
         out.resize(gcm::HEAD_BYTES, 0);
-        id.encode(&mut out);
-        let mut frame = Vec::from(payload);
-        frame.reserve_exact(OVERHEAD_BYTES);
-        frame.splice(..0, out);
-        self.0.gcm.seal(&mut frame, 0);
-        frame
+        message.id.encode(&mut out);
+        let mut buffer = Vec::from(message.buffer);
+        buffer.reserve_exact(out.len().saturating_sub(message.start) + gcm::TAG_BYTES);
+        let start = message.start.saturating_sub(out.len());
+        buffer.splice(start..message.start, out);
+        self.0.gcm.seal(&mut buffer, start);
+        (buffer, start)
     }
 
     /// Appends a frame with `data` as it is: a message's id, then its payload as it travels.
@@ -237,8 +239,11 @@ mod tests {
                 let mut bytes = Vec::new();
                 ends(framing).0.seal(id, &payload, &mut bytes);
                 let frame = Frame { id, payload: payload.clone().into() };
-                prop_assert_eq!(&ends(framing).0.seal_in_place(frame.clone()), &bytes);
-                prop_assert_eq!(ends(framing).0.seal_in_place(frame), bytes);
+                let after = |room| Unsealed::new(id, [&vec![0; room][..], &payload].concat(), room);
+                for message in [frame.clone().into(), frame.into(), after(3), after(20)] {
+                    let (buffer, start) = ends(framing).0.seal_in_place(message);
+                    prop_assert_eq!(&buffer[start..], &bytes);
+                }
             }
         }
 

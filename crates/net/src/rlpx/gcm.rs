@@ -11,7 +11,7 @@ use super::secrets::Secrets;
 /// The size, big-endian.
 pub(super) const HEAD_BYTES: usize = 4;
 
-const TAG_BYTES: usize = 16;
+pub(super) const TAG_BYTES: usize = 16;
 
 /// One direction of a connection.
 pub(super) struct Gcm {

@@ -34,6 +34,42 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
+/// A message that waits to be sealed.
+#[derive(Debug)]
+pub struct Unsealed {
+    /// See [`Frame`].
+    pub id: u8,
+    /// It ends with the payload, which starts at `start`. What lies before that is room for the frame's head.
+    pub(super) buffer: Bytes,
+    pub(super) start: usize,
+    memory_bytes: usize,
+}
+
+impl Unsealed {
+    /// The message whose payload is all of `buffer` from `start` on.
+    pub fn new(id: u8, buffer: Vec<u8>, start: usize) -> Self {
+        // A buffer with room in front was sized before its message was known.
+        let memory_bytes = if start > 0 { buffer.capacity() } else { buffer.len() };
+        Self { id, buffer: buffer.into(), start, memory_bytes }
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// What it says.
+    pub fn payload(&self) -> &[u8] {
+        &self.buffer[self.start..]
+    }
+}
+
+impl From<Frame> for Unsealed {
+    fn from(Frame { id, payload }: Frame) -> Self {
+        Self { id, memory_bytes: payload.len(), buffer: payload, start: 0 }
+    }
+}
+
 /// Encodes `fields` as one RLP list.
 pub(super) fn list(fields: &[&dyn Encodable]) -> Vec<u8> {
     let mut out = Vec::new();

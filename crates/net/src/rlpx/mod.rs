@@ -20,5 +20,5 @@ mod snappy;
 pub use breach::Breach;
 pub use frame::{Opener, Sealer};
 pub use handshake::{Accepted, Initiator, PREFIX_BYTES, accept, packet, packet_bytes};
-pub use message::{DISCONNECT, Frame, Framing, HELLO, PING, PONG, RECORDS};
+pub use message::{DISCONNECT, Frame, Framing, HELLO, PING, PONG, RECORDS, Unsealed};
 pub use p2p::{Capability, DisconnectReason, Hello, Layout, MissingEth};

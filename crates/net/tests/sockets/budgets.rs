@@ -229,7 +229,7 @@ fn requests_for_very_small_codes_are_not_taken_for_a_flood() {
     for id in 0..1000 {
         joiner.send_raw(&request.encode(id, Encoding::Snap));
         node.message();
-        node.network.answer(peer, id, Encoding::Snap, &request, &response.clone().into());
+        node.network.answer(peer, id, Encoding::Snap, &request, response.clone().into());
         joiner.raw();
         assert!(start.elapsed() < PATIENCE, "request {id} is the last that was read");
     }

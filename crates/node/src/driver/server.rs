@@ -18,7 +18,12 @@ use super::shared::Shared;
 use crate::allocator::release_spare_memory;
 
 /// One thread fills gigabits from memory. The others are for when it waits for the disk.
-const MAX_THREADS: usize = 4;
+/// A larger machine has one for each four cores, as it has for the network.
+const USUAL_THREADS: usize = 4;
+const CORES_PER_THREAD: usize = 4;
+
+/// Each takes a few megabytes while it answers.
+const MAX_THREADS: usize = 8;
 
 /// An answer stops looking for more after this long.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
@@ -36,7 +41,8 @@ const NICENESS: i32 = 10;
 /// The service of each thread.
 pub(super) fn threads() -> impl Iterator<Item = Service> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    std::iter::repeat_n(Service::State, cores.min(MAX_THREADS)).chain([Service::Blocks])
+    let count = (cores / CORES_PER_THREAD).clamp(USUAL_THREADS, MAX_THREADS).min(cores);
+    std::iter::repeat_n(Service::State, count).chain([Service::Blocks])
 }
 
 /// The requests that wait for one service, and its threads that wait for requests.
@@ -149,7 +155,7 @@ impl Server {
                     let answer = self.answer(peer, &request, encoding);
                     charge = cost(&request, &answer, began.elapsed());
                     self.record(peer, &request, &answer);
-                    net.answer(peer, id, encoding, &request, &answer);
+                    net.answer(peer, id, encoding, &request, answer);
                 }
                 Err(_) => net.report_peer(peer, Reputation::Liar),
             }

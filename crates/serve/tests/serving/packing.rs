@@ -49,7 +49,7 @@ fn agreed(reader: &Reader, recent: &RecentPieces, request: &Request) -> Response
         let packed = quick(reader, recent, request).unwrap();
         assert!(matches!(packed, Answer::Packed(_)) || plain.is_refusal());
         assert_eq!(packed.bytes(), plain.bytes());
-        assert!(packed.encode(7, Encoding::Packed) == plain.encode(7, Encoding::Packed));
+        assert!(packed.clone().encode(7, Encoding::Packed) == plain.encode(7, Encoding::Packed));
         assert!(packed.into_response() == plain, "{request:?}");
     }
     plain
@@ -83,6 +83,19 @@ fn both_paths_give_the_same_true_answers_at_every_root_of_an_aged_store() {
             ask(Request::GetPiece { node, span, bytes });
             ask(Request::GetTrees { trees, bytes });
         }
+    }
+}
+
+#[test]
+fn a_range_takes_memory_in_proportion_to_its_length_whether_or_not_it_fills_its_request() {
+    let world = World::new(&[5000]);
+    let (root, span) = (world.root(), Span::ALL);
+    for bytes in [50_000, ROOMY] {
+        let accounts = world.keys.clone();
+        let request = Request::GetStorageRanges { root, accounts, span, bytes, known: 0 };
+        let answer = quick(&world.reader(), &RecentPieces::default(), &request).unwrap();
+        let message = answer.into_outgoing(7, Encoding::Packed);
+        assert!(message.buffer.capacity() < message.buffer.len() * 3);
     }
 }
 

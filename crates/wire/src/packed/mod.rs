@@ -32,7 +32,7 @@ pub(crate) fn pack(
     slots: &Leaves,
     counts: impl Iterator<Item = u32>,
 ) -> PackedLeaves {
-    let mut packer = LeafPacker::with_capacity(accounts.bytes(), slots.bytes());
+    let mut packer = LeafPacker::with_capacity(Some(accounts.bytes()), slots.bytes());
     for (index, key) in accounts.keys().iter().enumerate() {
         packer.push_any_account(key.into(), accounts.value_within(index));
     }

@@ -18,6 +18,15 @@ use super::slots::LENGTH_BITS;
 /// What a leaf of a large tree takes in the string of bits, rounded up.
 const USUAL_BIT_BYTES: usize = 4;
 
+/// The room before the whole bytes, in which a message's first fields are put in the end: this much, and a part
+/// of the capacity for its list of trees.
+const FRONT_BYTES: usize = 64;
+const FRONT_DIVISOR: usize = 128;
+
+/// A message's buffer is at most this many times its length. A joiner's answers fill about half of theirs, since
+/// it allows for more than it expects.
+const MAX_BUFFER_FACTOR: usize = 3;
+
 /// The flags of an account.
 const HAS_ROOT: u64 = 1;
 const HAS_CODE: u64 = 2;
@@ -38,15 +47,18 @@ pub struct LeafPacker {
     /// Where among the slots each finished run ends.
     run_ends: Vec<usize>,
     run_start: RunStart,
+    /// The room at the start of the accounts' bytes, or of the slots' if there can be no accounts.
+    front_bytes: usize,
 }
 
 /// Leaves in the three strings of a packed range.
 #[derive(Clone, Debug)]
 pub struct PackedLeaves {
-    /// The string of whole bytes: the accounts' part, and the slots'.
-    pub(crate) bytes: [Vec<u8>; 2],
-    pub(crate) bits: Vec<u8>,
-    pub(crate) values: Vec<u8>,
+    /// The string of whole bytes in two parts, after `front_bytes` of room. The first can become the message.
+    bytes: [Vec<u8>; 2],
+    front_bytes: usize,
+    bits: Vec<u8>,
+    values: Vec<u8>,
     /// The size of their keys and values.
     pub(crate) unpacked_bytes: usize,
 }
@@ -76,19 +88,29 @@ impl std::fmt::Debug for LeafPacker {
 }
 
 impl LeafPacker {
-    /// A packer with room for about this many bytes of keys and values.
-    pub fn with_capacity(account_bytes: usize, slot_bytes: usize) -> Self {
+    /// A packer with room for about this many bytes of keys and values. It takes accounts only if it is given
+    /// room for them.
+    pub fn with_capacity(account_bytes: Option<usize>, slot_bytes: usize) -> Self {
+        let mut accounts = Stream::with_capacity(account_bytes.unwrap_or(0));
+        let mut slots = Stream::with_capacity(slot_bytes);
+        let first = if account_bytes.is_some() { &mut accounts.bytes } else { &mut slots.bytes };
+        let front_bytes = FRONT_BYTES + first.capacity() / FRONT_DIVISOR;
+        first.resize(front_bytes, 0);
         Self {
-            accounts: Stream::with_capacity(account_bytes),
+            run_start: RunStart { bytes: slots.bytes.len(), ..RunStart::default() },
+            accounts,
             account_bytes: 0,
-            code_indexes: B256Map::with_capacity_and_hasher(account_bytes / 512, <_>::default()),
+            code_indexes: B256Map::with_capacity_and_hasher(
+                account_bytes.unwrap_or(0) / 512,
+                <_>::default(),
+            ),
             earlier_codes: Vec::new(),
-            slots: Stream::with_capacity(slot_bytes),
+            slots,
             values: Vec::with_capacity(slot_bytes / 2),
             numbered: Vec::new(),
             numbers: &SLOT_NUMBERS,
             run_ends: Vec::new(),
-            run_start: RunStart::default(),
+            front_bytes,
         }
     }
 
@@ -188,9 +210,14 @@ impl LeafPacker {
         let mut bits = BitWriter::with_capacity(USUAL_BIT_BYTES * leaves);
         self.put_account_bits(&mut bits);
         self.put_slot_bits(&mut bits);
+        let mut bytes = [self.accounts.bytes, self.slots.bytes];
+        if bytes[0].is_empty() {
+            bytes.swap(0, 1);
+        }
         PackedLeaves {
             unpacked_bytes: self.account_bytes + 32 * self.slots.stubs.len() + self.values.len(),
-            bytes: [self.accounts.bytes, self.slots.bytes],
+            bytes,
+            front_bytes: self.front_bytes,
             bits: bits.finish(),
             values: self.values,
         }
@@ -254,20 +281,49 @@ impl LeafPacker {
 }
 
 impl PackedLeaves {
-    /// The size of its strings.
-    pub(crate) fn bytes(&self) -> usize {
-        self.bytes[0].len() + self.bytes[1].len() + self.bits.len() + self.values.len()
+    /// The length of its three strings, encoded.
+    pub(crate) fn length(&self) -> usize {
+        let others = self.bits.as_slice().length() + self.values.as_slice().length();
+        self.first_header().length_with_payload() + others
     }
 
-    /// Appends them.
-    pub(crate) fn put(&self, out: &mut Vec<u8>) {
-        let [accounts, slots] = &self.bytes;
-        // No leaf has a single whole byte, which would be its own RLP.
-        Header { list: false, payload_length: accounts.len() + slots.len() }.encode(out);
-        out.extend_from_slice(accounts);
-        out.extend_from_slice(slots);
-        self.bits.as_slice().encode(out);
-        self.values.as_slice().encode(out);
+    /// No leaf has a single whole byte, which would be its own RLP.
+    fn first_header(&self) -> Header {
+        let payload_length = self.bytes[0].len() + self.bytes[1].len() - self.front_bytes;
+        Header { list: false, payload_length }
+    }
+
+    /// A buffer that ends with `before`, its strings and `after`, and where in it those start. There are at least
+    /// `spare_bytes` on either side.
+    ///
+    /// The whole bytes stay where they were written, unless they have too little room before them. Or unless
+    /// they have much too much after them, since a message that waits is charged for all of its buffer.
+    pub(crate) fn between(
+        self,
+        before: &[u8],
+        after: &[u8],
+        spare_bytes: usize,
+    ) -> (Vec<u8>, usize) {
+        let needed_bytes = before.len() + self.length() + after.len() + 2 * spare_bytes;
+        let mut front = before.to_vec();
+        self.first_header().encode(&mut front);
+        let [mut buffer, second] = self.bytes;
+        let mut start = self.front_bytes.saturating_sub(front.len());
+        let fitting = start + needed_bytes..MAX_BUFFER_FACTOR * needed_bytes;
+        if start >= spare_bytes && fitting.contains(&buffer.capacity()) {
+            buffer[start..self.front_bytes].copy_from_slice(&front);
+        } else {
+            let first = std::mem::replace(&mut buffer, Vec::with_capacity(needed_bytes));
+            start = spare_bytes;
+            buffer.resize(start, 0);
+            buffer.extend_from_slice(&front);
+            buffer.extend_from_slice(&first[self.front_bytes..]);
+        }
+        buffer.extend_from_slice(&second);
+        self.bits.as_slice().encode(&mut buffer);
+        self.values.as_slice().encode(&mut buffer);
+        buffer.extend_from_slice(after);
+        (buffer, start)
     }
 }
 
