@@ -4,9 +4,11 @@
 //! local storage root is can always be told without reading the tree.
 
 use std::cmp::Ordering;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
+use alloy_primitives::map::B256Map;
 use alloy_rlp::{BufMut, Decodable, EMPTY_STRING_CODE, Encodable, Header};
 use larkspur_trie::{EMPTY_ROOT, Span, head};
 
@@ -137,8 +139,15 @@ impl PartialOrd for Key {
 #[derive(Debug, Default)]
 pub(crate) struct Debts {
     open: BTreeMap<Key, Debt>,
-    /// Each missing code, with each account that waits for it.
-    waiting: BTreeSet<(Key, Key)>,
+    /// For each missing code, the accounts that wait for it.
+    waiting: B256Map<Waiting>,
+}
+
+/// One account or more. A state can have millions of codes that only one names, and those allocate nothing.
+#[derive(Debug)]
+struct Waiting {
+    one: Key,
+    others: BTreeSet<Key>,
 }
 
 impl Debts {
@@ -172,17 +181,38 @@ impl Debts {
             return;
         }
         if let Some(code) = old_code {
-            self.waiting.remove(&(Key(code), account));
+            self.stop_waiting(account, code);
         }
         if let Some(code) = code {
-            self.waiting.insert((Key(code), account));
+            match self.waiting.entry(code) {
+                Entry::Occupied(entry) => _ = entry.into_mut().others.insert(account),
+                Entry::Vacant(entry) => {
+                    _ = entry.insert(Waiting { one: account, others: BTreeSet::new() })
+                }
+            }
+        }
+    }
+
+    fn stop_waiting(&mut self, account: Key, code: B256) {
+        let Entry::Occupied(mut entry) = self.waiting.entry(code) else { return };
+        let waiting = entry.get_mut();
+        if waiting.one != account {
+            waiting.others.remove(&account);
+        } else if let Some(next) = waiting.others.pop_last() {
+            waiting.one = next;
+        } else {
+            entry.remove();
+        }
+        if self.waiting.is_empty() {
+            self.waiting.shrink_to_fit();
         }
     }
 
     /// The accounts that wait for `code`, with their debts.
     pub(crate) fn waiting_for(&self, code: B256) -> impl Iterator<Item = (B256, &Debt)> {
-        let all = (Key(code), Key(B256::ZERO))..=(Key(code), Key(B256::repeat_byte(0xff)));
-        self.waiting.range(all).map(|(_, account)| (account.0, &self.open[account]))
+        let waiting = self.waiting.get(&code).into_iter();
+        let accounts = waiting.flat_map(|it| [&it.one].into_iter().chain(&it.others));
+        accounts.map(|account| (account.0, &self.open[account]))
     }
 }
 
@@ -230,6 +260,20 @@ mod tests {
         assert_eq!(Debt::owed(NAMED, OTHER, None, Some(&begun)).unwrap().gaps, begun.gaps);
         let only_code = Debt::owed(NAMED, NAMED, Some(OTHER), Some(&begun)).unwrap();
         assert!(only_code.gaps.is_empty() && !only_code.owes_storage());
+    }
+
+    #[test]
+    fn a_code_is_owed_until_the_last_account_that_waits_for_it_has_gone() {
+        let mut debts = Debts::default();
+        for account in (0..4).map(B256::repeat_byte) {
+            debts.set(account, Debt::owed(EMPTY_ROOT, EMPTY_ROOT, Some(NAMED), None));
+        }
+        for account in [0, 1, 3, 2].map(B256::repeat_byte) {
+            let waiting = BTreeSet::from_iter(debts.waiting_for(NAMED).map(|(it, _)| it));
+            assert!(waiting.iter().eq(debts.iter().map(|(it, _)| it)));
+            debts.set(account, None);
+        }
+        assert!(!debts.owes_code());
     }
 
     #[test]

@@ -17,7 +17,6 @@ mod draft;
 mod flat;
 mod graft;
 mod holes;
-mod known_codes;
 mod locate;
 mod loss;
 mod owed;

@@ -10,7 +10,6 @@ use larkspur_trie::{EMPTY_CODE, Path, Tree};
 use super::changes::Changes;
 use super::draft::{Draft, write_drafts};
 use super::flat::flat_bytes_of_pages;
-use super::known_codes::KnownCodes;
 use super::locate::Target;
 use super::owed::needs_only_debts;
 use super::set::{Layout, StorageRoots};
@@ -31,7 +30,6 @@ pub(super) struct Planner<'a> {
     pub log: &'a Log,
     pub index: &'a Index,
     pub debts: &'a Debts,
-    pub known_codes: &'a KnownCodes,
     pub orphans: &'a [B256],
     /// Whether every account that lacks its code has a debt for it.
     pub has_all_debts: bool,
@@ -57,7 +55,6 @@ impl<'a> Planner<'a> {
             log: &writer.shared().log,
             index,
             debts: writer.debts(),
-            known_codes: writer.known_codes(),
             orphans: &writer.meta().orphans,
             has_all_debts: writer.meta().unlisted.is_empty(),
             roots,
@@ -91,7 +88,6 @@ impl<'a> Planner<'a> {
     /// `code`, if the store lacks it even after this write.
     pub(super) fn missing(&self, code: B256) -> Option<B256> {
         let is_here = code == EMPTY_CODE
-            || self.known_codes.contains(&code)
             || self.index.codes().contains_key(&code)
             || self.new_codes.contains(&code);
         (!is_here).then_some(code)

@@ -15,7 +15,6 @@ use super::changes::{Changes, PageChange};
 use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
-use super::known_codes::KnownCodes;
 use super::space::Space;
 use crate::debts::Debts;
 use crate::files::{Note, Position};
@@ -51,7 +50,6 @@ pub(crate) struct Writer {
     /// See [`Commit::previous`].
     last_commit: u64,
     debts: Debts,
-    known_codes: KnownCodes,
     space: Space,
     undo_log: UndoLog,
     deletions: CarriedDeletions,
@@ -88,10 +86,6 @@ impl Writer {
             .files()
             .any(|(number, file)| number == end.file && file.bytes > end.offset.into());
         let holed_trees = HoledTrees::of(&shared.index.read());
-        let mut known_codes = KnownCodes::default();
-        if !meta.gaps.is_empty() {
-            known_codes.add(shared.index.read().codes().keys());
-        }
         let shared = Arc::new(shared);
         Ok(Self {
             undo_log: UndoLog::new(&shared.log, &options),
@@ -100,7 +94,6 @@ impl Writer {
             meta: meta.compared(&debts),
             last_commit,
             debts,
-            known_codes,
             space,
             deletions: CarriedDeletions::default(),
             holed_trees,
@@ -132,10 +125,6 @@ impl Writer {
 
     pub(crate) fn debts(&self) -> &Debts {
         &self.debts
-    }
-
-    pub(super) fn known_codes(&self) -> &KnownCodes {
-        &self.known_codes
     }
 
     pub(crate) fn space(&self) -> &Space {
@@ -316,11 +305,6 @@ impl Writer {
         }
         for AccountDebt { account, debt } in commit.debts {
             self.debts.set(account, debt);
-        }
-        if commit.meta.gaps.is_empty() || !changes.dropped_codes.is_empty() {
-            self.known_codes.clear();
-        } else {
-            self.known_codes.add(changes.codes.iter().map(|(hash, _)| hash));
         }
         if let Some(named) = &mut self.named_codes {
             named.extend(&changes.named_codes);
