@@ -100,6 +100,24 @@ fn chunks_come_once_from_several_peers_and_are_passed_on_early_only_with_a_signe
 }
 
 #[test]
+fn a_signed_block_that_many_peers_have_is_not_asked_for_a_chunk_at_a_time() {
+    let (chain, mut node) = one_block_behind(PEERS);
+    let mut requests = 0;
+    // Each reply takes longer than the last, as when processors fill up.
+    for delay_ms in (40..2_000).step_by(40) {
+        node.run_for(&chain, Duration::from_millis(delay_ms), |_| false);
+        if node.store().head().as_ref() == Some(chain.head()) {
+            break;
+        }
+        for exchange in std::mem::take(&mut node.withheld) {
+            requests += 1;
+            node.deliver(exchange);
+        }
+    }
+    assert!((6..Chunking::of(chain.head()).count() / 2).contains(&requests), "{requests}");
+}
+
+#[test]
 fn a_forged_chunk_is_never_passed_on_and_costs_only_its_sender_with_or_without_a_list() {
     for is_signed in [true, false] {
         let (chain, mut node) = one_block_behind(PEERS);

@@ -20,8 +20,8 @@ pub(super) struct Assembly {
     pub began_at: Duration,
     /// A random number from 0 to 1, by which nodes that want the same blocks differ in which they finish first.
     pub lot: f64,
-    /// Whether most of our peers lack the block too.
-    pub is_scarce: bool,
+    /// How many suppliers have the whole block.
+    pub holders: usize,
     /// The chunks that have ever been asked for.
     pub asked: ChunkSet,
     /// The peers that have answered without the list, and those that have refused.
@@ -40,7 +40,7 @@ impl Assembly {
             header,
             began_at: now,
             lot,
-            is_scarce: false,
+            holders: 0,
             asked: ChunkSet::NONE,
             without_list: BTreeSet::new(),
             refusers: BTreeSet::new(),

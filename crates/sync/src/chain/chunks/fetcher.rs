@@ -46,6 +46,11 @@ const FAR_REPLY_TIME: Duration = Duration::from_millis(200);
 /// A block's list is asked of this many peers at a time, since one may lack it or keep it back.
 const LISTS_AT_ONCE: usize = 2;
 
+/// A request has at least this much for each peer that has the whole block, up to that much. The more have it, the
+/// fewer askers share each. Slow replies are then a sign of full processors, which small requests would fill further.
+const BYTES_PER_HOLDER: usize = 2 << 10;
+const MAX_LEAST_BYTES: usize = 32 << 10;
+
 /// Only so many blocks change places, so that the next one is not put off for long.
 const REORDERED_BLOCKS: u64 = 8;
 
@@ -142,6 +147,7 @@ impl ChunkFetcher {
         chain: &Chain,
         now: Duration,
     ) -> (u64, Received) {
+        let suppliers = self.suppliers.len();
         let supplier = self.suppliers.get_mut(&from).expect("the reply is awaited");
         let request = supplier.open.extract_if(.., |it| it.id == id).next().expect("it is awaited");
         let number = request.wanted.number;
@@ -164,7 +170,7 @@ impl ChunkFetcher {
                 if let Some(assembly) = assembly {
                     received = take_in(reply, (from, &request), assembly, chain);
                     let is_unsigned = !assembly.has_list() && assembly.without_list.contains(&from);
-                    if is_unsigned && assembly.is_scarce {
+                    if is_unsigned && 2 * assembly.holders < suppliers {
                         let lot = assembly.lot * (1.0 - assembly.progress());
                         supplier.give_way(&request, lot, self.root_interval, now);
                     }
@@ -244,7 +250,7 @@ impl ChunkFetcher {
         for (number, assembly) in &mut self.assemblies {
             let holders =
                 self.suppliers.keys().filter(|id| peers[**id].holdings().has_block(*number));
-            assembly.is_scarce = 2 * holders.count() < self.suppliers.len();
+            assembly.holders = holders.count();
         }
         for number in self.order() {
             self.ask_for_block(number, peers, now, &mut requests);
@@ -371,6 +377,7 @@ impl ChunkFetcher {
         requests: &mut Vec<(PeerId, Raw)>,
     ) {
         let chunk_bytes = self.assemblies[&number].chunking().chunk_bytes();
+        let least_bytes = least_request_bytes(&self.assemblies[&number]);
         let mut before = ChunkSet::NONE;
         while std::mem::replace(&mut before, free) != free {
             for holder in holders {
@@ -379,7 +386,8 @@ impl ChunkFetcher {
                 let Some(room_bytes) = room_bytes.filter(|_| !indices.is_empty()) else { continue };
                 indices.shuffle(&mut self.rng);
                 indices.sort_by_key(|index| copies[*index]);
-                let indices = indices.into_iter().take((room_bytes / chunk_bytes).max(1)).collect();
+                let count = (room_bytes.max(least_bytes) / chunk_bytes).max(1);
+                let indices = indices.into_iter().take(count).collect();
                 free = free - indices;
                 requests.push((holder.id, self.request(holder.id, number, indices, now)));
             }
@@ -409,6 +417,11 @@ impl ChunkFetcher {
         Request::GetChunks { wanted, bytes: request.bytes() as u64 }
             .encode(request.id, Encoding::Packed)
     }
+}
+
+/// Without a list, requests stay small enough for rule 5.
+fn least_request_bytes(assembly: &Assembly) -> usize {
+    if assembly.has_list() { (assembly.holders * BYTES_PER_HOLDER).min(MAX_LEAST_BYTES) } else { 0 }
 }
 
 /// The chunks of block `number` that `suppliers` have been asked for, and are not late with.
