@@ -361,13 +361,17 @@ impl SendQueue {
         self.underway.max_piece_bytes(peer) as u64
     }
 
+    /// The bytes a second that `peer` has lately been sent.
+    pub fn peer_rate(&self, peer: PeerId) -> f64 {
+        self.connections.get(&peer).map_or(0.0, |it| it.average.rate)
+    }
+
     /// How much may be unsent to `peer` if it is to get another answer from `service`.
     pub fn room(&self, peer: PeerId, service: Service, allows_busy: bool) -> Room {
-        let rate = self.connections.get(&peer).map_or(0.0, |it| it.average.rate);
         if service == Service::State && allows_busy && !self.underway.has_room_for(peer) {
             return Room::NONE;
         }
-        Room::new(service, allows_busy, rate)
+        Room::new(service, allows_busy, self.peer_rate(peer))
     }
 
     /// When the first of those that wait may send, but for the cap.

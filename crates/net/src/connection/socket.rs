@@ -13,8 +13,10 @@ use secp256k1::PublicKey;
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
+use tokio::time::timeout;
 
 use super::end::ConnectionError;
+use super::low_water::{self, LowWater};
 use crate::bind;
 use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
@@ -34,11 +36,6 @@ const READ_BUFFER_BYTES: usize = 4096;
 
 /// The first buffer for a frame that we did not ask for. It doubles whenever it is full.
 const FIRST_BUFFER_BYTES: usize = 16 << 10;
-
-/// The kernel takes no more from us while it has this much that it has not sent. The rest waits in
-/// the outbox, where urgent messages can overtake it.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 32 << 10;
 
 /// Connects to `contact`, and does the RLPx handshake.
 pub(super) async fn dial(
@@ -77,13 +74,11 @@ fn split(
     traffic: Arc<Traffic>,
 ) -> io::Result<(Source, Sink)> {
     stream.set_nodelay(true)?;
-    // Only latency suffers on a kernel that lacks this option.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     let (read, write) = stream.into_split();
     let half = BufReader::with_capacity(READ_BUFFER_BYTES, read);
     let source = Source {
         half,
+        low_water: LowWater::new(),
         hub: hub.clone(),
         meter: hub.download.meter(host),
         traffic: traffic.clone(),
@@ -183,6 +178,7 @@ impl Writer {
 /// Bytes in, counted and within the download cap.
 struct Source {
     half: BufReader<OwnedReadHalf>,
+    low_water: LowWater,
     hub: Arc<Hub>,
     meter: Meter,
     traffic: Arc<Traffic>,
@@ -202,7 +198,7 @@ impl Source {
         bytes.reserve_exact(count - bytes.len());
         while bytes.len() < count {
             let turn = (count - bytes.len()).min(self.meter.turn_bytes());
-            let read = (&mut self.half).take(turn as u64).read_buf(bytes).await?;
+            let read = self.read_some(bytes, turn).await?;
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
@@ -211,6 +207,20 @@ impl Source {
             self.traffic.pause_for(self.meter.pay(read)).await;
         }
         Ok(())
+    }
+
+    /// Appends up to `count` to `bytes`, and nothing at the end of the stream.
+    async fn read_some(&mut self, bytes: &mut Vec<u8>, count: usize) -> io::Result<usize> {
+        if self.half.buffer().is_empty()
+            && self.low_water.expect(self.half.get_ref().as_ref(), count)
+        {
+            let mut part = (&mut self.half).take(count as u64);
+            if let Ok(read) = timeout(low_water::MAX_WAIT, part.read_buf(bytes)).await {
+                return read;
+            }
+            self.low_water.expect(self.half.get_ref().as_ref(), 1);
+        }
+        (&mut self.half).take(count as u64).read_buf(bytes).await
     }
 
     /// A whole packet of the handshake.

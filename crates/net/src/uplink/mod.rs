@@ -20,7 +20,7 @@ use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use self::tcp::AckReader;
+use self::tcp::{AckReader, UnsentLimit};
 use crate::handle::Traffic;
 
 pub(crate) struct Uplink {
@@ -138,6 +138,7 @@ pub(crate) struct Sink {
     peer: PeerId,
     host: Host,
     traffic: Arc<Traffic>,
+    unsent: UnsentLimit,
 }
 
 impl Sink {
@@ -161,7 +162,9 @@ impl Sink {
             state.sockets.insert(peer, socket);
             state.queue.handle_connected(peer, host, false);
         });
-        Self { uplink, half, peer, host, traffic }
+        let mut unsent = UnsentLimit::default();
+        unsent.fit((*half).as_ref(), 0.0);
+        Self { uplink, half, peer, host, traffic, unsent }
     }
 
     /// Notes that the connection has got a slot, as `peer`.
@@ -177,6 +180,10 @@ impl Sink {
 
     /// Writes `bytes` as they are granted. If this is cancelled, nothing more may be written.
     pub(crate) async fn write(&mut self, class: Class, mut bytes: &[u8]) -> io::Result<()> {
+        if class == Class::State {
+            let rate = self.uplink.queue().peer_rate(self.peer);
+            self.unsent.fit((*self.half).as_ref(), rate);
+        }
         let mut is_in_line = false;
         while !bytes.is_empty() {
             if !is_in_line {

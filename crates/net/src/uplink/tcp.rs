@@ -1,9 +1,41 @@
-//! Asks the kernel how far the bytes of a socket have got.
+//! Asks the kernel how far the bytes of a socket have got, and tells it how many to hold.
 
 use std::time::Duration;
 
 use larkspur_queue::Ack;
 use tokio::net::TcpStream;
+
+/// A socket holds what it sends in this time, within these bounds. Filling it up costs a wake-up.
+const UNSENT_TIME: Duration = Duration::from_millis(10);
+const MIN_UNSENT_BYTES: u32 = 32 << 10;
+const MAX_UNSENT_BYTES: u32 = 1 << 20;
+
+/// The kernel takes no more from us while it has this much that it has not sent. The rest waits in the outbox, where
+/// urgent messages can overtake it.
+#[derive(Default)]
+pub(super) struct UnsentLimit {
+    bytes: u32,
+}
+
+impl UnsentLimit {
+    /// Sets it for a `stream` that delivers `rate` bytes a second.
+    pub(super) fn fit(&mut self, stream: &TcpStream, rate: f64) {
+        let bytes = (rate * UNSENT_TIME.as_secs_f64()) as u32;
+        let bytes = 1 << bytes.clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES).ilog2();
+        if std::mem::replace(&mut self.bytes, bytes) != bytes {
+            limit_unsent(stream, bytes);
+        }
+    }
+}
+
+/// Only latency suffers on a kernel that lacks this option.
+#[cfg(target_os = "linux")]
+fn limit_unsent(stream: &TcpStream, bytes: u32) {
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(bytes).ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+fn limit_unsent(_: &TcpStream, _: u32) {}
 
 /// The part of Linux's `tcp_info` that we use.
 struct Info {
