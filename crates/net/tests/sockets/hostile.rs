@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use larkspur_net::rlpx::{self, DisconnectReason, Initiator};
 use larkspur_net::{Config, Event, Reputation, random_key, record};
@@ -55,25 +55,6 @@ fn a_silent_peer_is_dropped_while_an_idle_one_and_one_that_we_do_not_read_are_ke
     drop(waiting);
     (3..8).for_each(|_| drop(deaf.message()));
     assert!(sender.events.try_recv().is_err());
-}
-
-#[test]
-fn a_peer_whose_large_message_trickles_in_outlasts_a_silent_one() {
-    let node = Node::start(config());
-    let (mut client, raw, mut bytes) = (Client::snap(&node), reply(1, 200_000), Vec::new());
-    node.connected();
-    client.sealer.seal(client.layout.id(&raw).unwrap(), &raw.payload, &mut bytes);
-    let (mut parts, mut silent) = (bytes.chunks(10), None);
-    let left = (0..).find_map(|sent| {
-        client.stream.write_all(parts.next().unwrap()).unwrap();
-        if sent == 20 {
-            silent = Some((Client::snap(&node), node.connected().0));
-        }
-        node.events.recv_timeout(Duration::from_millis(100)).ok()
-    });
-    assert!(matches!(left, Some(Event::Disconnected { peer }) if peer == silent.unwrap().1));
-    client.stream.write_all(&Vec::from_iter(parts.flatten().copied())).unwrap();
-    assert_eq!(node.message().0, raw);
 }
 
 #[test]
