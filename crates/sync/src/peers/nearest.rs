@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_chain::Header;
+use larkspur_wire::PeerId;
 
 use super::{Peer, Peers};
 
@@ -21,9 +22,8 @@ const FAR_ROUND_TRIP: Duration = Duration::from_millis(15);
 #[derive(Debug)]
 pub(crate) struct Nearest {
     root_interval: Duration,
-    leads: bool,
-    /// How many near peers there were for the last block. If one has gone, it may have been the leader.
-    near_peers: usize,
+    /// The near peers that had the last block before us. We lead if none of them is left.
+    ahead: Vec<PeerId>,
     /// The number of the block that is awaited, and since when any peer has offered it.
     awaited: Option<u64>,
     offered_at: Option<Duration>,
@@ -42,7 +42,7 @@ pub(crate) struct Awaiting<'a> {
 
 impl Nearest {
     pub(crate) fn new(root_interval: Duration) -> Self {
-        Self { root_interval, leads: true, near_peers: 0, awaited: None, offered_at: None }
+        Self { root_interval, ahead: Vec::new(), awaited: None, offered_at: None }
     }
 
     /// Tells each of `peers` whether it is passed over for now.
@@ -55,10 +55,10 @@ impl Nearest {
         let is_near = nearness(peers, now);
         if self.awaited != number {
             if let Some(last) = self.awaited.filter(|last| has_come(*last)) {
-                self.leads = !peers.all().any(|it| is_near(it) && it.holdings().has_block(last));
+                let ahead =
+                    peers.iter().filter(|(_, it)| is_near(it) && it.holdings().has_block(last));
+                self.ahead = ahead.map(|(id, _)| id).collect();
             }
-            let near_peers = peers.all().filter(|peer| is_near(peer)).count();
-            self.leads |= near_peers < std::mem::replace(&mut self.near_peers, near_peers);
             self.awaited = number;
             self.offered_at = None;
         }
@@ -77,8 +77,8 @@ impl Nearest {
             true => is_near(peer),
             false => is_sharing && peer.is_fellow() && peer.has_lately_delivered(now),
         };
-        let waits = has_time
-            && ((has_near && !self.leads) || peers.all().any(|it| is_preferred(it) && offers(it)));
+        let follows = self.ahead.iter().filter_map(|id| peers.get(*id)).any(&is_near);
+        let waits = has_time && (follows || peers.all().any(|it| is_preferred(it) && offers(it)));
         for (_, peer) in peers.iter_mut() {
             let is_passed_over = waits && !is_preferred(peer);
             peer.holdings_mut().pass_over_from(number.filter(|_| is_passed_over));

@@ -129,10 +129,10 @@ fn copies_of_blocks(members: usize, padding_bytes: usize) -> f64 {
 }
 
 #[test]
-fn at_most_two_copies_of_each_block_enter_a_site_of_six_even_if_the_one_that_fetches_them_dies() {
-    for padding_bytes in [0, 100_000] {
-        let copies = copies_of_blocks(6, padding_bytes);
-        assert!(copies <= 2.0, "{copies} copies, padded by {padding_bytes}");
+fn at_most_two_copies_of_each_block_enter_a_site_even_if_the_one_that_fetches_them_dies() {
+    for (members, padding_bytes) in [(6, 0), (6, 100_000), (30, 0)] {
+        let copies = copies_of_blocks(members, padding_bytes);
+        assert!(copies <= 2.0, "{copies} copies among {members}, padded by {padding_bytes}");
     }
 }
 
