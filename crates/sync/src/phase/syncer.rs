@@ -87,6 +87,8 @@ pub(crate) struct Syncer {
     follower: Follower,
     pace: BlockPace,
     root_interval: Duration,
+    /// How long peers hold a root.
+    window: Duration,
     /// How long a download can wait for a write of blocks.
     roll_time: Duration,
     backlog: Backlog,
@@ -137,6 +139,7 @@ impl Syncer {
             follower: Follower::new(config, tip),
             pace: BlockPace::default(),
             root_interval: config.network.root_interval,
+            window: config.network.root_interval * config.network.retained_roots,
             roll_time: config.checkpoint_interval / ROLL_TIME_DIVISOR,
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             waiting_blocks: WaitingBlocks::new(

@@ -25,7 +25,7 @@ const MIN_REQUEST_BYTES: usize = 24 << 10;
 /// The nearest fellows' window is this much larger. One that went by the rate alone would keep a slow joiner slow.
 const FELLOWS_EXTRA_BYTES: usize = 192 << 10;
 
-/// So is the servers', by this much, unless the way to them is shared with near fellows. What they send is new to
+/// So is the servers', by this much, unless they are the limit or the way to them is shared with near fellows. What they send is new to
 /// the crowd, and must not be crowded out by the trade among fellows.
 const SERVERS_EXTRA_BYTES: usize = 64 << 10;
 
@@ -91,7 +91,9 @@ impl Rates {
             windows.widen(Source::Near, FELLOWS_EXTRA_BYTES);
         } else {
             windows.widen(Source::Far, FELLOWS_EXTRA_BYTES);
-            windows.widen(Source::Server, SERVERS_EXTRA_BYTES);
+            if !windows.spares_servers {
+                windows.widen(Source::Server, SERVERS_EXTRA_BYTES);
+            }
         }
         windows
     }
@@ -133,8 +135,9 @@ impl Windows {
     }
 
     pub(super) fn request_bytes(&self, source: Source) -> usize {
-        // A piece is passed on as it came, so small ones from the servers would make all trade small.
-        let bytes = match self.has_near_fellows {
+        // A piece is passed on as it came, so small ones from the servers would make all trade small. But
+        // where the way to the servers is the limit, the less is on it the less is fetched twice.
+        let bytes = match self.has_near_fellows || self.spares_servers {
             true => self.limit_bytes[source as usize],
             false => self.limit_bytes.iter().sum(),
         };

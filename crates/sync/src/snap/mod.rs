@@ -144,7 +144,7 @@ impl SnapSync {
 
     /// Whether heals have not been ending in time.
     pub(crate) fn are_heals_late(&self) -> bool {
-        self.passes_lost >= HURRIED_AFTER_PASSES
+        self.passes_lost.saturating_add(self.sharing.passes_lost) >= HURRIED_AFTER_PASSES
     }
 
     /// Whether round trips count for more than bytes: in a pass, or for the debts that one has left.
@@ -381,6 +381,7 @@ impl SnapSync {
     pub(crate) fn on_complete(&mut self, root: B256, stored_bytes: Option<u64>) {
         self.root = root;
         self.stored_bytes = stored_bytes.unwrap_or(self.stored_bytes);
+        self.sharing.passes_lost = 0;
         self.heal.forget();
         self.doubt = Doubt::default();
     }
@@ -395,12 +396,18 @@ impl SnapSync {
         if self.pivot == pivot {
             return None;
         }
-        if self.unfinished_scope().is_some() {
+        if self.unfinished_scope() == Some(Scope::Held) {
+            self.sharing.passes_lost = self.sharing.passes_lost.saturating_add(1);
+            if self.sharing.passes_lost > MAX_CARRIED_PASSES {
+                self.passes_lost = self.passes_lost.saturating_add(1);
+            }
+        } else if self.unfinished_scope().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
         } else if !self.accounts.open().is_empty()
             && self.pivot.is_some_and(|it| self.heal.has_compared(it))
         {
             // A long download with fellows has a pass at each of hundreds of pivots, and loses some by chance.
+            self.sharing.passes_lost = 0;
             self.passes_lost = 0;
         }
         self.sharing.on_moved(self.pivot, pivot);

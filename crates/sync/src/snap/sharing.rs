@@ -53,6 +53,9 @@ pub(super) struct Sharing {
     /// Whether there are any.
     pub is_on: bool,
     pub nodes: VerifiedNodes,
+    /// How many passes for their sake have been cut short in a row. The first few cost the servers none of their say
+    /// over the pivot, since a lone joiner would not have had them to lose.
+    pub passes_lost: u32,
     rng: ChaCha8Rng,
     earlier: Option<Pivot>,
     /// The first block that some stored ranges of an earlier pivot lack.
@@ -86,6 +89,7 @@ impl Sharing {
         Self {
             is_on: false,
             nodes,
+            passes_lost: 0,
             rng,
             earlier: None,
             lacked_block: None,

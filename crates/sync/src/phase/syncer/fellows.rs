@@ -16,12 +16,17 @@ use crate::phase::grid::Download;
 use crate::snap::NewWrite;
 use crate::task::Pivot;
 
+/// In a shorter window the pivot moves on before a pass has ended, so that next to nothing is ever offered.
+const LEAST_WINDOW: Duration = Duration::from_secs(5);
+
 impl Syncer {
     /// Whether the join is quicker without its fellows. To trade, it must heal all that it holds at every pivot, and
-    /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, or the last passes are being lost.
+    /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, the window is
+    /// too short, or the last passes are being lost.
     pub(crate) fn is_better_alone(&self, peers: &Peers, now: Duration) -> bool {
         let is_late = self.snap.are_heals_late();
-        let heals_each_move = !self.roller.is_on() && self.snap.has_advanced();
+        let is_window_short = self.window < LEAST_WINDOW;
+        let heals_each_move = is_window_short || (!self.roller.is_on() && self.snap.has_advanced());
         let has_near = || peers.all().any(|peer| peer.source() == Source::Near);
         if !is_late && (!heals_each_move || has_near()) {
             return false;
@@ -30,7 +35,7 @@ impl Syncer {
         let servers = peers.all().filter(is_server).count();
         let is_ending = is_late && self.snap.is_download_ending(0.0);
         let are_enough = || servers >= peers.credible_fellows(now).count();
-        servers > 0 && (is_ending || (!self.roller.is_on() && are_enough()))
+        servers > 0 && (is_ending || ((is_window_short || !self.roller.is_on()) && are_enough()))
     }
 
     pub(crate) fn set_sharing(&mut self, is_on: bool) {

@@ -18,8 +18,12 @@ fn quick_servers(count: usize) -> Vec<Machine> {
 
 /// Compares the slowest of the `joiners` with one that joins alone.
 fn assert_fellows_cost_little(joiners: &[Machine], servers: &[Machine], changes_per_root: u32) {
+    assert_they_cost_little_on(&chain(1, 128, changes_per_root), joiners, servers);
+}
+
+fn assert_they_cost_little_on(chain: &spec::Chain, joiners: &[Machine], servers: &[Machine]) {
     let [alone, together] = [&joiners[..1], joiners].map(|joiners| {
-        let chain = spec::Chain { hot_skew: 0.3, ..chain(1, 128, changes_per_root) };
+        let chain = spec::Chain { hot_skew: 0.3, ..chain.clone() };
         let mut time = Duration::MAX;
         run(Plan::new(1, state(100_000), chain, [joiners, servers].concat()), |world| {
             run_until_synced(world, 0..joiners.len(), seconds(90));
@@ -40,6 +44,13 @@ fn one_slow_server_cannot_keep_joiners_at_a_pivot_that_all_others_have_dropped()
 fn joiners_do_not_fill_each_others_thin_uplinks_while_their_servers_are_idle() {
     let joiners = vec![fellow(DOWNLINK / 10, RollForward::Always); 2];
     assert_fellows_cost_little(&joiners, &quick_servers(6), 10);
+}
+
+#[test]
+fn joiners_do_not_wait_for_each_other_in_a_window_that_is_too_short_to_trade_in() {
+    let chain = spec::Chain { root_interval: Duration::from_millis(400), ..chain(1, 4, 10) };
+    let joiners = vec![fellow(DOWNLINK, RollForward::Always); 5];
+    assert_they_cost_little_on(&chain, &joiners, &vec![peer(20_000); 6]);
 }
 
 #[test]
