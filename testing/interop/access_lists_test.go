@@ -13,8 +13,8 @@ import (
 )
 
 // startAmsterdam starts a chain whose blocks have access lists from forkTime on.
-func (t test) startAmsterdam(size geth.Size, forkTime uint64) *geth.Chain {
-	return t.startGethWith(geth.Options{Size: size, Genesis: func(genesis *core.Genesis) {
+func (t test) startAmsterdam(size geth.Size, forkTime uint64, without ...string) *geth.Chain {
+	return t.startGethWith(geth.Options{Size: size, Without: without, Genesis: func(genesis *core.Genesis) {
 		geth.AmsterdamAt(forkTime)(genesis)
 		geth.AddStorageOnlyAccounts(genesis)
 	}})

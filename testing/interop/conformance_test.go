@@ -22,7 +22,7 @@ import (
 	"larkspur/interop/larkspur"
 )
 
-func TestEveryCaseOfGethsSnapSuitePasses(tt *testing.T) {
+func TestEveryCaseOfGethsTwoSnapSuitesPasses(tt *testing.T) {
 	t := beginAlone(tt)
 	module, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/ethereum/go-ethereum").Output()
 	t.check(err)
@@ -38,12 +38,14 @@ func TestEveryCaseOfGethsSnapSuitePasses(tt *testing.T) {
 	status := t.await(network.first, larkspur.SyncedAt(head.Root))
 
 	// The suite insists on being told of an Engine API, and its snap cases never call it.
-	output := t.devp2p(5, "rlpx", "snap-test", "--chain", dir, "--node", status.Enode,
-		"--engineapi", "http://127.0.0.1:1", "--jwtsecret", "0x00")
+	flags := []string{"--chain", dir, "--node", status.Enode, "--engineapi", "http://127.0.0.1:1", "--jwtsecret", "0x00"}
+	output := t.devp2p(5, "rlpx", "snap-test", flags...)
 	// 17 for accounts, 5 for storage, 9 for code and 8 for nodes.
 	if cases := strings.Count(output, "-- Test "); cases != 39 {
 		t.Fatalf("the suite ran %d requests", cases)
 	}
+	output = t.devp2p(3, "rlpx", "snap2-test", flags...)
+	t.equal("the number of requests for access lists", strings.Count(output, "-- Test "), 10)
 }
 
 func TestEveryCaseOfGethsDiscoverySuitePasses(tt *testing.T) {

@@ -26,7 +26,7 @@ pub enum CloseReason {
     Left(DisconnectReason),
     /// Its Status named another network.
     OtherNetwork,
-    /// It does not offer snap/1.
+    /// It offers no version of snap that we do.
     NoSnap,
     /// It left a connection on which eth was not spoken.
     NoEth(MissingEth),
@@ -48,7 +48,7 @@ impl fmt::Display for CloseReason {
             Self::HungUp => f.write_str("hung up without a reason"),
             Self::Left(reason) => write!(f, "disconnected with the reason \"{reason}\""),
             Self::OtherNetwork => f.write_str("named another network"),
-            Self::NoSnap => f.write_str("did not offer snap/1"),
+            Self::NoSnap => f.write_str("did not offer snap/1 or snap/2"),
             Self::NoEth(MissingEth::NotOffered) => f.write_str(
                 "wanted an eth handshake, which needs an [eth] table in the network file, or a root \
                  source that gives eth_config and block 0",

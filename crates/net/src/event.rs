@@ -13,7 +13,7 @@ use crate::limits::Permit;
 /// `Disconnected`.
 #[derive(Debug)]
 pub enum Event {
-    /// A peer has proved its key, speaks snap/1, and has named no other network than ours.
+    /// A peer has proved its key, speaks snap, and has named no other network than ours.
     Connected {
         /// The connection.
         peer: PeerId,
@@ -54,6 +54,8 @@ pub struct PeerInfo {
     pub lark: bool,
     /// Whether it speaks a version of eth that carries access lists.
     pub access_lists: bool,
+    /// Whether snap/2 is spoken in place of snap/1.
+    pub snap_2: bool,
     /// Whether it dialled us.
     pub inbound: bool,
     /// How long the key exchange took: at least one round trip.

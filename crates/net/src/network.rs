@@ -208,6 +208,11 @@ impl NetworkHandle {
         *self.hub.eth.lock() = Some(status);
     }
 
+    /// Notes whether every new root takes a heal. Later connections then keep snap/1 wherever they can.
+    pub fn set_follows_by_healing(&self, by_healing: bool) {
+        self.hub.follows_by_healing.store(by_healing, Ordering::SeqCst);
+    }
+
     /// Lets the dials go ahead that [`Config::hold_dials`] has held. Later calls do nothing.
     pub fn start_dialling(&self) {
         self.hub.may_dial.set(()).ok();

@@ -190,6 +190,11 @@ impl Engine {
             }
             (Event::Closed, _) => self.on_closed(),
             (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
+            (Event::ConnectedBySnap2(peer, connection), _) => {
+                self.on_connected(peer, connection);
+                self.peers[peer].set_speaks_snap_2();
+                self.handle(Event::ServesAccessLists(peer));
+            }
             (Event::ServesAccessLists(peer), _) => {
                 if let Some(peer) = self.peers.get_mut(peer) {
                     peer.set_serves_lists();

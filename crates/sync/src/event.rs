@@ -28,6 +28,8 @@ pub enum Event {
     ServesAccessLists(PeerId),
     /// The key exchange with a peer that has just connected took this long, so it is no further away.
     HandshakeTime(PeerId, Duration),
+    /// A peer has connected that speaks snap/2 in place of snap/1. It can be asked for access lists, and not for trie nodes.
+    ConnectedBySnap2(PeerId, Connection),
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer sent anything but a request.

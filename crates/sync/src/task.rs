@@ -22,6 +22,10 @@ const MAX_BUDGET_FACTOR: usize = 4;
 /// A reply of this size is no burden to any link, and yet its proof is small beside it.
 pub(crate) const SMALL_REPLY_BYTES: usize = 64 << 10;
 
+/// The leaves that a snap/2 peer is asked for under one node of a heal. This is about the size of the proof that
+/// comes anyway, and saves asking for the lowest level or two of the trie.
+pub(crate) const HEAL_RANGE_BYTES: usize = 4 << 10;
+
 /// A trusted root that state is asked for at.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Pivot {
@@ -112,6 +116,14 @@ impl Task {
     pub(crate) fn is_bulk(&self) -> bool {
         matches!(self, Self::AccountRange(_) | Self::StorageRanges { .. } | Self::ByteCodes(_))
     }
+
+    /// Whether no one request of snap/2 can carry it.
+    pub(crate) fn needs_snap_1(&self) -> bool {
+        match self {
+            Self::Heal { nodes, .. } => nodes.len() > 1,
+            task => matches!(task, Self::Guesses { .. }),
+        }
+    }
 }
 
 /// What one peer can take on now.
@@ -137,6 +149,8 @@ pub(crate) struct Capacity {
     pub spare_bytes: usize,
     /// Whether it is asked for diffs in a heal, and not for plain trie nodes.
     pub sends_diffs: bool,
+    /// Whether it is asked for a range in place of each node of a heal, because it speaks snap/2.
+    pub heals_by_ranges: bool,
     /// Whether it is among those to whom guesses are entrusted.
     pub takes_guesses: bool,
     /// What it has said that it can pass on.
@@ -185,6 +199,7 @@ impl Capacity {
                 self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
             }
             Task::Handovers(first) => self.handovers_from >= Some(*first),
+            Task::Guesses { .. } if self.heals_by_ranges => false,
             task if task.is_bulk() && self.crowd.is_some() && !self.takes_bulk => false,
             _ => {
                 pivot.is_some_and(|pivot| self.holds(pivot))
@@ -233,6 +248,8 @@ pub(crate) enum Asked {
     Under(Box<Anchor>),
     /// As trees or nodes with these hashes, of which a joiner may have only some.
     ByHashes,
+    /// As the range under the one node of a heal.
+    ByRange,
 }
 
 /// A task, as given to one peer.
@@ -308,6 +325,21 @@ impl Assignment {
             }
             _ => None,
         }
+    }
+
+    /// How a snap/2 peer is asked for it, if it is a node of a heal: as the range under that node. The node is on the
+    /// way to the range's first key, and so in its proof.
+    pub(crate) fn by_range(&self) -> Option<Request> {
+        let Task::Heal { nodes, .. } = &self.task else { return None };
+        let (root, span) = (self.pivot.root, nodes[0].target.path.span());
+        let bytes = self.budget_bytes.clamp(1, HEAL_RANGE_BYTES) as u64;
+        Some(match nodes[0].target.tree {
+            Tree::Accounts => Request::GetAccountRange { root, span, bytes, known: 0 },
+            Tree::Storage(account) => {
+                let (accounts, span) = (vec![account], storage_span(span));
+                Request::GetStorageRanges { root, accounts, span, bytes, known: 0 }
+            }
+        })
     }
 
     /// The room to keep for its answer. A block or a very large code cannot be cut to fit: were

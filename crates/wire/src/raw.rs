@@ -14,7 +14,7 @@ pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
 pub enum Protocol {
     /// Ethereum's own, without which its clients do not keep a snap/1 peer.
     Eth,
-    /// snap/1.
+    /// snap/1, or snap/2, which has access lists in place of trie nodes.
     Snap,
     /// Our own. lark/2 has all of lark/1's messages, under the same codes.
     Lark,
@@ -40,7 +40,7 @@ impl Protocol {
         match self {
             Self::Eth => &eth::VERSIONS,
             Self::Lark => &[1, 2],
-            Self::Snap => &[1],
+            Self::Snap => &[1, 2],
         }
     }
 
@@ -51,8 +51,17 @@ impl Protocol {
             (Self::Eth, _) => eth::messages(version),
             (Self::Lark, 1) => Self::LARK_MESSAGES,
             (Self::Lark, _) => 40,
-            (Self::Snap, _) => Self::SNAP_MESSAGES,
+            (Self::Snap, 1) => Self::SNAP_MESSAGES,
+            (Self::Snap, _) => 10,
         }
+    }
+
+    /// Whether `version` has dropped the message that an earlier one has under `code`.
+    pub fn has_dropped(self, version: u64, code: u8) -> bool {
+        let Some(Code::Request(subject) | Code::Response(subject)) = self.meaning(code) else {
+            return false;
+        };
+        subject == Subject::Nodes && version >= 2
     }
 
     /// Whether `code` is kept for a later release. Such a message is ignored.
@@ -73,13 +82,13 @@ impl Protocol {
     }
 }
 
-/// How ranges and code travel. Nodes always go by snap/1, and diffs and blocks by lark/1.
+/// How ranges, code and access lists travel. Nodes always go by snap/1, and diffs and blocks by lark/1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Encoding {
-    /// snap/1.
+    /// snap/1 or snap/2.
     Snap,
     /// lark/1: leaves without what the receiver can derive, small storage trees with their accounts,
-    /// and code compressed.
+    /// and code compressed. lark has no message for access lists, which then go by eth/71.
     Packed,
 }
 
@@ -124,11 +133,11 @@ pub(crate) enum Subject {
     Trees,
     NamedNodes,
     Handovers,
-    AccessLists,
+    AccessLists(Encoding),
 }
 
 impl Subject {
-    /// The encoding, if it is one of those that have two.
+    /// The encoding, if it is one of those that can be packed.
     fn encoding(self) -> Option<Encoding> {
         match self {
             Self::Accounts(encoding) | Self::Storage(encoding) | Self::Codes(encoding) => {
@@ -142,7 +151,7 @@ impl Subject {
             | Self::Trees
             | Self::NamedNodes
             | Self::Handovers
-            | Self::AccessLists => None,
+            | Self::AccessLists(_) => None,
         }
     }
 }
@@ -160,7 +169,7 @@ pub(crate) enum Code {
     Have,
 }
 
-/// The messages of snap/1, each with its code.
+/// The messages of snap, each with its code. Those from 8 on are snap/2's.
 const SNAP: &[(u8, Code)] = &[
     (0, Code::Request(Subject::Accounts(Encoding::Snap))),
     (1, Code::Response(Subject::Accounts(Encoding::Snap))),
@@ -170,6 +179,8 @@ const SNAP: &[(u8, Code)] = &[
     (5, Code::Response(Subject::Codes(Encoding::Snap))),
     (6, Code::Request(Subject::Nodes)),
     (7, Code::Response(Subject::Nodes)),
+    (8, Code::Request(Subject::AccessLists(Encoding::Snap))),
+    (9, Code::Response(Subject::AccessLists(Encoding::Snap))),
 ];
 
 /// The messages of lark. Those from 15 on are lark/2's.
@@ -201,8 +212,8 @@ const LARK: &[(u8, Code)] = &[
 
 /// The messages of eth that are ours to ask and answer, each with its code.
 const ETH: &[(u8, Code)] = &[
-    (eth::GET_ACCESS_LISTS, Code::Request(Subject::AccessLists)),
-    (eth::ACCESS_LISTS, Code::Response(Subject::AccessLists)),
+    (eth::GET_ACCESS_LISTS, Code::Request(Subject::AccessLists(Encoding::Packed))),
+    (eth::ACCESS_LISTS, Code::Response(Subject::AccessLists(Encoding::Packed))),
 ];
 
 impl Raw {
@@ -241,7 +252,10 @@ impl Raw {
             self.open(),
             Ok((
                 Code::Request(
-                    Subject::Blocks | Subject::Chunks | Subject::AccessLists | Subject::Handovers
+                    Subject::Blocks
+                        | Subject::Chunks
+                        | Subject::AccessLists(_)
+                        | Subject::Handovers
                 ),
                 _
             ))

@@ -33,8 +33,7 @@ const MAX_HANDOVER_BYTES: usize = 24 << 10;
 /// The most access lists that are read from a request, as in go-ethereum.
 pub(crate) const MAX_ACCESS_LISTS: usize = 1024;
 
-/// The most that the soft limit of a request for blocks counts for, as for the requests of snap/1. It is the
-/// limit of every request for access lists.
+/// The most that the soft limit of a request for blocks or access lists counts for, as for the requests of snap/1.
 pub(crate) const MAX_SOFT_BYTES: u64 = 2 << 20;
 
 /// A question. In each, `bytes` is a soft limit on the answer, which ends soon after passing it.
@@ -141,11 +140,11 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
-    /// The access lists of Ethereum blocks, by eth/71. See [`Request::access_lists`].
+    /// The access lists of Ethereum blocks, by eth/71 or snap/2. See [`Request::access_lists`].
     GetAccessLists {
         /// The hash of each block.
         hashes: Vec<B256>,
-        /// The soft limit. It does not travel, so only the server can lower it.
+        /// The soft limit. eth/71 does not carry it.
         bytes: u64,
     },
 }
@@ -269,7 +268,7 @@ impl Request {
             Self::GetTrees { .. } => Subject::Trees,
             Self::GetNodes { .. } => Subject::NamedNodes,
             Self::GetHandovers { .. } => Subject::Handovers,
-            Self::GetAccessLists { .. } => Subject::AccessLists,
+            Self::GetAccessLists { .. } => Subject::AccessLists(encoding),
         };
         Raw::build(Code::Request(subject), 0, |out| {
             id.encode(out);
@@ -306,6 +305,9 @@ impl Request {
                 }
                 Self::GetChunks { wanted, .. } => wanted.encode(out),
                 Self::GetHandovers { first, .. } => first.encode(out),
+                Self::GetAccessLists { hashes, .. } if encoding == Encoding::Snap => {
+                    hashes.encode(out)
+                }
                 Self::GetAccessLists { hashes, .. } => return hashes.encode(out),
                 Self::GetBlocks { first, count, .. } => {
                     first.encode(out);
@@ -377,9 +379,10 @@ impl Request {
             Subject::Handovers => {
                 Self::GetHandovers { first: fields.item()?, bytes: fields.item()? }
             }
-            Subject::AccessLists => {
-                Self::access_lists(fields.list()?.take(MAX_ACCESS_LISTS, Reader::item)?)
-            }
+            Subject::AccessLists(encoding) => Self::GetAccessLists {
+                hashes: fields.list()?.take(MAX_ACCESS_LISTS, Reader::item)?,
+                bytes: if encoding == Encoding::Snap { fields.item()? } else { MAX_SOFT_BYTES },
+            },
             Subject::Blocks => Self::GetBlocks {
                 first: fields.item()?,
                 count: fields.item()?,

@@ -133,7 +133,7 @@ impl Response {
     pub fn access_lists(available: impl Iterator<Item = Bytes>, bytes: u64) -> Self {
         let mut taken = 0;
         let fitting = available.take_while(|list| {
-            let has_room = taken as u64 <= bytes;
+            let has_room = taken as u64 <= bytes.min(MAX_SOFT_BYTES);
             taken += list.len();
             has_room && taken <= MAX_BLOCK_BYTES
         });
@@ -206,7 +206,7 @@ impl Response {
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
             Self::Chunks(chunks) => (Subject::Chunks, 0, chunks.chunks.len()),
             Self::Handovers(_) => (Subject::Handovers, 0, 0),
-            Self::AccessLists(lists) => (Subject::AccessLists, 0, lists.len()),
+            Self::AccessLists(lists) => (Subject::AccessLists(encoding), 0, lists.len()),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
         Raw::build(Code::Response(subject), room, |out| {
@@ -260,7 +260,7 @@ impl Response {
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Chunks => Self::Chunks(Chunks::read(&mut fields, &raw.payload)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),
-            Subject::AccessLists => {
+            Subject::AccessLists(_) => {
                 Self::AccessLists(fields.list()?.all(MAX_ACCESS_LISTS, |lists| {
                     Ok(raw.payload.slice_ref(lists.encoded_list()?))
                 })?)

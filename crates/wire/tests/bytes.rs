@@ -128,7 +128,7 @@ fn a_reply_is_matched_to_its_request_before_it_is_decoded() {
 fn a_message_that_is_too_large_or_has_an_unknown_code_is_refused_unread() {
     let large = Response::ByteCodes(vec![vec![1; MAX_MESSAGE_BYTES].into()]);
     assert_eq!(large.encode(1, Encoding::Snap).class(), Err(Malformed));
-    assert_eq!(message(Snap, Protocol::SNAP_MESSAGES, &[]).class(), Err(Malformed));
+    assert_eq!(message(Snap, Snap.ids(2), &[]).class(), Err(Malformed));
     assert_eq!(message(Lark, Lark.ids(2), &[]).class(), Err(Malformed));
 }
 

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -44,6 +45,8 @@ type Options struct {
 	Peers *p2p.Config
 	// DefaultCaches gives it the memory that geth takes by default. Without it, many fit on one machine.
 	DefaultCaches bool
+	// Without names versions of protocols that the node does not offer, such as "snap/1".
+	Without []string
 }
 
 // AmsterdamAt is for Options.Genesis. Blocks from that Unix time on have access lists.
@@ -95,6 +98,10 @@ func (c *Chain) start(options Options) (err error) {
 		return err
 	}
 	catalyst.RegisterSimulatedBeaconAPIs(c.stack, c.beacon)
+	server := c.stack.Server()
+	server.Protocols = slices.DeleteFunc(server.Protocols, func(protocol p2p.Protocol) bool {
+		return slices.Contains(options.Without, fmt.Sprint(protocol.Name, "/", protocol.Version))
+	})
 	return c.stack.Start()
 }
 

@@ -65,6 +65,10 @@ func (j *Joiner) Dropped() error {
 func (j *Joiner) Audit(root common.Hash) error {
 	tries := triedb.NewDatabase(j.DB, &triedb.Config{PathDB: pathdb.ReadOnly})
 	defer tries.Close()
+	return audit(j.DB, tries, root)
+}
+
+func audit(db ethdb.Database, tries *triedb.Database, root common.Hash) error {
 	accounts, err := allLeaves(tries, trie.StateTrieID(root))
 	if err != nil {
 		return err
@@ -77,7 +81,7 @@ func (j *Joiner) Audit(root common.Hash) error {
 		if _, err := allLeaves(tries, trie.StorageTrieID(root, key, account.Root)); err != nil {
 			return err
 		}
-		if hash := common.Hash(account.CodeHash); crypto.Keccak256Hash(rawdb.ReadCode(j.DB, hash)) != hash {
+		if hash := common.Hash(account.CodeHash); crypto.Keccak256Hash(rawdb.ReadCode(db, hash)) != hash {
 			return fmt.Errorf("the code of account %s is missing", key)
 		}
 	}

@@ -73,13 +73,20 @@ func startSnapPeer(backend snap.Backend, enodes []string) (*p2p.Server, error) {
 		MaxPeers:    200, // only a third of them may be dialled
 		Protocols:   snap.MakeProtocols(backend, false),
 	}
-	for _, url := range enodes {
+	if config.StaticNodes, err = parseEnodes(enodes); err != nil {
+		return nil, err
+	}
+	server := &p2p.Server{Config: config}
+	return server, server.Start()
+}
+
+func parseEnodes(urls []string) (peers []*enode.Node, err error) {
+	for _, url := range urls {
 		peer, err := enode.ParseV4(url)
 		if err != nil {
 			return nil, err
 		}
-		config.StaticNodes = append(config.StaticNodes, peer)
+		peers = append(peers, peer)
 	}
-	server := &p2p.Server{Config: config}
-	return server, server.Start()
+	return peers, nil
 }

@@ -80,13 +80,15 @@ type Node struct {
 type Status struct {
 	State, Reason, Enode, ENR string
 
-	Number    *uint64
-	Pivots    uint64
-	Root      *common.Hash
-	HealBytes uint64 `json:"heal_bytes"`
-	Peers     []struct {
+	Number        *uint64
+	Head, Pivots  uint64
+	ReceivedBytes uint64 `json:"received_bytes"`
+	Root          *common.Hash
+	HealBytes     uint64 `json:"heal_bytes"`
+	Peers         []struct {
 		Lies, Bytes uint64
 		Inbound     bool
+		Protocols   []string
 	}
 }
 

@@ -17,7 +17,7 @@ pub(super) enum ConnectionError {
     Refused(DisconnectReason),
     #[error("the peer is on another network")]
     OtherNetwork,
-    #[error("the peer does not offer snap/1")]
+    #[error("the peer offers no version of snap that we do")]
     NoSnap,
     #[error("the peer's eth Status is not Ethereum's")]
     OtherEthStatus,

@@ -2,9 +2,13 @@
 //!
 //! The listener asks for a slot before it sends its Status, and the dialler after it has read that
 //! Status. So a dialler that is refused has not yet dropped a peer to make room.
+//!
+//! Beside Ethereum's clients the dialler chooses the version of snap, so it reads the other's Hello before it sends
+//! its own. RLPx has the listener send that with its last handshake message, so this takes no longer.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use larkspur_queue::Class;
@@ -20,7 +24,7 @@ use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::{Admission, Hub};
 use crate::identity::{Contact, node_id};
 use crate::limits::{MessageKind, PeerBudget};
-use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
+use crate::rlpx::{Breach, Capability, DISCONNECT, Frame, HELLO, Hello, Layout};
 
 /// An honest handshake has fewer bytes than this, with all its padding. More are unasked bytes.
 const NEEDED_BYTES: u64 = 2 << 10;
@@ -131,6 +135,7 @@ impl<'a> Handshake<'a> {
             protocols: layout.protocols(),
             lark,
             access_lists: layout.version(Protocol::Eth) >= Some(eth::ACCESS_LISTS_VERSION),
+            snap_2: layout.version(Protocol::Snap) == Some(2),
             inbound: self.inbound,
             handshake_time: began.elapsed(),
         };
@@ -158,23 +163,52 @@ impl<'a> Handshake<'a> {
         &mut self,
         remote: PublicKey,
     ) -> Result<(String, Layout), ConnectionError> {
-        let mut offered = vec![Protocol::Snap];
-        offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
-        offered.extend(self.eth.map(|_| Protocol::Eth));
-        let ours = Hello::new(self.hub.config.key.public_key(), &offered);
+        let chooses = !self.inbound && self.eth.is_some();
+        let early = if chooses { Some(self.read_hello(remote).await?) } else { None };
+        let ours = self.our_hello(early.as_ref());
         self.writer
             .send(Class::Control, vec![Frame { id: HELLO, payload: ours.encode().into() }])
             .await?;
 
+        let theirs = match early {
+            Some(theirs) => theirs,
+            None => self.read_hello(remote).await?,
+        };
+        let layout = Layout::agree(&ours, &theirs);
+        self.reader.opener.switch(layout.framing());
+        self.writer.sealer.switch(layout.framing());
+        Ok((theirs.client, layout))
+    }
+
+    async fn read_hello(&mut self, remote: PublicKey) -> Result<Hello, ConnectionError> {
         let (frame, _memory) = self.reader.frame().await?;
         let theirs = Hello::decode(&frame.payload)?;
         if frame.id != HELLO || theirs.key != remote {
             return Err(Breach::Unexpected.into());
         }
-        let layout = Layout::agree(&ours, &theirs);
-        self.reader.opener.switch(layout.framing());
-        self.writer.sealer.switch(layout.framing());
-        Ok((theirs.client, layout))
+        Ok(theirs)
+    }
+
+    fn our_hello(&self, theirs: Option<&Hello>) -> Hello {
+        let mut offered = vec![Protocol::Snap];
+        offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
+        offered.extend(self.eth.map(|_| Protocol::Eth));
+        let mut ours = Hello::new(self.hub.config.key.public_key(), &offered);
+        if self.eth.is_some() && self.offers_snap_2(theirs) {
+            ours.capabilities.push(Capability::snap(2));
+        }
+        ours
+    }
+
+    /// Other clients join only by snap/2, but a heal is cheaper by snap/1. So a connection gets snap/2 unless
+    /// we are likely to heal over it, and have the choice. Only a dialler knows what is `theirs`.
+    fn offers_snap_2(&self, theirs: Option<&Hello>) -> bool {
+        let follows_by_healing = self.hub.follows_by_healing.load(Ordering::SeqCst);
+        let Some(Hello { capabilities, .. }) = theirs else { return !follows_by_healing };
+        let is_larkspur = capabilities.iter().any(|offer| offer.name == Protocol::Lark.name());
+        let is_synced = self.hub.inspect(|manager| manager.has_synced() && !manager.is_behind());
+        !capabilities.contains(&Capability::snap(1))
+            || (is_synced && !follows_by_healing && !is_larkspur)
     }
 
     async fn take_slot(

@@ -35,6 +35,11 @@ impl Capability {
         let offer = |&version| Self { name: protocol.name().into(), version };
         protocol.versions().iter().map(offer).collect()
     }
+
+    /// That version of snap.
+    pub fn snap(version: u64) -> Self {
+        Self { name: Protocol::Snap.name().into(), version }
+    }
 }
 
 /// The first message of each side.
@@ -51,10 +56,11 @@ pub struct Hello {
 }
 
 impl Hello {
-    /// Ours, which offers `protocols`.
+    /// Ours, which offers `protocols`. It leaves out snap/2, since to share that is to lose snap/1's trie nodes.
     pub fn new(key: PublicKey, protocols: &[Protocol]) -> Self {
         let client = concat!("larkspur/v", env!("CARGO_PKG_VERSION")).into();
-        let capabilities = protocols.iter().copied().flat_map(Capability::all).collect();
+        let all = protocols.iter().copied().flat_map(Capability::all);
+        let capabilities = all.filter(|offer| *offer != Capability::snap(2)).collect();
         Self { version: VERSION, client, capabilities, key }
     }
 
@@ -215,7 +221,8 @@ impl Layout {
 
     /// The id of `raw` on this connection, if its protocol is spoken and has that code.
     pub fn id(&self, raw: &Raw) -> Option<u8> {
-        self.find(raw.protocol)?.ids.clone().nth(raw.code.into())
+        let Shared { protocol, version, ids } = self.find(raw.protocol)?;
+        ids.clone().nth(raw.code.into()).filter(|_| !protocol.has_dropped(*version, raw.code))
     }
 
     /// The message in `frame`, or `None` if it belongs to the base protocol or to a later release.
@@ -224,8 +231,11 @@ impl Layout {
             return Ok(None);
         }
         let owner = self.shared.iter().find(|shared| shared.ids.contains(&frame.id));
-        let Shared { protocol, ids, .. } = owner.ok_or(Breach::Unexpected)?;
+        let Shared { protocol, version, ids } = owner.ok_or(Breach::Unexpected)?;
         let code = frame.id - ids.start;
+        if protocol.has_dropped(*version, code) {
+            return Err(Breach::Unexpected);
+        }
         if protocol.is_reserved(code) {
             return Ok(None);
         }
@@ -307,6 +317,21 @@ mod tests {
         let frame = |id| Frame { id, payload: Default::default() };
         assert_eq!(with(&[("snap", 1)]).raw(frame(0x17)).unwrap().unwrap().code, 7);
         assert_eq!(with(&[("snap", 1)]).raw(frame(0x18)), Err(Breach::Unexpected));
+    }
+
+    #[test]
+    fn snap_2_has_access_lists_and_no_trie_nodes() {
+        let mut both = ours();
+        both.capabilities.push(Capability::snap(2));
+        let only_2 = Hello { capabilities: vec![Capability::snap(2)], ..ours() };
+        assert_eq!(Layout::agree(&ours(), &both).version(Protocol::Snap), Some(1));
+        let layout = Layout::agree(&both, &only_2);
+        for code in 0..=10 {
+            let raw = Raw { protocol: Protocol::Snap, code, payload: Default::default() };
+            let received = layout.raw(Frame { id: 0x10 + code, payload: Default::default() });
+            let is_spoken = ![6, 7, 10].contains(&code);
+            assert_eq!([layout.id(&raw).is_some(), received.is_ok()], [is_spoken; 2], "{code}");
+        }
     }
 
     #[test]

@@ -89,7 +89,8 @@ impl Inbox {
         self.waiting.lock().messages.add(peer, host);
         let connection =
             Connection { lark: info.lark, subnet: host.subnet(), dialled: !info.inbound };
-        self.send(Input::Event(Event::Connected(peer, connection)));
+        let connected = if info.snap_2 { Event::ConnectedBySnap2 } else { Event::Connected };
+        self.send(Input::Event(connected(peer, connection)));
         self.send(Input::Event(Event::HandshakeTime(peer, info.handshake_time)));
         if info.access_lists {
             self.send(Input::Event(Event::ServesAccessLists(peer)));

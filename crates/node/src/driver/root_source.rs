@@ -50,7 +50,7 @@ const BLOCKS_AT_ONCE: usize = 16;
 pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) -> io::Result<()> {
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
     let source = SourceClient::new(RpcClient::new(url), network.id);
-    let new_heads = eth_status::keep_current(source.clone(), network.eth, net)?;
+    let new_heads = eth_status::keep_current(source.clone(), network.eth, net.clone())?;
     let mut watcher = Watcher {
         source,
         shared: shared.clone(),
@@ -66,6 +66,8 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             *shared.lead_over_source.lock() = watcher.source.clock_lead();
             note_trouble(&shared, has_moved.as_ref().err());
             if matches!(has_moved, Ok(true)) {
+                let has_lists = watcher.told.back().is_some_and(TrustedHeader::has_access_list);
+                net.set_follows_by_healing(!has_lists);
                 new_heads.try_send(()).ok();
             }
             thread::sleep(interval);

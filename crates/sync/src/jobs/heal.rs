@@ -1,11 +1,11 @@
-//! Verifying the replies of a heal: lark/1's diffs, and snap/1's trie nodes.
+//! Verifying the replies of a heal: lark/1's diffs, snap/1's trie nodes, and snap/2's ranges.
 
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes, keccak256};
-use larkspur_trie::{DiffVerifier, Forgery, NodeSet, ProvenDiff, Target};
+use larkspur_trie::{DiffVerifier, Forgery, Leaves, NodeSet, ProvenDiff, Target};
 
-use crate::task::{HealNode, Place};
+use crate::task::{HEAL_RANGE_BYTES, HealNode, Place};
 
 /// The longest diff that is kept to be judged later. Nearly all are a tenth of this, and it bounds
 /// the memory that liars can tie up.
@@ -13,6 +13,10 @@ const MAX_DISPUTED_BYTES: usize = 2048;
 
 /// No trie node is longer than a branch with sixteen hashes.
 pub(super) const MAX_NODE_BYTES: usize = 532;
+
+/// The most that a range counts for: its leaves, and two paths of eight full branches. Only its node has been
+/// checked, so a peer must not earn more by padding it.
+const MAX_RANGE_BYTES: usize = HEAL_RANGE_BYTES + 16 * MAX_NODE_BYTES;
 
 /// The nodes that answer `asked` guesses, each with its hash.
 pub(super) fn hash_guesses(asked: usize, items: &[Bytes]) -> Result<Vec<(B256, Bytes)>, Forgery> {
@@ -30,6 +34,8 @@ pub(crate) struct HealReply {
     pub proven: Vec<(Place, ProvenDiff)>,
     /// The size of the part of the reply that proved those.
     pub bytes: usize,
+    /// Whether it was a range, whose size says nothing of that of a node.
+    pub is_range: bool,
     /// The nodes whose diffs failed in a way that may be chance, each with its diff if it is short.
     pub disputed: Vec<(Arc<Target>, Option<Bytes>)>,
 }
@@ -65,6 +71,17 @@ impl HealReply {
             }
         }
         Ok(reply)
+    }
+
+    /// Verifies a range that starts under `node`.
+    pub(super) fn of_range(
+        node: &HealNode,
+        leaves: &Leaves,
+        proof: &[Bytes],
+    ) -> Result<Self, Forgery> {
+        let proven = vec![(node.place(), node.target.verify_range(leaves, proof)?)];
+        let bytes = leaves.bytes() + proof.iter().map(|node| node.len()).sum::<usize>();
+        Ok(Self { proven, bytes: bytes.min(MAX_RANGE_BYTES), is_range: true, ..Self::default() })
     }
 
     /// Verifies trie nodes.

@@ -11,8 +11,8 @@ use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Packed, Reader};
 use larkspur_trie::{
-    Forgery, Proven, VerifiedNodes, keccak_all, verify_accounts, verify_piece, verify_storage,
-    verify_storage_piece, verify_trees,
+    Forgery, Proven, Tree, VerifiedNodes, keccak_all, verify_accounts, verify_piece,
+    verify_storage, verify_storage_piece, verify_trees,
 };
 use larkspur_wire::{Inline, Raw, Response};
 
@@ -20,7 +20,7 @@ use super::headers::{verify_access_lists, verify_blocks, verify_handovers};
 use super::heal::{HealReply, MAX_NODE_BYTES, hash_guesses};
 use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
-use crate::task::{Asked, Assignment, Task, storage_span};
+use crate::task::{Asked, Assignment, HealNode, Task, storage_span};
 
 /// See [`Verify::is_quick`].
 const QUICK_BYTES: usize = 256 << 10;
@@ -110,7 +110,7 @@ impl Verify {
     fn known(&self) -> &[(B256, Bytes)] {
         match &self.asked {
             Asked::Plainly(known) => known,
-            Asked::Under(_) | Asked::ByHashes => &[],
+            Asked::Under(_) | Asked::ByHashes | Asked::ByRange => &[],
         }
     }
 
@@ -118,10 +118,9 @@ impl Verify {
     fn nodes_to_keep(&self, reply: &Response) -> Vec<Bytes> {
         match reply {
             _ if self.assignment.pieces.is_empty() => Vec::new(),
-            Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. } => {
-                proof.clone()
-            }
-            Response::TrieNodes(nodes) => {
+            Response::AccountRange { proof: nodes, .. }
+            | Response::StorageRanges { proof: nodes, .. }
+            | Response::TrieNodes(nodes) => {
                 nodes.iter().filter(|node| node.len() <= MAX_NODE_BYTES).cloned().collect()
             }
             _ => Vec::new(),
@@ -162,6 +161,9 @@ impl Verify {
         let pack = |proven: Proven| Verdict::Proven(reader.pack(&proven));
         match (&self.assignment.task, reply) {
             (_, reply) if reply.is_refusal() => Ok(Verdict::Refusal),
+            (Task::Heal { nodes, .. }, reply) if matches!(self.asked, Asked::ByRange) => {
+                verify_heal_range(&nodes[0], reply)
+            }
             (
                 Task::AccountRange(span),
                 Response::AccountRange { accounts, inline, slots, proof },
@@ -185,7 +187,7 @@ impl Verify {
                     verify_storage_piece(anchor, *span, slots, &counts, &proof)?
                 }
                 Asked::ByHashes => verify_trees(trees, slots, &counts, &proof)?,
-                Asked::Plainly(_) => {
+                Asked::Plainly(_) | Asked::ByRange => {
                     let span = storage_span(*span);
                     let proven = verify_storage(trees, span, slots, &counts, &proof)?;
                     refuse_surplus(&proven, span, &proof)?;
@@ -217,6 +219,22 @@ impl Verify {
             }
             _ => Err(Forgery::Surplus),
         }
+    }
+}
+
+fn verify_heal_range(node: &HealNode, reply: Response) -> Result<Verdict, Forgery> {
+    match (node.target.tree, reply) {
+        (Tree::Accounts, Response::AccountRange { accounts, proof, .. }) => {
+            HealReply::of_range(node, &accounts, &proof).map(Verdict::Healed)
+        }
+        (Tree::Storage(_), Response::StorageRanges { slots, proof, .. }) => {
+            match HealReply::of_range(node, &slots, &proof) {
+                // go-ethereum cuts true storage short without a proof if it imports a block while it answers.
+                Err(Forgery::Mismatch) if proof.is_empty() => Ok(Verdict::Refusal),
+                reply => reply.map(Verdict::Healed),
+            }
+        }
+        _ => Err(Forgery::Surplus),
     }
 }
 

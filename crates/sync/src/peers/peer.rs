@@ -45,6 +45,8 @@ pub(crate) struct Peer {
     searched_until: Duration,
     /// Whether it can be asked for access lists.
     serves_lists: bool,
+    /// Whether it speaks snap/2 in place of snap/1, and so sends trie nodes only in the proofs of ranges.
+    speaks_snap_2: bool,
     pace: Pace,
     conduct: Conduct,
     /// The size of its answers that have proved something new.
@@ -87,6 +89,7 @@ impl Peer {
             stock: None,
             searched_until: Duration::ZERO,
             serves_lists: false,
+            speaks_snap_2: false,
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
             delivered_bytes: 0,
@@ -160,6 +163,14 @@ impl Peer {
 
     pub(crate) fn set_serves_lists(&mut self) {
         self.serves_lists = true;
+    }
+
+    pub(crate) fn set_speaks_snap_2(&mut self) {
+        self.speaks_snap_2 = true;
+    }
+
+    pub(crate) fn speaks_snap_2(&self) -> bool {
+        self.speaks_snap_2
     }
 
     /// Our own nodes announce their access lists as blocks, even where no protocol could carry them.
@@ -368,6 +379,7 @@ impl Peer {
             hurried_bytes: self.pace.hurried_bytes(),
             spare_bytes: self.spare_bytes(now),
             sends_diffs: false,
+            heals_by_ranges: self.speaks_snap_2,
             takes_guesses: false,
             stock: self.stock.clone().filter(|_| !self.is_suspended),
             source: self.source(),

@@ -25,7 +25,7 @@ use super::ranges::Ranges;
 use crate::crowd::{Item, Piece};
 use crate::ewma::Ewma;
 use crate::jobs::{Backlog, ReadSketches};
-use crate::task::{Assignment, Capacity, Dispute, HealNode, Pivot, Place, Task};
+use crate::task::{Assignment, Capacity, Dispute, HEAL_RANGE_BYTES, HealNode, Pivot, Place, Task};
 
 /// A server reads about four nodes for each diff, and 4,096 for one request. This leaves it room
 /// for denser changes, so that few sketches are sent in vain.
@@ -349,7 +349,7 @@ impl Heal {
         let (pass, size) = (self.pass.as_mut()?, peer.urgent_bytes);
         let piece = if is_hurried { peer.hurried_bytes } else { size };
         let may_waste = is_hurried && peer.spare_bytes > 0;
-        let (count, each) = self.node_bytes.fit(piece, NODE_BYTES, MAX_NODES);
+        let (count, each) = fit(&self.node_bytes, peer, piece);
         let mut nodes = pass.frontier.take(count, |place| !self.guesses.asked().contains(place));
         if nodes.is_empty() {
             return if may_waste && peer.takes_guesses { self.take_guesses(peer) } else { None };
@@ -370,7 +370,7 @@ impl Heal {
             let tree = tree.account().map(|account| debts.item(&account, pivot));
             tree.unwrap_or(Item::accounts(pivot.number)).piece(path.span())
         };
-        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
+        let (count, each) = fit(&self.node_bytes, picker.peer, size);
         let mut looks = 0..MAX_NODES;
         let nodes = pass.frontier.take(count, |place| {
             looks.next().is_some() && picker.allows_node(piece(*place), pivot)
@@ -483,6 +483,14 @@ impl Heal {
     fn current(&mut self, id: u64) -> Option<&mut Pass> {
         self.pass.as_mut().filter(|_| id == self.last_id)
     }
+}
+
+/// How many nodes `peer` is asked for in about `bytes`, and the size of the answer for each.
+fn fit(node_bytes: &Ewma, peer: &Capacity, bytes: usize) -> (usize, usize) {
+    if peer.heals_by_ranges {
+        return (1, 2 * HEAL_RANGE_BYTES);
+    }
+    node_bytes.fit(bytes, NODE_BYTES, MAX_NODES)
 }
 
 /// The answer for `target`, if its node is among the `verified` ones.

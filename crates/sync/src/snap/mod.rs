@@ -295,7 +295,9 @@ impl SnapSync {
         reply: HealReply,
         from: PeerId,
     ) -> BTreeSet<PeerId> {
-        self.heal.measure(reply.proven.len(), reply.bytes);
+        if !reply.is_range {
+            self.heal.measure(reply.proven.len(), reply.bytes);
+        }
         for (target, diff) in reply.disputed {
             self.heal.dispute(pass, &target, Dispute { peer: from, diff });
         }

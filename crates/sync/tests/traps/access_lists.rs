@@ -1,4 +1,4 @@
-//! Following and joining an Ethereum chain by its access lists, from peers that speak only snap/1 and eth/71.
+//! Following and joining an Ethereum chain by its access lists, from peers that speak only snap/1 and eth/71, or only snap/2.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +43,7 @@ struct Network {
     lists: BTreeMap<B256, Bytes>,
     node: Joiner,
     peers: PeerId,
+    speaks_snap_2: bool,
 }
 
 impl Network {
@@ -58,7 +59,8 @@ impl Network {
         });
         let genesis = Header { root: chain.head().root, ..Header::default() };
         let headers = vec![TrustedHeader::vouched(genesis, chain.head().hash())];
-        let mut network = Self { chain, headers, lists: BTreeMap::new(), node, peers };
+        let mut network =
+            Self { chain, headers, lists: BTreeMap::new(), node, peers, speaks_snap_2: false };
         network.connect();
         network
     }
@@ -72,10 +74,21 @@ impl Network {
 
     fn connect(&mut self) {
         for peer in 0..self.peers {
-            self.node.connect_snap(peer);
-            self.node.handle(Event::ServesAccessLists(peer));
+            if self.speaks_snap_2 {
+                self.node.connect_snap_2(peer);
+            } else {
+                self.node.connect_snap(peer);
+                self.node.handle(Event::ServesAccessLists(peer));
+            }
         }
         self.node.handle(Event::Branch(self.headers.clone()));
+    }
+
+    fn with_only_snap_2(mut self) -> Self {
+        (0..self.peers).for_each(|peer| self.node.disconnect(peer));
+        self.speaks_snap_2 = true;
+        self.connect();
+        self
     }
 
     /// Makes the next state, and returns its list. Account 0 comes and goes, and so do slots.
@@ -144,7 +157,9 @@ impl Network {
             if let Request::GetAccessLists { hashes, .. } = &exchange.request {
                 let lists = hashes.iter().map(|hash| self.lists[hash].clone());
                 exchange.response = Response::AccessLists(lists.collect());
+                assert_eq!(exchange.encoding == Encoding::Snap, self.speaks_snap_2);
             }
+            assert!(!(self.speaks_snap_2 && exchange.is_nodes()));
             send(exchange)
         });
         assert!(self.node.synced_at().is_none_or(|header| self.headers.contains(&header)));
@@ -359,6 +374,41 @@ fn a_join_ends_rightly_through_a_reorganisation_and_a_crash_at_any_point() {
         network.reach(|_| true);
         assert!(network.liars().is_empty() && network.node.answered.iter().any(is_lists));
         network.node.store().audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn a_join_by_snap_2_keeps_what_it_has_when_its_pivot_is_reorganised_away() {
+    let tree = Tree::Storage(account(CONTRACT));
+    for least_slots in [1, 80, SLOTS.into()] {
+        let mut network = Network::new(2, RollForward::Always).with_only_snap_2();
+        network.node.answers_per_turn = 1;
+        (0..10).for_each(|_| network.mine());
+        while network.node.stored(tree) < least_slots {
+            assert!(network.node.now < TURN * STUCK_TURNS);
+            network.turn(Exchange::without_code);
+        }
+        let accounts = network.node.stored(Tree::Accounts);
+        assert!(
+            network
+                .node
+                .answered
+                .iter()
+                .all(|it| it.request.root() != Some(network.headers[0].root))
+        );
+        network.reorganise(10);
+        (0..10).for_each(|_| network.mine());
+        network.chain.window = 11..=21;
+        for _ in 0..100 {
+            network.turn(|_| true);
+            // Account 0 comes and goes.
+            assert!(network.node.stored(Tree::Accounts) + 1 >= accounts);
+        }
+        network.reach(|_| true);
+        assert!(network.liars().is_empty());
+        network.node.store().audit(|_| {}).unwrap();
+        (0..50).for_each(|_| network.turn(|_| true));
+        network.assert_follows_by_lists();
     }
 }
 

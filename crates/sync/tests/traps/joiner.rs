@@ -241,6 +241,15 @@ impl Joiner {
         self.handle(Event::Connected(peer, Connection { lark: false, subnet, dialled: true }));
     }
 
+    /// Connects a peer that speaks only snap/2.
+    pub(crate) fn connect_snap_2(&mut self, peer: PeerId) {
+        let subnet = Subnet::of([10, 0, peer as u8, 1].into());
+        self.handle(Event::ConnectedBySnap2(
+            peer,
+            Connection { lark: false, subnet, dialled: true },
+        ));
+    }
+
     pub(crate) fn gossip(&mut self, peer: PeerId, gossip: &Gossip) {
         self.handle(Event::Message(peer, gossip.encode()));
     }

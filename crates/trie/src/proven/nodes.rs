@@ -1,11 +1,13 @@
-//! Checking snap/1's trie nodes, by following hashes down from a node that healing needs.
+//! Checking snap/1's trie nodes, by following hashes down from a node that healing needs. Under snap/2
+//! they are those of a range's proof.
 
 use alloy_primitives::Bytes;
 use alloy_primitives::map::B256Map;
 
+use super::ranges::check_form;
 use super::{ProvenDiff, ProvenNode, Target};
 use crate::proof::check_near_miss;
-use crate::{Forgery, Kind, Node, NodeRef, Path, keccak_all};
+use crate::{Forgery, Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, keccak_all};
 
 /// The nodes of a `TrieNodes` reply. They are found by hash, since servers differ in how they leave
 /// one out.
@@ -54,6 +56,25 @@ impl Target {
         // Where the peer's trie has another shape, a path can bring a node without its parent.
         nodes.excused += paths.len();
         Ok(Some(self.compare(proven)))
+    }
+
+    /// Answers it from a range that starts at its first key: by the `leaves`, if those under the node hash to it,
+    /// and otherwise by the nodes of the `proof`. Nothing else in the range is used.
+    pub fn verify_range(&self, leaves: &Leaves, proof: &[Bytes]) -> Result<ProvenDiff, Forgery> {
+        let under = leaves.iter().filter(|(key, _)| self.path.covers(key));
+        let leaves: Leaves = under.map(|(key, value)| (*key, value)).collect();
+        let parts = Parts::of(self.tree.kind(), &leaves);
+        check_form(&parts)?;
+        let mut hasher = Hasher::with_capacity(leaves.len());
+        hasher.add(parts, self.path.depth());
+        if let Some(top) = hasher.finish().top(0) {
+            if top.hash() == self.node.hash() {
+                return Ok(self.compare(ProvenNode { subtrees: Vec::new(), leaves }));
+            }
+            check_near_miss(&top.hash(), &self.node.hash())?;
+        }
+        let mut nodes = NodeSet::new(proof, proof.len())?;
+        self.verify_nodes(self.all_paths(), &mut nodes)?.ok_or(Forgery::Mismatch)
     }
 
     /// Adds to `proven` what the verified `node` at `path` holds, and takes the paths of that node
