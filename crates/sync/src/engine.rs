@@ -209,10 +209,7 @@ impl Engine {
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
             (Event::Header(header), _) => self.handle(Event::Branch(vec![header])),
-            (Event::Branch(headers), _) => {
-                headers.into_iter().for_each(|header| self.chain.insert(header));
-                self.on_offers_changed();
-            }
+            (Event::Branch(headers), _) => self.on_branch(headers),
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
@@ -300,6 +297,19 @@ impl Engine {
             (Ok(_), _) => {}
             (Err(malformed), _) => self.on_lie(from, &malformed),
         }
+    }
+
+    fn on_branch(&mut self, headers: Vec<TrustedHeader>) {
+        for header in headers {
+            let known = self.chain.headers().get(header.number);
+            if header.has_access_list() && known.is_some_and(|it| it.hash() != header.hash()) {
+                for (_, peer) in self.peers.iter_mut() {
+                    peer.holdings_mut().on_reorganised(header.number);
+                }
+            }
+            self.chain.insert(header);
+        }
+        self.on_offers_changed();
     }
 
     fn on_gossiped_headers(&mut self, from: PeerId, mut headers: Vec<SignedHeader>) {

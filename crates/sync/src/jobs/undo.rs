@@ -1,20 +1,40 @@
-//! Undoing a small heal that its peers have stopped serving, so that blocks can be applied again.
+//! Going back to a held root, so that blocks can be applied again: from a small heal that its peers have stopped
+//! serving, or from a branch that the chain has abandoned.
 //!
-//! The store still holds the root that the heal began from. So it heals back to that, from itself, and answers
-//! reads throughout. These are writes like any heal's, and a crash among them needs no care.
+//! The store heals to that root from itself, and needs no peer. These are writes like any heal's, and a crash among them needs no care.
 
 use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
 use larkspur_store::{Error, Result, Store, View, Written};
 use larkspur_trie::{HealedSpan, NodeSet, Path, Proven, ProvenDiff, Sketch, Target, Tree};
+
+use super::Outcome;
 
 /// This bounds the memory, should the heal have deleted a large tree.
 const SPANS_PER_WRITE: usize = 16_384;
 
 /// Gives the store the state of its newest held root again. Without one it changes nothing.
 pub(super) fn undo_heal(store: &mut Store) -> Result<Written> {
+    let newest = store.reader().latest().map(|(header, view)| (header.root, view));
+    restore(store, newest)
+}
+
+/// Makes the store complete and durable at `ancestor`, unless its root stops being held on the way.
+pub(super) fn rewind(store: &mut Store, ancestor: TrustedHeader) -> Result<Outcome> {
+    let held = store.reader().at(&ancestor.root).map(|view| (ancestor.root, view));
+    let written = restore(store, held)?;
+    if !store.is_complete_at(ancestor.root) {
+        return Ok(Outcome::NotRewound(written));
+    }
+    store.declare(ancestor)?;
+    store.save_applied(&[])?;
+    Ok(Outcome::Declared)
+}
+
+fn restore(store: &mut Store, held: Option<(B256, View)>) -> Result<Written> {
     let mut debts = Vec::new();
-    if let Some((header, view)) = store.reader().latest() {
-        let mut trees = vec![(Tree::Accounts, header.root)];
+    if let Some((root, view)) = held {
+        let mut trees = vec![(Tree::Accounts, root)];
         for _accounts_and_then_storage in 0..2 {
             let mut walk = Walk::new(&view, &trees);
             while let Some(spans) = walk.next_spans(store)? {

@@ -11,7 +11,7 @@ use larkspur_store::{
 use larkspur_trie::{HealedSpan, Proven};
 
 use super::SavedBlock;
-use super::undo::undo_heal;
+use super::undo::{rewind, undo_heal};
 
 /// A change that is waiting for the store.
 #[derive(Debug)]
@@ -25,6 +25,8 @@ pub(crate) enum Change {
     Healed(Vec<HealedSpan>, u64),
     /// The store gets the state of its newest held root again.
     UndoHeal,
+    /// The store goes back to this header, whose root it holds, because the chain has abandoned the later ones.
+    Rewind(TrustedHeader),
     /// Nothing changes, but every debt is compared with its account, and reported again.
     ReadDebts,
     /// The store is complete at this header's root, which is to be made durable and held.
@@ -61,6 +63,7 @@ impl Change {
             Self::Proven(..)
             | Self::Healed(..)
             | Self::UndoHeal
+            | Self::Rewind(_)
             | Self::ReadDebts
             | Self::Declare(_)
             | Self::Confirmed(..) => 0,
@@ -92,6 +95,8 @@ pub(crate) struct Held {
     /// The numbers of the newest ones, with none missing between.
     pub numbers: Option<RangeInclusive<u64>>,
     pub newest: Option<TrustedHeader>,
+    /// Those of all, oldest first, if they have access lists and so can be gone back to.
+    pub headers: Vec<TrustedHeader>,
     /// The size of the state, if the store is complete now.
     pub stored_bytes: Option<u64>,
     pub position: Position,
@@ -103,9 +108,12 @@ pub(crate) struct Held {
 impl Held {
     pub(crate) fn of(store: &Store) -> Self {
         let reader = store.reader();
+        let newest = reader.latest().map(|(header, _)| header);
+        let has_lists = newest.as_ref().is_some_and(TrustedHeader::has_access_list);
         Self {
             numbers: reader.held_numbers(),
-            newest: reader.latest().map(|(header, _)| header),
+            newest,
+            headers: if has_lists { reader.held() } else { Vec::new() },
             stored_bytes: store.head().map(|_| store.stored_bytes()),
             position: store.position().clone(),
             tip: store.head().or_else(|| store.tip()),
@@ -120,6 +128,8 @@ pub(crate) enum Outcome {
     Stored(Written),
     /// A heal was undone, as far as it could be.
     Undone(Written),
+    /// The store has not got all the way back to an ancestor.
+    NotRewound(Written),
     /// A validator's block was saved, and the state is as it was.
     Saved,
     /// The store is complete and durable at its new base.
@@ -155,6 +165,7 @@ impl Write {
                 Outcome::Stored(store.write_toward(pivot, &[Proven::from_healed(spans)])?)
             }
             Change::UndoHeal => Outcome::Undone(undo_heal(store)?),
+            Change::Rewind(ancestor) => rewind(store, ancestor)?,
             Change::ReadDebts => {
                 store.check_debts()?;
                 Outcome::Stored(all_debts(store))

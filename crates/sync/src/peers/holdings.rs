@@ -215,6 +215,13 @@ impl Holdings {
         }
     }
 
+    /// Forgets what it has served and refused from `number` on, since those numbers now mean other blocks.
+    pub(crate) fn on_reorganised(&mut self, number: u64) {
+        self.served = self.served.min(number.checked_sub(1));
+        self.lists_from = self.lists_from.min(number);
+        self.awaited_list.take_if(|first| *first >= number);
+    }
+
     pub(super) fn on_refused(&mut self, number: u64) {
         self.refused = Some(number);
         if self.earlier_roots.contains(number) {

@@ -80,6 +80,12 @@ impl Follower {
         }
     }
 
+    /// Moves the tip to where a reorganisation takes the store, or gives it up.
+    pub(super) fn set_tip(&mut self, tip: Option<TrustedHeader>) {
+        self.tip = tip;
+        self.bad_block_after = None;
+    }
+
     /// How far the tip is behind, if it is.
     fn lag(&self, Context { chain, now, .. }: Context<'_>) -> Option<Lag> {
         let (tip, newest) = (self.tip.as_ref()?, chain.headers().newest()?);

@@ -5,6 +5,7 @@ mod download;
 mod fellows;
 mod next_root;
 mod replies;
+mod rewind;
 mod writes;
 
 use std::ops::RangeInclusive;

@@ -13,7 +13,7 @@ use larkspur_sync::{Event, PeerId, Reputation, RollForward};
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
-use crate::chain::{Chain, Contents};
+use crate::chain::{Chain, Contents, State};
 use crate::joiner::{Exchange, Joiner, TURN};
 
 /// The accounts up to this one have addresses, and so can be in a list. It has slots.
@@ -41,6 +41,8 @@ struct Network {
     /// The source's branch.
     headers: Vec<TrustedHeader>,
     lists: BTreeMap<B256, Bytes>,
+    /// The state before each block, by its parent's hash.
+    states: BTreeMap<B256, State>,
     node: Joiner,
     peers: PeerId,
     speaks_snap_2: bool,
@@ -59,8 +61,15 @@ impl Network {
         });
         let genesis = Header { root: chain.head().root, ..Header::default() };
         let headers = vec![TrustedHeader::vouched(genesis, chain.head().hash())];
-        let mut network =
-            Self { chain, headers, lists: BTreeMap::new(), node, peers, speaks_snap_2: false };
+        let mut network = Self {
+            chain,
+            headers,
+            lists: BTreeMap::new(),
+            states: BTreeMap::new(),
+            node,
+            peers,
+            speaks_snap_2: false,
+        };
         network.connect();
         network
     }
@@ -99,8 +108,11 @@ impl Network {
         let is_chosen = |number: &u8| u64::from(*number) % 7 == round % 7;
         let balance = BalanceChange::new(index, U256::from(round % 2));
         let mut list = vec![entry(0).with_balance_change(balance)];
+        let parent = self.head().hash();
         self.chain.change(|state| {
-            if state.remove(&account(0)).is_none() {
+            self.states.insert(parent, state.clone());
+            state.remove(&account(0));
+            if round % 2 == 1 {
                 state.insert(account(0), Contents::default());
             }
             for number in (1..CONTRACT).filter(is_chosen) {
@@ -146,6 +158,15 @@ impl Network {
     fn reorganise(&mut self, dropped: usize) {
         self.headers.truncate(self.headers.len() - dropped);
         self.mine();
+    }
+
+    /// Replaces the newest blocks by so many, whose lists lead on from the common ancestor. Returns that.
+    fn fork(&mut self, dropped: usize, mined: usize) -> TrustedHeader {
+        self.headers.truncate(self.headers.len() - dropped);
+        let ancestor = self.head().clone();
+        self.chain.change(|state| *state = self.states[&ancestor.hash()].clone());
+        (0..mined).for_each(|_| self.mine());
+        ancestor
     }
 
     fn head(&self) -> &TrustedHeader {
@@ -342,6 +363,92 @@ fn lists_of_an_abandoned_branch_are_not_applied_whether_they_have_come_or_are_on
     network.reorganise(1);
     network.reach(|_| true);
     network.assert_follows_by_lists();
+}
+
+/// A node that holds the roots 0 to 5.
+fn at_block_5(peers: PeerId) -> Network {
+    let mut network = Network::following(peers);
+    (0..5).for_each(|_| network.assert_follows_by_lists());
+    network.node.answered.clear();
+    network
+}
+
+#[test]
+fn a_reorganisation_within_the_held_roots_takes_one_round_trip_for_the_new_lists() {
+    let mut network = at_block_5(2);
+    for (dropped, mined) in [(1, 1), (2, 3), (4, 1), (3, 5)] {
+        network.fork(dropped, mined);
+        assert_eq!(network.reach(|_| true), TURN);
+        let held = network.node.store().reader().held();
+        assert!(held == network.headers && network.node.answered.iter().all(is_lists));
+        network.node.store().audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn until_the_new_lists_come_reads_are_at_the_common_ancestor_and_so_is_the_disk() {
+    let mut network = at_block_5(1);
+    let ancestor = network.fork(3, 4);
+    network.turn(|_| false);
+    assert_eq!(network.node.synced_at().as_ref(), Some(&ancestor));
+    network.node.crash();
+    assert_eq!(network.node.store().head(), Some(ancestor));
+    network.chain.assert_is(2, &network.node.store().reader().latest().unwrap().1);
+    network.connect();
+    network.reach(|_| true);
+    assert!(network.node.answered.iter().all(is_lists));
+}
+
+#[test]
+fn a_source_that_returns_to_the_first_branch_while_the_store_goes_back_is_followed_by_lists() {
+    let mut network = at_block_5(1);
+    let first = network.headers.clone();
+    network.node.disk_stalled = true;
+    network.fork(2, 2);
+    (0..3).for_each(|_| network.turn(|_| true));
+    network.headers = first.clone();
+    network.node.handle(Event::Branch(first[4..].to_vec()));
+    network.node.disk_stalled = false;
+    (0..5).for_each(|_| network.turn(|_| true));
+    assert_eq!(network.node.synced_at().as_ref(), first.last());
+    assert!(network.node.answered.iter().all(is_lists));
+}
+
+#[test]
+fn a_peer_that_gets_the_new_branch_after_the_source_is_asked_for_its_lists_again() {
+    let mut network = at_block_5(1);
+    let ancestor = network.fork(2, 2);
+    for _ in 0..20 {
+        network.turn(|exchange| {
+            exchange.response = Response::refusal(&exchange.request);
+            true
+        });
+        assert_eq!(network.node.synced_at().as_ref(), Some(&ancestor));
+    }
+    network.node.answered.clear();
+    network.reach(|_| true);
+    let nodes: usize = network.node.answered.iter().map(|it| it.nodes_asked().len()).sum();
+    assert!(nodes <= 17 && network.node.answered.iter().any(is_lists), "{nodes}");
+}
+
+#[test]
+fn a_store_that_cannot_get_back_to_the_ancestor_heals_to_the_new_branch() {
+    for is_disk_full in [false, true] {
+        let mut network = Network::following(1);
+        if !is_disk_full {
+            network.node.options.heal_bytes = 1;
+        }
+        network.node.crash();
+        network.connect();
+        (0..5).for_each(|_| network.assert_follows_by_lists());
+        if is_disk_full {
+            network.node.disk.set_capacity(Some(0));
+        }
+        network.fork(3, 4);
+        network.reach(|_| true);
+        network.node.store().audit(|_| {}).unwrap();
+        network.assert_follows_by_lists();
+    }
 }
 
 #[test]

@@ -23,6 +23,9 @@ impl Syncer {
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
         };
+        if let Some(ancestor) = self.ancestor_to_rewind_to(context) {
+            return self.rewind(ancestor, context);
+        }
         self.follower.review_tip(head.as_ref(), context);
         let (tip, complete) = (self.follower.tip().map(|tip| tip.number), head.is_some());
         // A store that has left its tip may have to heal back to it, if a root source returns there.

@@ -67,6 +67,11 @@ impl Syncer {
                 self.on_stored(stored);
                 self.mode = Mode::Partial;
             }
+            Outcome::NotRewound(stored) => {
+                self.on_stored(stored);
+                self.follower.set_tip(None);
+                self.mode = Mode::Partial;
+            }
             Outcome::Saved => {
                 self.backlog.end_write(false);
                 self.submissions.on_written(Ok(()));

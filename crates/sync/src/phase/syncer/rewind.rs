@@ -1,0 +1,29 @@
+//! After a reorganisation, going back to the common ancestor and on from there by the new branch's access lists.
+//!
+//! The store is declared at the ancestor like at any other root, so reads there are of what is on the disk.
+
+use larkspur_chain::TrustedHeader;
+
+use super::{Context, Mode, Syncer};
+use crate::jobs::Change;
+
+impl Syncer {
+    /// The newest held header on the source's branch, if the store is complete on another. A source that may
+    /// only be lagging leaves the floor above its head, and moves nothing.
+    pub(super) fn ancestor_to_rewind_to(&self, context: Context<'_>) -> Option<TrustedHeader> {
+        let Context { chain, unix_ms, .. } = context;
+        let Mode::Complete(base) = &self.mode else { return None };
+        let head = chain.headers().fresh_head(unix_ms)?;
+        if !head.has_access_list() || !chain.is_abandoned(base) || head.number < chain.floor() {
+            return None;
+        }
+        self.held.headers.iter().rfind(|held| chain.may_read(held)).cloned()
+    }
+
+    /// The lists are fetched while the store goes back.
+    pub(super) fn rewind(&mut self, ancestor: TrustedHeader, context: Context<'_>) {
+        self.fetcher.want_after(Some(ancestor.number), context.chain);
+        self.follower.set_tip(Some(ancestor.clone()));
+        self.commit(Change::Rewind(ancestor), context.now);
+    }
+}
