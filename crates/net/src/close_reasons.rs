@@ -30,7 +30,7 @@ pub enum CloseReason {
     NoSnap,
     /// It left a connection on which eth was not spoken.
     NoEth(MissingEth),
-    /// Its eth Status has other fields than Ethereum's, as on BNB Smart Chain.
+    /// Its eth Status has other fields than Ethereum's or BNB Smart Chain's.
     OtherEthStatus,
     /// It was caught lying, or broke the protocol.
     Lied,

@@ -19,10 +19,15 @@ const STATUS: u8 = 0x00;
 const GET_HEADERS: u8 = 0x03;
 const GET_BODIES: u8 = 0x05;
 const GET_TRANSACTIONS: u8 = 0x09;
+/// Only BNB Smart Chain has this. It follows the Status, and is answered by the same message.
+const UPGRADE_STATUS: u8 = 0x0b;
 const GET_RECEIPTS: u8 = 0x0f;
 pub(crate) const GET_ACCESS_LISTS: u8 = 0x12;
 pub(crate) const ACCESS_LISTS: u8 = 0x13;
 const GET_CELLS: u8 = 0x14;
+
+/// An [`UPGRADE_STATUS`] has one flag. A long one is not sent back.
+const MAX_UPGRADE_BYTES: usize = 16;
 
 /// How many message codes `version` has.
 pub fn messages(version: u64) -> u8 {
@@ -55,9 +60,22 @@ pub struct Status {
 impl Status {
     /// Encodes it for a connection that speaks `version`.
     pub fn encode(&self, version: u64) -> Raw {
+        self.encode_as(version, false)
+    }
+
+    /// The same, in the form of the peer's own Status. BNB Smart Chain's has a total difficulty too.
+    pub fn encode_like(&self, version: u64, theirs: &Raw) -> Raw {
+        self.encode_as(version, Self::read(theirs).is_ok_and(|(_, has_difficulty)| has_difficulty))
+    }
+
+    fn encode_as(&self, version: u64, has_difficulty: bool) -> Raw {
         build(STATUS, |out| {
             version.encode(out);
             self.network.encode(out);
+            if has_difficulty {
+                // So that nobody tries to fetch blocks from us.
+                0u8.encode(out);
+            }
             self.genesis.encode(out);
             put_list(out, |out| {
                 self.fork_hash.encode(out);
@@ -71,13 +89,23 @@ impl Status {
 
     /// Decodes it, and ignores fields that a later version has added.
     pub fn decode(raw: &Raw) -> Result<Self, Malformed> {
+        Self::read(raw).map(|(status, _)| status)
+    }
+
+    /// The Status, and whether it has a total difficulty. That comes before the genesis, and is shorter than a hash.
+    fn read(raw: &Raw) -> Result<(Self, bool), Malformed> {
         if (raw.protocol, raw.code) != (Protocol::Eth, STATUS) {
             return Err(Malformed);
         }
         let mut fields = Reader::new(&raw.payload).list()?;
         let _version: u64 = fields.item()?;
-        let (network, genesis, mut fork) = (fields.item()?, fields.item()?, fields.list()?);
-        Ok(Self {
+        let network = fields.item()?;
+        let (genesis, has_difficulty) = match B256::try_from(fields.string()?) {
+            Ok(genesis) => (genesis, false),
+            Err(_) => (fields.item()?, true),
+        };
+        let mut fork = fields.list()?;
+        let status = Self {
             network,
             genesis,
             fork_hash: fork.item()?,
@@ -85,7 +113,8 @@ impl Status {
             earliest: fields.item()?,
             latest: fields.item()?,
             latest_hash: fields.item()?,
-        })
+        };
+        Ok((status, has_difficulty))
     }
 }
 
@@ -96,6 +125,7 @@ pub fn empty_answer(raw: &Raw, version: u64) -> Result<Option<Raw>, Malformed> {
         GET_RECEIPTS if version >= 70 => &[alloy_rlp::EMPTY_STRING_CODE, EMPTY_LIST_CODE],
         GET_HEADERS | GET_BODIES | GET_TRANSACTIONS | GET_RECEIPTS => &[EMPTY_LIST_CODE],
         GET_CELLS => &[EMPTY_LIST_CODE; 2],
+        UPGRADE_STATUS if raw.payload.len() <= MAX_UPGRADE_BYTES => return Ok(Some(raw.clone())),
         _ => return Ok(None),
     };
     let id: u64 = Reader::new(&raw.payload).list()?.item()?;
@@ -136,6 +166,10 @@ mod tests {
             latest_hash: B256::repeat_byte(7),
         };
         assert_eq!(Status::decode(&status.encode(72)), Ok(status));
+        for theirs in [status.encode(70), status.encode_as(70, true)] {
+            assert_eq!(Status::decode(&theirs), Ok(status));
+            assert_eq!(status.encode_like(70, &theirs), theirs);
+        }
     }
 
     #[test]

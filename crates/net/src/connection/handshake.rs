@@ -225,19 +225,23 @@ impl<'a> Handshake<'a> {
         early.map_or_else(admit, Ok)
     }
 
-    /// Sends our Status in each protocol that has one, and then waits for the peer's.
+    /// Sends our Status in each protocol that has one, and waits for the peer's. To another client that we have
+    /// dialled, ours goes second and in that client's form.
     async fn exchange_statuses(
         &mut self,
         handle: &ConnectionHandle,
     ) -> Result<(), ConnectionError> {
         let layout = &handle.layout;
         let eth = self.eth.zip(layout.version(Protocol::Eth));
+        let second = eth.filter(|_| !self.inbound && !handle.info.lark);
         let eth = eth.map(|(status, version)| status.encode(version));
         let lark = Gossip::Status { network: self.hub.config.network }.encode();
         let ours: Vec<_> =
             eth.into_iter().chain([lark]).filter_map(|raw| handle.frame(raw)).collect();
         let mut awaited: Vec<u8> = ours.iter().map(|frame| frame.id).collect();
-        self.writer.send(Class::Control, ours).await?;
+        if second.is_none() {
+            self.writer.send(Class::Control, ours).await?;
+        }
 
         while !awaited.is_empty() {
             if handle.traffic.received() > MAX_BYTES {
@@ -250,6 +254,11 @@ impl<'a> Handshake<'a> {
             awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
             if !self.is_our_network(&raw)? {
                 return Err(ConnectionError::OtherNetwork);
+            }
+            if let Some((status, version)) = second
+                && let Some(frame) = handle.frame(status.encode_like(version, &raw))
+            {
+                self.writer.send(Class::Control, vec![frame]).await?;
             }
         }
         Ok(())
