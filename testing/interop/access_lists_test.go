@@ -77,18 +77,23 @@ func TestWeHealUntilTheForkAndFollowByAccessListsFromItsFirstBlock(tt *testing.T
 	t.followsByLists(chain, 2, node)
 }
 
-func TestWeReturnToAccessListsAfterEachReorganisation(tt *testing.T) {
+func TestWeGetToEachNewBranchByItsAccessListsAlone(tt *testing.T) {
 	t := begin(tt)
 	chain := t.startAmsterdam(littleState, 0)
 	t.mineVaried(chain, 1)
 	node := t.startNode(t.followerOf(chain, chain.URL()))
 	t.followsByLists(chain, 3, node)
 	for _, fork := range []struct{ drop, mine int }{{2, 3}, {1, 1}, {3, 1}} {
+		healed := t.healBytesAt(node, chain.Head())
 		t.check(chain.Rewind(uint64(fork.drop)))
 		t.sameAnswers(node, chain, t.mineVaried(chain, fork.mine))
+		t.equal("the bytes healed", t.healBytesAt(node, chain.Head()), healed)
 		t.followsByLists(chain, 1, node)
 	}
 	t.equal("the number of lies", t.await(node, larkspur.Open).Peers[0].Lies, 0)
+	node.Stop()
+	_, err := larkspur.Command("verify", "--datadir", node.DataDir)
+	t.check(err)
 }
 
 // geth keeps every root of so short a chain, so nothing but rolling forward moves the pivot.

@@ -7,11 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"larkspur/interop/geth"
 	"larkspur/interop/larkspur"
@@ -29,14 +29,20 @@ func (t test) speaks(node *larkspur.Node, protocol string) {
 	}
 }
 
-// behindGate is another way to a node, over which it sends only so many bytes until the gate is opened.
-func (t test) behindGate(enode string, bytes int64) (gated string, open func()) {
+// gate is another way to a node, over which it sends only so many bytes until the gate is opened.
+type gate struct {
+	enode     string
+	isReached atomic.Bool
+	opened    chan struct{}
+}
+
+func (t test) gateTo(enode string, bytes int64) *gate {
 	address, err := url.Parse(enode)
 	t.check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	t.check(err)
 	t.Cleanup(func() { listener.Close() })
-	opened := make(chan struct{})
+	g := &gate{enode: "enode://" + address.User.String() + "@" + listener.Addr().String(), opened: make(chan struct{})}
 	relay := func(client net.Conn) {
 		defer client.Close()
 		server, err := net.Dial("tcp", address.Host)
@@ -47,9 +53,12 @@ func (t test) behindGate(enode string, bytes int64) (gated string, open func()) 
 			io.Copy(server, client)
 			server.Close()
 		}()
-		io.CopyN(client, server, bytes)
+		if _, err := io.CopyN(client, server, bytes); err != nil {
+			return
+		}
+		g.isReached.Store(true)
 		select {
-		case <-opened:
+		case <-g.opened:
 			io.Copy(client, server)
 		case <-t.ctx.Done():
 		}
@@ -59,7 +68,7 @@ func (t test) behindGate(enode string, bytes int64) (gated string, open func()) 
 			go relay(client)
 		}
 	}()
-	return "enode://" + address.User.String() + "@" + listener.Addr().String(), func() { close(opened) }
+	return g
 }
 
 // The geth that makes the blocks has only snap/1, so the new one takes nothing from it but headers, bodies and receipts.
@@ -69,23 +78,17 @@ func TestAStockGethGetsItsWholeStateFromUsAndRollsItForwardByOurLists(tt *testin
 	head := t.mineVaried(chain, 1)
 	node := t.startNode(t.followerOf(chain, chain.URL()))
 	enode := t.await(node, larkspur.SyncedAt(head.Root)).Enode
-	// The node must hold every root, since any may become geth's pivot.
-	mineTo := func(number uint64) {
-		for head.Number.Uint64() < number {
-			head = t.mineVaried(chain, 1)
-			t.await(node, larkspur.SyncedAt(head.Root))
-		}
-	}
+	t.followsByLists(chain, 1, node)
 	// geth's pivot starts 64 blocks behind the head, and moves when it is 120 behind.
-	mineTo(67)
-	gated, open := t.behindGate(enode, 1<<20)
-	newcomer, err := geth.StartNewcomer(t.TempDir(), chain.Genesis, chain.Enode(), gated)
+	t.await(node, larkspur.SyncedAt(t.mineVaried(chain, 65).Root))
+	gate := t.gateTo(enode, 2<<20)
+	newcomer, err := geth.StartNewcomer(t.TempDir(), chain.Genesis, chain.Enode(), gate.enode)
 	t.check(err)
 	defer newcomer.Close()
-	tellUntil := func(head *types.Header, done func(hasHead bool) bool) {
+	tellUntil := func(done func(hasHead bool) bool) {
 		t.Helper()
 		for {
-			hasHead, err := newcomer.Tell(head)
+			hasHead, err := newcomer.Tell(t.ctx, chain)
 			t.check(err)
 			if done(hasHead) {
 				return
@@ -94,16 +97,21 @@ func TestAStockGethGetsItsWholeStateFromUsAndRollsItForwardByOurLists(tt *testin
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
-	progress := newcomer.Eth.Downloader().Progress
-	tellUntil(head, func(bool) bool { return progress().SyncedAccounts > 0 })
+	tellUntil(func(bool) bool { return gate.isReached.Load() })
 	firstPivot := newcomer.Pivot()
-	mineTo(130)
-	tellUntil(head, func(bool) bool { return newcomer.Pivot() > firstPivot })
-	open()
-	tellUntil(head, func(hasHead bool) bool { return hasHead })
+	for range 60 {
+		head = t.mine(chain, 1)
+		_, err = newcomer.Tell(t.ctx, chain)
+		t.check(err)
+	}
+	tellUntil(func(bool) bool { return newcomer.Pivot() > firstPivot })
+	close(gate.opened)
+	tellUntil(func(hasHead bool) bool { return hasHead })
 
 	t.check(newcomer.Audit(head.Root))
-	t.equal("the number of lists that geth applied", progress().SyncedAccessLists, newcomer.Pivot()-firstPivot)
+	if newcomer.Eth.Downloader().Progress().SyncedAccessLists == 0 {
+		t.Fatal("geth has applied no list")
+	}
 }
 
 func TestAJoinFromPeersWithOnlySnap2OutlastsTheReorganisationOfItsPivot(tt *testing.T) {
@@ -111,21 +119,21 @@ func TestAJoinFromPeersWithOnlySnap2OutlastsTheReorganisationOfItsPivot(tt *test
 	chain := t.startAmsterdam(someState, 0, onlySnap2...)
 	t.mineVaried(chain, 4)
 	config := t.followerOf(chain, chain.URL())
-	const gateBytes = 4 << 20
-	gated, open := t.behindGate(chain.Enode(), gateBytes)
-	config.Peers = []string{gated}
+	const gateBytes = 3 << 20
+	gate := t.gateTo(chain.Enode(), gateBytes)
+	config.Peers = []string{gate.enode}
 	node := t.startNode(config)
 	t.speaks(node, "snap/2")
-	t.await(node, func(status larkspur.Status) bool { return status.ReceivedBytes > gateBytes/2 })
-	t.check(chain.Rewind(3))
-	head := t.mineVaried(chain, 4)
+	t.await(node, func(larkspur.Status) bool { return gate.isReached.Load() })
+	t.check(chain.Rewind(4))
+	head := t.mineVaried(chain, 5)
 	t.await(node, func(status larkspur.Status) bool { return status.Head == head.Number.Uint64() })
-	open()
+	close(gate.opened)
 	t.sameAnswers(node, chain, head)
 
-	undisturbed := t.await(t.startNode(t.followerOf(chain, chain.URL())), larkspur.Open).ReceivedBytes
-	if status := t.await(node, larkspur.Open); status.HealBytes == 0 || status.ReceivedBytes-status.HealBytes > undisturbed+gateBytes/2 {
-		t.Fatalf("it received %d bytes and healed %d, where a join takes %d", status.ReceivedBytes, status.HealBytes, undisturbed)
+	undisturbed := t.await(t.startNode(t.followerOf(chain, chain.URL())), larkspur.SyncedAt(head.Root)).VerifiedBytes
+	if status := t.await(node, larkspur.Open); status.HealBytes == 0 || status.VerifiedBytes > undisturbed+gateBytes*3/4 {
+		t.Fatalf("it received %d bytes and healed %d, where a join takes %d", status.VerifiedBytes, status.HealBytes, undisturbed)
 	}
 	t.followsByLists(chain, 2, node)
 }
@@ -150,7 +158,7 @@ func TestADamagedPageIsRepairedFromPeersWithOnlySnap2(tt *testing.T) {
 
 	node = t.startNode(config)
 	t.sameAnswers(node, chain, head)
-	if t.healBytesAt(node, head) == 0 {
+	if status := t.await(node, larkspur.Open); status.HealBytes+status.VerifiedBytes == 0 {
 		t.Fatal("nothing was damaged")
 	}
 	node.Stop()

@@ -115,3 +115,17 @@ func TestASourceThatAsksForAPauseGetsIt(tt *testing.T) {
 	})
 	t.await(t.startNode(t.followerOf(chain, source)), larkspur.SyncedAt(head.Root))
 }
+
+func TestWeJoinFromAPeerWhoseHandshakeHasATotalDifficulty(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	greeted := make(chan error, 100)
+	peer, err := chain.ServeLikeBSC(greeted)
+	t.check(err)
+	defer peer.Stop()
+	config := t.followerOf(chain, chain.URL())
+	config.Peers = []string{peer.Self().URLv4()}
+	t.sameAnswers(t.startNode(config), chain, head)
+	t.check(<-greeted)
+}

@@ -28,7 +28,7 @@ func TestGethJoinsFromUsWhileTheRootMoves(tt *testing.T) {
 	for _, server := range servers {
 		enodes = append(enodes, t.await(server, larkspur.Open).Enode)
 	}
-	joiner, err := geth.StartJoiner(t.TempDir(), enodes)
+	joiner, err := geth.StartJoiner(t.TempDir(), snap.SNAP1, enodes)
 	t.check(err)
 	defer joiner.Close()
 
@@ -69,7 +69,7 @@ func TestGethFetchesCodesThatAreLargerThanItAsksFor(tt *testing.T) {
 	t.check(network.first.Submit(t.ctx, proposal))
 
 	enode := t.await(network.first, larkspur.SyncedAt(network.head.Root)).Enode
-	joiner, err := geth.StartJoiner(t.TempDir(), []string{enode})
+	joiner, err := geth.StartJoiner(t.TempDir(), snap.SNAP1, []string{enode})
 	t.check(err)
 	defer joiner.Close()
 	t.check(joiner.Sync(t.ctx, network.head.Root))

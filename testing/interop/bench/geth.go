@@ -29,8 +29,8 @@ func runGethServer(ctx context.Context, dir string) error {
 }
 
 // runGethJoiner syncs to each root that it reads, and then prints the root that it has on disk.
-func runGethJoiner(ctx context.Context, dir string, enodes []string) error {
-	joiner, err := geth.StartJoiner(dir, enodes)
+func runGethJoiner(ctx context.Context, dir string, version uint, enodes []string) error {
+	joiner, err := geth.StartJoiner(dir, version, enodes)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,10 @@ func runGethJoiner(ctx context.Context, dir string, enodes []string) error {
 	return joiner.Close()
 }
 
-type gethClient struct{ *state }
+type gethClient struct {
+	*state
+	joinerRole string // which says its version of snap
+}
 
 func (c gethClient) serve(ctx context.Context, dir string, on cpus) ([]server, error) {
 	return startServers(dir, func(database string) (server, error) {
@@ -60,7 +63,7 @@ func (c gethClient) serve(ctx context.Context, dir string, on cpus) ([]server, e
 }
 
 func (c gethClient) join(dir string, on cpus, enodes []string) (joiner, error) {
-	process, err := startSelf(on, append([]string{"geth-joiner", dir}, enodes...)...)
+	process, err := startSelf(on, append([]string{c.joinerRole, dir}, enodes...)...)
 	return gethJoiner{process, c.Roots}, err
 }
 

@@ -18,10 +18,16 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/ethereum/go-ethereum/eth/protocols/snap"
 )
 
 // healRoots is about how far go-ethereum moves its pivot at a time.
 const healRoots = 63
+
+// gethSnap2 is go-ethereum's snap/2 syncer. It cannot heal and these roots have no access lists, so it only joins.
+// Its servers must be geth's, since ours offer snap/2 only on an Ethereum chain.
+const gethSnap2 = "geth-snap2"
 
 // chainID is arbitrary.
 const chainID = 1337
@@ -38,7 +44,7 @@ var (
 	peers    = flag.Int("peers", 16, "servers of each kind")
 	cores    = flag.Int("cores", 4, "the joiner's cores; the servers have the rest")
 	rounds   = flag.Int("rounds", 3, "runs of each pairing")
-	pairings = flag.String("pairings", "geth:geth,larkspur:larkspur,larkspur:geth", "joiner:servers, in the order run")
+	pairings = flag.String("pairings", "geth:geth,geth-snap2:geth,larkspur:larkspur,larkspur:geth", "joiner:servers, in the order run")
 )
 
 func main() {
@@ -52,7 +58,9 @@ func main() {
 	case "geth-server":
 		err = runGethServer(ctx, flag.Arg(1))
 	case "geth-joiner":
-		err = runGethJoiner(ctx, flag.Arg(1), flag.Args()[2:])
+		err = runGethJoiner(ctx, flag.Arg(1), snap.SNAP1, flag.Args()[2:])
+	case "geth-snap2-joiner":
+		err = runGethJoiner(ctx, flag.Arg(1), snap.SNAP2, flag.Args()[2:])
 	default:
 		err = compare(ctx)
 	}
@@ -104,14 +112,21 @@ func compare(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(data)
-	clients := map[string]client{"geth": gethClient{state}, "larkspur": larkspurClient{state}}
+	clients := map[string]client{
+		"geth":     gethClient{state, "geth-joiner"},
+		gethSnap2:  gethClient{state, "geth-snap2-joiner"},
+		"larkspur": larkspurClient{state},
+	}
 	servers := map[string][]server{}
 	var runs []run
 	for range *rounds {
 		for pairing := range strings.SplitSeq(*pairings, ",") {
 			joining, serving, _ := strings.Cut(pairing, ":")
 			if clients[joining] == nil || clients[serving] == nil {
-				return fmt.Errorf("%q is not a pairing of geth and larkspur", pairing)
+				return fmt.Errorf("%q is not a pairing of geth, geth-snap2 and larkspur", pairing)
+			}
+			if joining == gethSnap2 && serving == "larkspur" {
+				return fmt.Errorf("%s needs geth's servers", gethSnap2)
 			}
 			if servers[serving] == nil {
 				log.Printf("starting %d %s servers", *peers, serving)
@@ -175,6 +190,10 @@ func (r *run) measure(ctx context.Context, client client, dir string, on cpus, s
 	}
 	r.join = meter.read().since(idle)
 	r.diskBytes = folderBytes(dir)
+	if r.joiner == gethSnap2 {
+		r.load = loadAverage()
+		return joiner.finish()
+	}
 
 	meter.awaitQuiet(ctx)
 	joined := meter.read()

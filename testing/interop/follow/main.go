@@ -1,5 +1,5 @@
 // Command follow measures what it costs to follow a go-ethereum node: the bytes received for each block, and
-// the time from hearing of a head until it can be read. Several builds take turns on one chain.
+// the time from hearing of a head until it can be read, also after a reorganisation. Several builds take turns on one chain.
 package main
 
 import (
@@ -19,7 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"larkspur/interop/geth"
@@ -36,6 +35,8 @@ var (
 	rounds    = flag.Int("rounds", 3, "runs of each build")
 	interval  = flag.Duration("interval", 2*time.Second, "the time between blocks")
 	roundTrip = flag.Duration("round-trip", 100*time.Millisecond, "between the node and its peer")
+	without   = flag.String("without", "", "a protocol that geth does not offer, such as snap/1")
+	newcomer  = flag.Bool("newcomer", false, "time a new geth's join from the node too; needs -without snap/2, and 66 blocks or more")
 )
 
 // runLimit ends a run that hangs.
@@ -55,7 +56,7 @@ func compare() error {
 	}
 	defer os.RemoveAll(dir)
 	size := geth.Size{Accounts: *accounts, GiantSlots: *slots}
-	chain, err := geth.StartChain(dir, geth.Options{Size: size, Genesis: geth.AmsterdamAt(0)})
+	chain, err := geth.StartChain(dir, geth.Options{Size: size, Without: []string{*without}, Genesis: geth.AmsterdamAt(0)})
 	if err != nil {
 		return err
 	}
@@ -65,7 +66,7 @@ func compare() error {
 	if err := network.Write(config.Network); err != nil {
 		return err
 	}
-	fmt.Println("| build | join, s | healed in it, kB | list, kB | received once heard of, kB | ratio | with gossip, kB | ratio | median, ms | slowest, ms |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|")
+	fmt.Println("| build | join, s | healed in it, kB | list, kB | received once heard of, kB | ratio | with gossip, kB | ratio | median, ms | slowest, ms | new branch, ms | received, kB |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|")
 	for range *rounds {
 		for _, larkspur.Binary = range strings.Split(*builds, ",") {
 			if err := run(chain, config); err != nil {
@@ -117,7 +118,52 @@ func run(chain *geth.Chain, config larkspur.Config) error {
 		return err
 	}
 	fmt.Printf("| %s | %.1f | %d ", larkspur.Binary, time.Since(started).Seconds(), status.HealBytes/1000)
-	return follow(ctx, node, source, tick)
+	if err := follow(ctx, node, source, tick); err != nil || !*newcomer {
+		return err
+	}
+	return joinGeth(ctx, chain, status.Enode, config.DataDir+"-geth", tick)
+}
+
+// joinGeth times an empty geth, which can get state only from the node at enode, while the chain goes on.
+func joinGeth(ctx context.Context, chain *geth.Chain, enode, dir string, tick <-chan time.Time) error {
+	defer os.RemoveAll(dir)
+	joiner, err := geth.StartNewcomer(dir, chain.Genesis, chain.Enode(), enode)
+	if err != nil {
+		return err
+	}
+	defer joiner.Close()
+	started, toState := time.Now(), time.Duration(0)
+	for hasHead := false; !hasHead; {
+		select {
+		case <-tick:
+			_, err = chain.MineBusy(*payments, *writes)
+		case <-time.After(100 * time.Millisecond):
+			hasHead, err = joiner.Tell(ctx, chain)
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if toState == 0 && joiner.Eth.BlockChain().CurrentBlock().Number.Sign() > 0 {
+			toState = time.Since(started)
+		}
+	}
+	log.Printf("a new geth had its pivot's state after %.1f s, and the head after %.1f s", toState.Seconds(), time.Since(started).Seconds())
+	return joiner.Audit(chain.Head().Root)
+}
+
+// nextBlock makes a block and waits until the node answers at it. It returns when the node heard of it.
+func nextBlock(ctx context.Context, node *larkspur.Node, source *source) (moment, error) {
+	head, err := source.chain.MineBusy(*payments, *writes)
+	if err != nil {
+		return moment{}, err
+	}
+	for node.RPC.CallContext(ctx, nil, "eth_getBalance", source.chain.Sender(), map[string]any{"blockHash": head.Hash()}) != nil {
+		if ctx.Err() != nil {
+			return moment{}, ctx.Err()
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+	return source.naming(head), nil
 }
 
 // follow makes blocks for a node that is at the head, and prints the rest of its row.
@@ -128,28 +174,27 @@ func follow(ctx context.Context, node *larkspur.Node, source *source, tick <-cha
 	joined := link.received.Load()
 	for range *blocks {
 		<-tick
-		head, err := chain.MineBusy(*payments, *writes)
+		heard, err := nextBlock(ctx, node, source)
 		if err != nil {
 			return err
 		}
-		for node.RPC.CallContext(ctx, nil, "eth_getBalance", chain.Sender(), hexutil.EncodeBig(head.Number)) != nil {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			time.Sleep(2 * time.Millisecond)
-		}
-		heard := source.naming(head)
 		times = append(times, time.Since(heard.time).Milliseconds())
 		fetchedBytes += link.received.Load() - heard.received
-		listBytes += int64(len(chain.Eth.BlockChain().GetAccessListRLP(head.Hash())))
+		listBytes += int64(len(chain.Eth.BlockChain().GetAccessListRLP(chain.Head().Hash())))
 	}
 	slices.Sort(times)
 	kB := func(bytes int64) float64 { return float64(bytes) / float64(*blocks) / 1e3 }
 	// geth gossips a block's transactions before it makes the block.
 	list, fetched, all := kB(listBytes), kB(fetchedBytes), kB(link.received.Load()-joined)
-	fmt.Printf("| %.1f | %.1f | %.2f | %.1f | %.2f | %d | %d |\n",
+	fmt.Printf("| %.1f | %.1f | %.2f | %.1f | %.2f | %d | %d ",
 		list, fetched, fetched/list, all, all/list, times[len(times)/2], slices.Max(times))
-	return nil
+	<-tick
+	if err := chain.Rewind(2); err != nil {
+		return err
+	}
+	heard, err := nextBlock(ctx, node, source)
+	fmt.Printf("| %d | %d |\n", time.Since(heard.time).Milliseconds(), (link.received.Load()-heard.received)/1000)
+	return err
 }
 
 // source passes calls on to geth, and notes when an answer first names each head.

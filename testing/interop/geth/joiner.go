@@ -20,7 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/triedb/pathdb"
 )
 
-// Joiner is go-ethereum's snap/1 syncer on Pebble. In geth the downloader drives it, once it has
+// Joiner is go-ethereum's snap/1 or snap/2 syncer on Pebble. In geth the downloader drives it, once it has
 // fetched the chain's headers and bodies; here the caller names the pivots.
 type Joiner struct {
 	DB     ethdb.Database
@@ -31,13 +31,17 @@ type Joiner struct {
 }
 
 // StartJoiner opens a database in dir and dials the peers.
-func StartJoiner(dir string, enodes []string) (*Joiner, error) {
+func StartJoiner(dir string, version uint, enodes []string) (*Joiner, error) {
 	db, err := OpenDatabase(dir)
 	if err != nil {
 		return nil, err
 	}
-	joiner := &Joiner{DB: db, Syncer: snap.NewV1Syncer(db, rawdb.PathScheme)}
-	if joiner.server, err = startSnapPeer(joining{joiner}, enodes); err != nil {
+	newSyncer := snap.NewV1Syncer
+	if version == snap.SNAP2 {
+		newSyncer = snap.NewV2Syncer
+	}
+	joiner := &Joiner{DB: db, Syncer: newSyncer(db, rawdb.PathScheme)}
+	if joiner.server, err = startPeer(snap.MakeProtocols(joining{joiner}, version == snap.SNAP2), enodes); err != nil {
 		db.Close()
 		return nil, err
 	}
@@ -45,11 +49,11 @@ func StartJoiner(dir string, enodes []string) (*Joiner, error) {
 }
 
 // Sync downloads and heals until the state under root is whole. Cancelling it and calling it
-// again with another root is a pivot move.
+// again with another root is a pivot move, which snap/2 cannot make here: it would need headers.
 func (j *Joiner) Sync(ctx context.Context, root common.Hash) error {
 	cancel := make(chan struct{})
 	defer context.AfterFunc(ctx, func() { close(cancel) })()
-	return j.Syncer.Sync(&types.Header{Root: root}, cancel)
+	return j.Syncer.Sync(&types.Header{Number: common.Big1, Difficulty: common.Big0, Root: root}, cancel)
 }
 
 // Dropped is why a peer was first lost, if one was. geth drops a peer for any bad answer.
@@ -128,5 +132,5 @@ func (j joining) Handle(peer *snap.Peer, packet snap.Packet) error {
 		}
 		return j.Syncer.OnAccounts(peer, reply.ID, keys, values, reply.Proof)
 	}
-	return fmt.Errorf("%s is no part of snap/1", packet.Name())
+	return fmt.Errorf("nobody asked for %s", packet.Name())
 }

@@ -1,19 +1,19 @@
 package geth
 
 import (
+	"context"
 	"errors"
 
 	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
-	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // Newcomer is a whole go-ethereum node that starts empty, with the default settings but for discovery.
@@ -21,7 +21,8 @@ import (
 type Newcomer struct {
 	Eth *eth.Ethereum
 
-	stack *node.Node
+	stack  *node.Node
+	engine *catalyst.ConsensusAPI
 }
 
 // StartNewcomer starts one in dir, which keeps dialling the given peers.
@@ -44,18 +45,21 @@ func StartNewcomer(dir string, genesis *core.Genesis, enodes ...string) (*Newcom
 	if err != nil {
 		return nil, errors.Join(err, stack.Close())
 	}
-	// Unlike catalyst.Register, this opens no port.
-	stack.RegisterAPIs([]rpc.API{{Namespace: "engine", Service: catalyst.NewConsensusAPI(backend)}})
-	return &Newcomer{backend, stack}, stack.Start()
+	return &Newcomer{backend, stack, catalyst.NewConsensusAPI(backend)}, stack.Start()
 }
 
-// Tell names the chain's head by the Engine API, and returns whether the node has that block and its state.
-// The node fetches the header from a peer, and so may need to be told again.
-func (n *Newcomer) Tell(head *types.Header) (bool, error) {
-	client := n.stack.Attach()
-	defer client.Close()
-	var answer engine.ForkChoiceResponse
-	err := client.Call(&answer, "engine_forkchoiceUpdatedV3", engine.ForkchoiceStateV1{HeadBlockHash: head.Hash()}, nil)
+// Tell hands it the chain's head by the Engine API, and returns whether the node has that block and its state.
+func (n *Newcomer) Tell(ctx context.Context, chain *Chain) (bool, error) {
+	head := chain.Eth.BlockChain().GetBlockByHash(chain.Head().Hash())
+	payload := engine.BlockToExecutableData(head, nil, nil, nil).ExecutionPayload
+	status, err := n.engine.NewPayloadV5(ctx, *payload, []common.Hash{}, head.BeaconRoot(), []hexutil.Bytes{})
+	if err != nil {
+		return false, err
+	}
+	if status.ValidationError != nil {
+		return false, errors.New(*status.ValidationError)
+	}
+	answer, err := n.engine.ForkchoiceUpdatedV4(ctx, engine.ForkchoiceStateV1{HeadBlockHash: head.Hash()}, nil, nil)
 	return answer.PayloadStatus.Status == engine.VALID, err
 }
 

@@ -27,7 +27,7 @@ func OpenDatabase(dir string) (ethdb.Database, error) {
 	return rawdb.NewDatabase(store), nil
 }
 
-// Serve answers snap/1 from the database that a Builder left in dir, with geth's handlers and
+// Serve answers both versions of snap from the database that a Builder left in dir, with geth's handlers and
 // default caches, until the process ends. It returns its enode.
 func Serve(dir string) (string, error) {
 	db, err := OpenDatabase(dir)
@@ -42,7 +42,7 @@ func Serve(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	server, err := startSnapPeer(serving{chain}, nil)
+	server, err := startPeer(snap.MakeProtocols(serving{chain}, true), nil)
 	if err != nil {
 		return "", err
 	}
@@ -60,8 +60,8 @@ func (serving) Handle(_ *snap.Peer, packet snap.Packet) error {
 	return fmt.Errorf("nobody asked for %s", packet.Name())
 }
 
-// startSnapPeer listens on loopback, offering snap/1 alone, and keeps dialling the given peers.
-func startSnapPeer(backend snap.Backend, enodes []string) (*p2p.Server, error) {
+// startPeer listens on loopback, and keeps dialling the given peers.
+func startPeer(protocols []p2p.Protocol, enodes []string) (*p2p.Server, error) {
 	key, err := crypto.GenerateKey()
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func startSnapPeer(backend snap.Backend, enodes []string) (*p2p.Server, error) {
 		ListenAddr:  "127.0.0.1:0",
 		NoDiscovery: true,
 		MaxPeers:    200, // only a third of them may be dialled
-		Protocols:   snap.MakeProtocols(backend, false),
+		Protocols:   protocols,
 	}
 	if config.StaticNodes, err = parseEnodes(enodes); err != nil {
 		return nil, err

@@ -82,7 +82,7 @@ type Status struct {
 
 	Number        *uint64
 	Head, Pivots  uint64
-	ReceivedBytes uint64 `json:"received_bytes"`
+	VerifiedBytes uint64 `json:"verified_bytes"`
 	Root          *common.Hash
 	HealBytes     uint64 `json:"heal_bytes"`
 	Peers         []struct {

@@ -446,6 +446,7 @@ fn a_store_that_cannot_get_back_to_the_ancestor_heals_to_the_new_branch() {
         }
         network.fork(3, 4);
         network.reach(|_| true);
+        assert!(network.node.answered.iter().any(Exchange::is_nodes), "{is_disk_full}");
         network.node.store().audit(|_| {}).unwrap();
         network.assert_follows_by_lists();
     }
@@ -487,7 +488,7 @@ fn a_join_ends_rightly_through_a_reorganisation_and_a_crash_at_any_point() {
 #[test]
 fn a_join_by_snap_2_keeps_what_it_has_when_its_pivot_is_reorganised_away() {
     let tree = Tree::Storage(account(CONTRACT));
-    for least_slots in [1, 80, SLOTS.into()] {
+    for least_slots in [1, 80, 140] {
         let mut network = Network::new(2, RollForward::Always).with_only_snap_2();
         network.node.answers_per_turn = 1;
         (0..10).for_each(|_| network.mine());
