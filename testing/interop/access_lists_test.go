@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"larkspur/interop/geth"
 	"larkspur/interop/larkspur"
@@ -138,4 +139,34 @@ func TestANodeThatWasKilledCatchesUpByAccessLists(tt *testing.T) {
 	node = t.startNode(config)
 	t.sameAnswers(node, chain, head)
 	t.equal("the bytes healed", t.healBytesAt(node, head), 0)
+}
+
+// The honest peer can send no lists, so the other one must be asked.
+func TestAPeerThatForgesCutsOrWithholdsListsCostsOnlyAHeal(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, 0, "snap/2", "eth/71", "eth/72")
+	t.mineVaried(chain, 1)
+	liarsOf := map[*larkspur.Node]int{}
+	for _, bad := range []struct {
+		liars  int
+		tamper func([]byte) []byte
+	}{
+		{1, func(list []byte) []byte { list[len(list)/2] ^= 1; return list }},
+		{1, func(list []byte) []byte { return list[:len(list)/2] }},
+		{0, func([]byte) []byte { return rlp.EmptyString }},
+	} {
+		peer, err := chain.ServeTampering(bad.tamper)
+		t.check(err)
+		defer peer.Stop()
+		config := t.followerOf(chain, chain.URL())
+		config.Peers = append(config.Peers, peer.Self().URLv4())
+		node := t.startNode(config)
+		t.await(node, func(status larkspur.Status) bool { return status.State == "synced" && len(status.Peers) == 2 })
+		liarsOf[node] = bad.liars
+	}
+	head := t.mineVaried(chain, 1)
+	for node, liars := range liarsOf {
+		t.sameAnswers(node, chain, head)
+		t.await(node, func(status larkspur.Status) bool { return len(status.Liars) == liars && status.HealBytes > 0 })
+	}
 }

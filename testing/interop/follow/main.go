@@ -28,6 +28,7 @@ import (
 var (
 	builds    = flag.String("builds", larkspur.Binary, "the programs to measure, with commas between")
 	accounts  = flag.Int("accounts", 500_000, "accounts in the state")
+	contracts = flag.Int("contracts", 0, "small contracts in the state, beside those accounts and slots")
 	slots     = flag.Int("slots", 1_000_000, "slots in the state")
 	payments  = flag.Int("payments", 600, "accounts paid in each block")
 	writes    = flag.Int("writes", 1000, "slots written in each block")
@@ -55,7 +56,7 @@ func compare() error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	size := geth.Size{Accounts: *accounts, GiantSlots: *slots}
+	size := geth.Size{Accounts: *accounts, Contracts: *contracts, GiantSlots: *slots}
 	chain, err := geth.StartChain(dir, geth.Options{Size: size, Without: []string{*without}, Genesis: geth.AmsterdamAt(0)})
 	if err != nil {
 		return err
@@ -136,10 +137,12 @@ func joinGeth(ctx context.Context, chain *geth.Chain, enode, dir string, tick <-
 	for hasHead := false; !hasHead; {
 		select {
 		case <-tick:
-			_, err = chain.MineBusy(*payments, *writes)
+			if _, err := chain.MineBusy(*payments, *writes); err != nil {
+				return err
+			}
 		case <-time.After(100 * time.Millisecond):
-			hasHead, err = joiner.Tell(ctx, chain)
 		}
+		hasHead, err = joiner.Tell(ctx, chain)
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

@@ -82,6 +82,7 @@ type Status struct {
 
 	Number        *uint64
 	Head, Pivots  uint64
+	Liars         []struct{}
 	VerifiedBytes uint64 `json:"verified_bytes"`
 	Root          *common.Hash
 	HealBytes     uint64 `json:"heal_bytes"`

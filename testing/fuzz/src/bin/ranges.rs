@@ -1,7 +1,7 @@
 //! Range proofs. It builds a tree with `alloy-trie`, and tampers with the leaves and proof nodes of
 //! an honest reply. The honest reply must be accepted, and whatever is accepted must be exactly the
 //! true range: as a range alone, as the last of a batch, and as storage that travels with its
-//! account. The same goes for a piece under a node's hash.
+//! account. The same goes for a piece under a node's hash, and for a range that answers a node of a heal.
 
 #![no_main]
 
@@ -87,6 +87,17 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     input.lies.iter().take(8).for_each(|lie| lie.tell(&oracle, Some(under), &mut piece));
     let _ = oracle.verify_piece(&anchor, &piece);
     check_named(&oracle, &piece);
+
+    // Every other leaf is ours already.
+    let ours = Oracle::new(oracle.tree, oracle.leaves.iter().step_by(2).cloned());
+    let target = oracle.target(anchor.name().path, &ours);
+    let mut reply = oracle.reply(target.path.span(), usize::from(input.most) + 1);
+    let heal = |reply: &Reply| target.verify_range(&list(&reply.leaves), &reply.proof);
+    oracle.assert_true_diff(&heal(&reply).expect("an honest range answers its node"));
+    input.lies.iter().take(8).for_each(|lie| lie.tell(&oracle, None, &mut reply));
+    if let Ok(proven) = heal(&reply) {
+        oracle.assert_true_diff(&proven);
+    }
 });
 
 impl Lie {
