@@ -1,6 +1,6 @@
 # An access list is a block like our own
 
-**Status: stands.** It replaces "no blocks that we can apply" in [the first entry on root sources](root-source.md).
+**Status: stands,** but [snap/2 is now spoken too](snap-2.md), and [a reorganisation need not be healed](going-back.md). It replaces "no blocks that we can apply" in [the first entry on root sources](root-source.md).
 
 **Problem.** Under a root source the node healed to every block. A heal fetches every trie node above every changed leaf, one level in each round trip.
 Since the Amsterdam fork each header names a list of what its block changed (EIP-7928).

@@ -1,6 +1,6 @@
 # In a reorganisation a node said `synced` at a root that was not on its disk
 
-Fixed.
+Fixed. With access lists its cost [has since gone](going-back.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bearing the root sources that operators have
 
-**Status: stands.** It softens the rule that reads stop as soon as a source names an earlier block.
+**Status: stands,** but BNB Smart Chain's Status [is now answered](snap-2.md). It softens the rule that reads stop as soon as a source names an earlier block.
 
 **Problem.** Our tests had one sound geth as the source. With others, an operator met five faults.
 

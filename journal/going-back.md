@@ -1,0 +1,26 @@
+# After a reorganisation the store goes back to the common ancestor
+
+**Status: stands.** On a chain with access lists it removes the cost of [reading only the root on the disk](bug-synced-at-an-ancestor.md).
+
+**Problem.** A list has no old values, so the new branch's lists cannot be applied over the old branch. The node healed, and refused reads until it had.
+
+**Options.** Only the last was built.
+
+- *Read the ancestor from memory.* We did that once, and a node said `synced` at a root that its disk did not have.
+- *Make the index's undo layers a write.* That would be quickest, but is a new kind of commit, which recovery would have to know.
+- *Heal to the ancestor from our own held root, and declare it.* The code that undoes a stalled heal does just that for the newest root. The store did not change,
+  and a crash on the way leaves what any heal would. The new lists are fetched meanwhile.
+
+**Measured** with `make bench-follow`: two blocks of 1,600 changes are replaced by one; geth is 100 ms away. Three runs each, alternately, on three cores of a machine with a load of 190 to 260.
+
+| | readable on the new branch after, ms | received, kB |
+|---|--:|--:|
+| healing (`c6ddbc0f`) | 2,166; 2,201; 2,118 | 4,145; 4,184; 4,158 |
+| going back, and one list | 378; 365; 432 | 57; 57; 56 |
+
+An ordinary block took about 145 ms in the same runs, so going back takes longer than the list's round trip.
+
+**A trap.** What a geth has served and refused is remembered by number. After a reorganisation those numbers mean other blocks, and a peer that
+was a moment late with the new branch would have been taken to lack its lists for good. So that is forgotten from the fork on.
+
+**Not done.** A node that is in the middle of a heal does not go back. Nor does one on a chain without lists, where it would add a write before the heal.

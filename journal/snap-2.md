@@ -1,0 +1,32 @@
+# Under snap/2 a heal gets its nodes from the proofs of ranges
+
+**Status: stands.** It replaces "eth/71, and not snap/2" in [the entry on access lists](access-lists.md).
+
+**Problem.** After the Amsterdam fork a default geth joins only by snap/2, and reth has nothing else. snap/2 has no request for trie nodes.
+We need those to confirm debts, and after damage and reorganisations. geth and Besu start again from nothing when their pivot is reorganised away.
+
+**Ways to repair.** Only the last was built.
+
+- *Fetch the abandoned blocks' lists, and ask for their keys,* as EIP-8189 suggests. That does nothing for damage, debts or a missing list, and peers need not have a lost branch's lists.
+- *A second healer that compares ranges.* It would repeat the frontier, the confirming of debts and the restart rule.
+- *The same heal, with another request.* A node lies on the way to the first key under it, so the proof of that range has it. If the leaves that come along hash to the node,
+  its whole subtree is done. This is one way to ask and one to verify. The price is one request for each node, where snap/1 takes hundreds in one.
+
+Each range asks for 4 KiB of leaves, about what the proof costs anyway. That size was reasoned, and no other was tried. Only the node is checked, and not the whole range,
+since a storage node does not know its tree's root. So an answer counts as useful only up to a fixed size.
+
+**Which version.** The highest shared one wins, and both sides normally send their Hello at once, so neither knows what the other has. If both waited, two of our nodes
+would wait for ever. RLPx has the listener send its Hello with its last handshake message, so the dialler can wait at no cost, and choose. The listener offers both, unless every block takes a heal.
+A first thought was to offer snap/2 only once synced. A geth that had dialled us a moment earlier would then have passed us over for as long as that connection lasted.
+
+**BNB Smart Chain** has a total difficulty in its Status. The dialler reads the other's Status first too, and answers in its form. We could get neither a node of that chain
+nor its source. The place of the field is from an earlier test against version 1.8.3. That the other fields are Ethereum's, and that a message 0x0b may follow and wants its like in answer, are assumed.
+
+**Measured** with `make bench-follow`, on three cores of a machine with a load of 150 to 260. One geth, 100 ms away, has 1.5 million leaves and changes 1,600 every 2 s.
+
+| geth offers | join, s | healed in it, kB | a block is readable after, median, ms |
+|---|--:|--:|--:|
+| snap/1 and snap/2 | 3.4; 3.6; 3.9 | 0; 0; 3 | 144; 150; 144 |
+| only snap/2 | 20.8; 3.5; 3.8 | 22; 0; 30 | 157; 147; 153 |
+
+The 20.8 s is the first join from a geth that has just started. Over snap/1 such a join took 21.7 s.
