@@ -80,7 +80,12 @@ func TestAStockGethGetsItsWholeStateFromUsAndRollsItForwardByOurLists(tt *testin
 	enode := t.await(node, larkspur.SyncedAt(head.Root)).Enode
 	t.followsByLists(chain, 1, node)
 	// geth's pivot starts 64 blocks behind the head, and moves when it is 120 behind.
-	t.await(node, larkspur.SyncedAt(t.mineVaried(chain, 65).Root))
+	t.mineVaried(chain, 10)
+	for range 55 {
+		_, err := chain.MineBusy(1, 5)
+		t.check(err)
+	}
+	t.await(node, larkspur.SyncedAt(chain.Head().Root))
 	gate := t.gateTo(enode, 2<<20)
 	newcomer, err := geth.StartNewcomer(t.TempDir(), chain.Genesis, chain.Enode(), gate.enode)
 	t.check(err)
@@ -100,7 +105,8 @@ func TestAStockGethGetsItsWholeStateFromUsAndRollsItForwardByOurLists(tt *testin
 	tellUntil(func(bool) bool { return gate.isReached.Load() })
 	firstPivot := newcomer.Pivot()
 	for range 60 {
-		head = t.mine(chain, 1)
+		head, err = chain.MineBusy(1, 5)
+		t.check(err)
 		_, err = newcomer.Tell(t.ctx, chain)
 		t.check(err)
 	}
