@@ -168,7 +168,13 @@ fn deep_nesting_is_refused_without_recursion() {
     for code in 0..Lark.ids(2) {
         for raw in [message(Snap, code, &nested), message(Lark, code, &nested)] {
             assert!(Request::decode(&raw).is_err());
-            assert!(Response::decode(&raw).is_err());
+            match Response::decode(&raw) {
+                // An access list is opened only once it has its header's hash.
+                Ok(Response::AccessLists(lists)) => {
+                    assert!(larkspur_chain::AccessList::decode(&lists[0]).is_err())
+                }
+                response => assert!(response.is_err()),
+            }
             assert!(Gossip::decode(&raw).is_err());
         }
     }

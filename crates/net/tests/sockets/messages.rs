@@ -78,17 +78,21 @@ fn an_eth_peer_gets_our_latest_status_first_and_empty_answers() {
 }
 
 #[test]
-fn an_eth_status_with_a_total_difficulty_is_named_and_is_no_lie() {
+fn an_eth_status_with_a_total_difficulty_is_taken_and_one_of_an_unknown_form_is_no_lie() {
     let node = Node::start(Config { eth: Some(ETH), ..config() });
-    let mut client = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
-    let mut status = client.raw();
-    let mut payload = status.payload.to_vec();
-    let genesis_at = payload.windows(32).position(|it| it == ETH.genesis).unwrap();
-    payload.insert(genesis_at - 1, 7);
-    payload[1] += 1;
-    status.payload = payload.into();
-    client.send_raw(&status);
-    assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
+    let [_known, mut unknown] = [1, 2].map(|more_fields| {
+        let mut client = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
+        let mut status = client.raw();
+        let mut payload = status.payload.to_vec();
+        let genesis_at = payload.windows(32).position(|it| it == ETH.genesis).unwrap();
+        (0..more_fields).for_each(|_| payload.insert(genesis_at - 1, 7));
+        payload[1] += more_fields;
+        status.payload = payload.into();
+        client.send_raw(&status);
+        client
+    });
+    node.connected();
+    assert_eq!(unknown.disconnect_reason(), DisconnectReason::USELESS_PEER);
 }
 
 #[test]
