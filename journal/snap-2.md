@@ -30,3 +30,6 @@ nor its source. The place of the field is from an earlier test against version 1
 | only snap/2 | 20.8; 3.5; 3.8 | 22; 0; 30 | 157; 147; 153 |
 
 The 20.8 s is the first join from a geth that has just started. Over snap/1 such a join took 21.7 s.
+
+With 100,000 small contracts, and so many debts to confirm, a round trip of 200 ms and a block every 500 ms, a first and a second join took 16.4 and 7.9 s by snap/2, and 21.0 and 9.0 s by snap/1.
+But snap/2 healed 308 and 510 kB, against 25 and 23. No large heal was timed.
