@@ -33,3 +33,6 @@ The 20.8 s is the first join from a geth that has just started. Over snap/1 such
 
 With 100,000 small contracts, and so many debts to confirm, a round trip of 200 ms and a block every 500 ms, a first and a second join took 16.4 and 7.9 s by snap/2, and 21.0 and 9.0 s by snap/1.
 But snap/2 healed 308 and 510 kB, against 25 and 23. No large heal was timed.
+
+An empty geth had the 1.5 million leaves from us after 20.0 and 46.3 s with a block each second, and after 20.5 s with two. A second run with two, while tests filled the same cores, had been sent 17 MB after 110 blocks, and
+had not ended at the benchmark's time limit. We did not find out why. geth moves its pivot at 120 blocks and we keep 128 lists, which leaves it 4 s at that pace, and 96 s on mainnet.
