@@ -331,6 +331,41 @@ mod tests {
         assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
     }
 
+    /// So a kill at any moment leaves a log that is only cut short, and the mark never passes a hole.
+    #[test]
+    fn while_appends_queue_up_the_file_has_no_hole_and_has_all_that_came_before_a_sync() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("log");
+        let file = OsFileSystem.create(&path).unwrap();
+        let all = Vec::from_iter((0..20usize << 20).map(|at| (1 + at % 251) as u8));
+        thread::scope(|scope| {
+            let appender = scope.spawn(|| {
+                let mut offset = 0;
+                for len in [5_000_001, 10, 4096, 700_000, 1, 2_100_000].into_iter().cycle() {
+                    let Some(bytes) = all[offset..].chunks(len).next() else { return };
+                    let parts = bytes.chunks(300_000).map(|part| part.to_vec().into()).collect();
+                    file.append_uncached(parts, offset as u64).unwrap();
+                    offset += bytes.len();
+                }
+            });
+            let outside = fs::File::open(&path).unwrap();
+            let mut checked = 0;
+            let mut is_done = false;
+            while !is_done {
+                is_done = appender.is_finished();
+                let accepted = file.size().unwrap();
+                file.sync().unwrap();
+                let len = outside.metadata().unwrap().len();
+                assert!(len >= accepted);
+                let mut new = vec![0; len as usize - checked];
+                outside.read_exact_at(&mut new, checked as u64).unwrap();
+                assert!(new == all[checked..len as usize]);
+                checked = len as usize;
+            }
+            assert_eq!(checked, all.len());
+        });
+    }
+
     #[test]
     fn an_append_that_fails_stays_readable_and_fails_every_later_call() {
         let appends = DirectAppends::default();
