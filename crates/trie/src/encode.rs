@@ -10,47 +10,44 @@ use alloy_primitives::B256;
 
 use crate::account::Fields;
 use crate::keccak::{Buffer, LeafBuffer};
+use crate::leaves::copy_exactly;
 use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
-use crate::{Leaves, NodeRef, Path, encode_extension};
+use crate::{NodeRef, Path, Value, encode_extension};
 
 /// Where a branch's children start, and a leaf's whole key: after room for the headers.
 const CONTENTS_AT: usize = 8;
 const VALUE_AT: usize = CONTENTS_AT + 32;
 
-/// The leaf of the slot at `index`, `depth` nibbles down.
+/// The leaf of a slot, `depth` nibbles down.
 #[inline(always)]
 pub(crate) fn slot(
-    leaves: &Leaves,
-    index: usize,
+    key: &B256,
+    value: Value<'_>,
     depth: usize,
     out: &mut LeafBuffer,
 ) -> Range<usize> {
     // The value is a string inside a string, unless it is one byte that stands for itself.
-    let within = leaves.value_within(index);
-    let value = within.as_slice();
-    let len = value.len();
+    let len = value.as_slice().len();
+    assert!(len <= 32 && depth <= 64);
     out[VALUE_AT..][..2].copy_from_slice(&[STRING + len as u8 + 1, STRING + len as u8]);
-    let at = VALUE_AT + 2 * usize::from((len > 1) | (value[0] >= STRING));
-    match within.padded() {
-        Some(padded) => out[at..][..32].copy_from_slice(padded),
-        None => copy_exactly(value, &mut out[at..]),
-    }
-    leaf(&leaves.keys()[index], depth, at + len, out)
+    let at = VALUE_AT + 2 * usize::from((len > 1) | (value.as_slice()[0] >= STRING));
+    value.copy_to(&mut out[at..]);
+    leaf(key, depth, at + len, out)
 }
 
-/// The leaf of the account at `index`, `depth` nibbles down.
+/// The leaf of an account, `depth` nibbles down.
 #[inline(always)]
 pub(crate) fn account(
-    leaves: &Leaves,
-    index: usize,
+    key: &B256,
+    value: Value<'_>,
     depth: usize,
     out: &mut LeafBuffer,
 ) -> Range<usize> {
     // The value is a long list of the numbers and two hashes, inside a long string.
-    let Fields { numbers, storage_root, code_hash } = Fields::of(leaves.value(index));
+    let Fields { numbers, storage_root, code_hash } = Fields::of(value.as_slice());
     let len = numbers.len() as u8 + 2 * 33;
     out[VALUE_AT..][..4].copy_from_slice(&[LONG_STRING, len + 2, LONG_LIST, len]);
-    let slim = leaves.value_within(index).with_rest();
+    let slim = value.with_rest();
     match slim[1 + usize::from(slim[0] >= LONG_LIST)..].first_chunk::<48>() {
         Some(padded) => out[VALUE_AT + 4..][..48].copy_from_slice(padded),
         None => copy_exactly(numbers, &mut out[VALUE_AT + 4..]),
@@ -61,15 +58,7 @@ pub(crate) fn account(
         out[end + 1..][..32].copy_from_slice(hash);
         end += 33;
     }
-    leaf(&leaves.keys()[index], depth, end, out)
-}
-
-/// For the last values of a list. If it were inlined, the compiler would join it with the copy of
-/// fixed length beside it, and make one call of both.
-#[cold]
-#[inline(never)]
-fn copy_exactly(bytes: &[u8], out: &mut [u8]) {
-    out[..bytes.len()].copy_from_slice(bytes);
+    leaf(key, depth, end, out)
 }
 
 /// Finishes a leaf whose value lies between [`VALUE_AT`] and `end`.

@@ -124,6 +124,15 @@ impl<'a> Value<'a> {
         self.bytes.first_chunk().filter(|_| self.len <= 32)
     }
 
+    /// Copies the value to the start of `out`, which must have room for 32 bytes too, and may get them.
+    #[inline(always)]
+    pub(crate) fn copy_to(self, out: &mut [u8]) {
+        match self.padded() {
+            Some(padded) => out[..32].copy_from_slice(padded),
+            None => copy_exactly(self.as_slice(), out),
+        }
+    }
+
     /// Appends the value alone to `out`.
     #[inline(always)]
     pub fn append_to(self, out: &mut Vec<u8>) {
@@ -132,6 +141,14 @@ impl<'a> Value<'a> {
         out.extend_from_slice(padded);
         out.truncate(end);
     }
+}
+
+/// For long values, and the last of a list. If it were inlined, the compiler would join it with the copy of
+/// fixed length beside it, and make one call of both.
+#[cold]
+#[inline(never)]
+pub(crate) fn copy_exactly(bytes: &[u8], out: &mut [u8]) {
+    out[..bytes.len()].copy_from_slice(bytes);
 }
 
 impl<'a> From<&'a [u8]> for Value<'a> {
@@ -258,14 +275,15 @@ impl Leaves {
         self.ends[at].iter().map(move |end| end - std::mem::replace(&mut start, *end))
     }
 
-    /// Whether `test` holds of each of the values at these indexes.
+    /// The values at these indexes, for copying.
     #[inline]
-    pub(crate) fn all_values(&self, at: Range<usize>, test: impl Fn(&[u8]) -> bool) -> bool {
+    pub(crate) fn values_within(&self, at: Range<usize>) -> impl Iterator<Item = Value<'_>> {
+        let values = &self.values[..];
         let mut start = self.start(at.start);
-        self.ends[at].iter().all(|end| {
-            let value = &self.values[start..*end as usize];
+        self.ends[at].iter().map(move |end| {
+            let value = Value { bytes: &values[start..], len: *end as usize - start };
             start = *end as usize;
-            test(value)
+            value
         })
     }
 

@@ -4,14 +4,16 @@
 //! and its value. The tag's top three bits count the shared bytes. A slot's tag has its length
 //! less one in the other five; an account's has zero there, since its RLP gives its length.
 
+use std::ops::Range;
+
 use alloy_primitives::B256;
 
 use crate::node::{LIST, LONG_LIST};
 use crate::path::head;
-use crate::{Kind, SplitKey, Value};
+use crate::{Kind, Leaves, SplitKey, Value};
 
-/// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
-const MAX_SHARED: usize = 7;
+/// The most that a tag and a key take.
+const KEY_ROOM: usize = 33;
 
 /// Bytes that are not what their format allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,26 +48,46 @@ impl Packer {
     /// list.
     #[inline(always)]
     pub fn pack(&mut self, key: &B256, value: Value<'_>, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&[0; KEY_ROOM]);
+        let room = out[start..].first_chunk_mut().expect("it has been added");
+        let len = self.pack_key(key, value.as_slice().len(), room);
+        out.truncate(start + len);
+        value.append_to(out);
+    }
+
+    /// Appends the `leaves` at these indexes. Making room for all at once is faster than one by one.
+    #[inline]
+    pub fn pack_all(&mut self, leaves: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
+        let mut end = out.len();
+        out.resize(end + leaves.bytes_at(at.clone()) + at.len() + 32, 0);
+        let room = &mut out[..];
+        for (key, value) in leaves.keys()[at.clone()].iter().zip(leaves.values_within(at)) {
+            let rest = &mut room[end..];
+            let len = value.as_slice().len();
+            let key_len = self.pack_key(key, len, rest.first_chunk_mut().expect("room was made"));
+            value.copy_to(&mut rest[key_len..]);
+            end += key_len + len;
+        }
+        out.truncate(end);
+    }
+
+    /// Writes the tag and the key of a leaf whose value has `value_len` bytes, and returns their length.
+    #[inline(always)]
+    fn pack_key(&mut self, key: &B256, value_len: usize, out: &mut [u8; KEY_ROOM]) -> usize {
         let head = head(key);
-        let shared = ((head ^ self.previous).leading_zeros() as usize / 8).min(MAX_SHARED);
+        // With its last bit set, no more than seven bytes of the head count as shared.
+        let shared = ((head ^ self.previous) | 1).leading_zeros() as usize / 8;
         self.previous = head;
         let length = match self.kind {
-            Kind::Slot => value.as_slice().len().wrapping_sub(1) & 0x1f,
+            Kind::Slot => value_len.wrapping_sub(1) & 0x1f,
             Kind::Account => 0,
         };
         // Copies of fixed length are inlined, where one that varies would be a call.
-        let start = out.len();
-        out.extend_from_slice(&[0; 65]);
-        let packed = &mut out[start..start + 65];
-        packed[0] = (shared << 5 | length) as u8;
-        packed[1..9].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
-        packed[9 - shared..33 - shared].copy_from_slice(&key[8..]);
-        let Some(padded) = value.padded() else {
-            out.truncate(start + 33 - shared);
-            return out.extend_from_slice(value.as_slice());
-        };
-        packed[33 - shared..65 - shared].copy_from_slice(padded);
-        out.truncate(start + 33 - shared + value.as_slice().len());
+        out[0] = (shared << 5 | length) as u8;
+        out[1..9].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
+        out[9 - shared..KEY_ROOM - shared].copy_from_slice(&key[8..]);
+        KEY_ROOM - shared
     }
 }
 

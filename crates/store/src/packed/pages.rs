@@ -59,7 +59,7 @@ impl PackedPages {
         let slots = proven.leaves(Tree::Storage(B256::ZERO));
         let bytes = cuts.iter().map(|cut| cut.bytes).sum();
         let mut records = Records::default();
-        records.reserve(bytes + bytes / 4);
+        records.reserve(bytes + bytes / 2);
         let mut pages = Vec::with_capacity(cuts.len());
         let mut contracts = Vec::with_capacity(cuts.iter().map(|cut| cut.links.len()).sum());
         for &Cut { subtrees, links, bytes } in cuts {

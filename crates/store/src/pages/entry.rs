@@ -161,10 +161,7 @@ pub(super) fn pack(
 /// Appends the slots at these indexes, which lie under `path`, to `out`.
 #[inline]
 pub(crate) fn pack_slots(path: &Path, slots: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
-    let mut packer = Packer::after(Kind::Slot, path.first_key());
-    for index in at {
-        packer.pack(&slots.keys()[index], slots.value_within(index), out);
-    }
+    Packer::after(Kind::Slot, path.first_key()).pack_all(slots, at, out);
 }
 
 /// The same for accounts. `inline` gives the inline storage of the one at an index.

@@ -278,6 +278,10 @@ impl Builder {
         (id, encode::extension(depth, path, branch, self.batch.buffer(id)))
     }
 
+    pub(super) fn noted_count(&self) -> usize {
+        self.noted.len()
+    }
+
     /// The top node of a tree, once the batch has been flushed.
     #[inline]
     pub(super) fn top(&self, tree: usize) -> NodeRef {

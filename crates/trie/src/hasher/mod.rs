@@ -148,14 +148,14 @@ impl Hasher {
     fn add_leaves<const ARE_ACCOUNTS: bool>(&mut self, run: Run<'_>) {
         let Run { leaves, at, mut before, next_key, top_depth } = run;
         let keys = &leaves.keys()[..at.end];
-        for index in at {
+        for (index, value) in at.clone().zip(leaves.values_within(at)) {
             let key = &keys[index];
             let parting = parting(key, keys.get(index + 1).or(next_key));
             let depth = usize::from(before.max(parting).max(top_depth));
             before = parting;
             let (number, encoded) = self.leaves.push(|out| match ARE_ACCOUNTS {
-                true => encode::account(leaves, index, depth, out),
-                false => encode::slot(leaves, index, depth, out),
+                true => encode::account(key, value, depth, out),
+                false => encode::slot(key, value, depth, out),
             });
             if let Some(trace) = &mut self.builder.trace {
                 trace.push((Path::new(key, depth), self.builder.batch.keep_copy(encoded)));
@@ -247,6 +247,11 @@ impl Hashed {
         if let Some(tree) = self.trees[tree] {
             self.builder.for_each_subtree(tree as usize, visit);
         }
+    }
+
+    /// About how many subtrees a tree of `leaves` may show, at most.
+    pub(crate) fn most_subtrees(&self, leaves: usize) -> usize {
+        self.builder.noted_count().min(leaves / 2) + 1
     }
 
     /// Every node that a [`Hasher::tracing`] built, children first.

@@ -134,7 +134,7 @@ impl ProvenRange {
     }
 
     fn list_subtrees(&mut self, hashed: &Hashed, index: usize) {
-        self.subtrees.reserve(self.at.len() / 4 + 16);
+        self.subtrees.reserve(hashed.most_subtrees(self.at.len()));
         hashed.for_each_subtree(
             index,
             #[inline(always)]
