@@ -1,6 +1,6 @@
 # Hashing by the depths at which keys part
 
-**Status: stands.** Its conclusion that there is nothing to win with AVX2 [was wrong](straight-into-records.md).
+**Status: replaced** by [hashing in one pass](hashing-in-one-pass.md). Its conclusion that there is nothing to win with AVX2 [was wrong](straight-into-records.md).
 
 **Problem.** Verifying cost 302 ns a leaf on a busy Xeon, of which the Keccak permutation was 107. The hasher searched the keys
 recursively for each branch (37 ns), encoded leaves with calls to `memcpy` (32), and wrote 140 bytes a leaf into an arena that had

@@ -1,6 +1,6 @@
 # A range goes straight into its records, and the writer does not wait to be helped
 
-**Status: stands.**
+**Status: overturned.** Pages are now [packed by the verifying job](packing-where-it-is-verified.md). What it says of waking threads and of AVX2 stands.
 
 **Problem.** [A join at 10 Gbit/s](ten-gigabits.md) still took 1.8 to 2.4 times a plain copy. We timed each step of the writer, and sampled all threads.
 Every reply went through the code that edits a page: a list of entries, a search for contracts, a cut, and a second hashing of each page's top node. That

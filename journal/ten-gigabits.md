@@ -1,6 +1,6 @@
 # Ten gigabits: one write for many replies, packed on all cores, past the page cache
 
-**Status: stands.** The work went on in [straight into records](straight-into-records.md), which has later figures.
+**Status: partly overturned.** Replies are still gathered and written past the cache, but are [packed by the verifying job](packing-where-it-is-verified.md), which has later figures.
 
 **Problem.** On `ten-gig.toml` a join took 29 to 60 s, where the link needs 8.1. Replies were verified on eight threads, but one thread cut
 them into pages, packed them, and copied them into the page cache: 215 ns a leaf on a busy Xeon, about half of it the kernel's. Appending
