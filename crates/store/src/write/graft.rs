@@ -95,6 +95,7 @@ impl<'a> Graft<'a> {
         let mut paged = Vec::new();
         let contracts = self.packed.contracts(self.pages);
         out.named_codes.extend(contracts.iter().map(|it| it.code));
+        planner.index.codes().prefetch(contracts.iter().map(|it| &it.code));
         for Contract { account, storage_root, code, lacks_storage } in contracts {
             let missing = planner.missing(*code);
             if missing.is_none() && !lacks_storage {
