@@ -8,12 +8,10 @@ use larkspur_trie::{Leaves, Value};
 use super::keys::KeyCoder;
 use super::streams::Input;
 use crate::Malformed;
+use crate::leaves::LONG_LIST;
 
 /// The RLP header of a hash, and of the longest number.
 const HASH_HEADER: u8 = EMPTY_STRING_CODE + 32;
-
-/// The first byte of a list of 56 to 255 bytes.
-const LONG_LIST: u8 = EMPTY_LIST_CODE + 56;
 
 /// More than most accounts take without their keys.
 const USUAL_BYTES: usize = 32;
