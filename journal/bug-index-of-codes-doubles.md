@@ -1,6 +1,6 @@
 # A million small codes took a node past its memory
 
-Fixed.
+Fixed. The B-tree has since given way to [many small hash tables](millions-of-small-codes.md).
 
 ## How it showed
 

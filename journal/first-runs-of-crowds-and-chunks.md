@@ -36,4 +36,17 @@ The simulator, which has cores to spare, gave 1.09 and 1.31 for thirty joiners.
 | `giant --scale 0.15` | 6.79 | 7.26 | 11.1 | 23.6 |
 | `gang --scale 0.15` | 11.87 | 13.16 | 8.9 | 12.0 |
 
-The standard join's ranges overlap. **Serving is dearer:** by a quarter there, and twice over in `giant`, where every uplink is full. `giant` and `gang` are 7% and 11% slower in their one run. None of these has been traced.
+The standard join's ranges overlap. **Serving is dearer:** by a quarter there, and twice over in `giant`, where every uplink is full. `giant` and `gang` are 7% and 11% slower in their one run.
+
+That time is nearly all following, and not serving. These are the seconds of all 50 servers of `giant --scale 0.15`, from their start to the end of one run on the quiet machine:
+
+| threads | 0.1.0 | `88988e5f`, with ranges [packed in one pass](serving-in-one-pass.md) |
+|---|--:|--:|
+| the writer and its workers | 19.3 | 38.1 |
+| the network | 22.8 | 22.5 |
+| the engine | 4.4 | 8.3 |
+| HTTP | 1.2 | 6.9 |
+| answering peers | 1.1 | 2.5 |
+
+At that commit a block of 2,000 changes was shared out among eight threads. With all nodes on four cores, the writers took no longer than in 0.1.0.
+HTTP's part is the lab's doing: it subscribes to every node's heads, and each subscription looked for a new one every 50 ms. The other two rises have not been traced.

@@ -1,6 +1,6 @@
 # A leaf costs a server 120 to 150 ns, and nothing small brings that to 80
 
-**Status: stands.** The aim is missed.
+**Status: partly replaced.** The aim is still missed, but ranges [are now packed as they are read](serving-in-one-pass.md), from pages that are read together.
 
 **Problem.** We aim for 80 ns of a server's processor for each leaf that it sends, and for a fifteenth of what go-ethereum's servers take. That
 is 2.0 to 2.2 s for the 20 million leaves of `make bench-geth`, and ours take 3.
