@@ -1,6 +1,6 @@
 # Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind
 
-Fixed, by [blocks in chunks](blocks-in-chunks.md) and [the sending queue](sending-queue.md). That holds [only if the chunks are signed](bug-unsigned-chunks-on-thin-uplinks.md). There are no turns any more. The rest tells of the design before.
+Fixed, by [blocks in chunks](blocks-in-chunks.md) and [the sending queue](sending-queue.md). Unsigned chunks took [more work](bug-unsigned-chunks-on-thin-uplinks.md). There are no turns any more. The rest tells of the design before.
 
 ## How it showed
 

@@ -1,12 +1,12 @@
-# Where chunks are not signed, a gang that fetches every block keeps followers on thin uplinks behind
+# Where chunks are not signed, a gang that fetches every block kept followers on thin uplinks behind
 
-Open. c6ddbc0f did better here.
+Fixed, at [the second attempt](#the-second-attempt). The sections before that tell of the first.
 
 ## How it showed
 
-In `thin_uplinks.rs`, blocks need a third of every uplink. With a validator that does not sign [the lists of chunks](blocks-in-chunks.md), four of its tests missed their limits. Two still do.
+In `thin_uplinks.rs`, blocks need a third of every uplink. With a validator that does not sign [the lists of chunks](blocks-in-chunks.md), four of its tests missed their limits. Two still did after the first attempt.
 
-| worst lag | at first | now | limit | c6ddbc0f |
+| worst lag | at first | then | limit | c6ddbc0f |
 |---|--:|--:|--:|---|
 | ten peers fetch every block from every follower | 14 | **13** | 7 | kept it |
 | no attacker, after twelve roots | 4 | 3 | 3 | kept it |
@@ -50,7 +50,37 @@ None of these, each added to the fourth row, brought the gang's 11 down to 7. Th
 
 Granting an unpaced block no more than TCP's slow start could send, added to the fifth row, gave 12.
 
+## The second attempt
+
+A line for each round of one node's finder, with the bytes of the gang and of the others, showed three faults.
+
+1. **Blocks went unpaid.** A block paid for its bytes only out of what was reserved, and that is cut to two seconds of the link. After those, 500 kB went into the sockets at once.
+2. **Sockets took whole blocks before a rate was known:** 700 kB, which needed 16 s to leave beside the honest askers.
+3. **The finder missed a queue that connections share equally,** as they do in this test and behind a router with fair queueing. The first bytes of a new slice leave at once, and were timed. With 70 kB waiting, which
+   is 650 ms, the least delay was 75 ms. Now only a whole slice is timed, or part of one that has already taken 250 ms.
+
+Each cell is the range of the worst lag over six draws of who has dialled whom. The limit is 7.
+
+| | every block | old blocks |
+|---|--:|--:|
+| 1 fixed | 10 to 13 | 9 |
+| and the queue capped at 100 kB/s | 7 to 8 | 8 |
+| 1 and 2, with a first window of 16 kB that grows as TCP's does | 10 to 13 | 9 to 11 |
+| the same with 6 kB, growing a quarter as fast while bytes queue | 8 to 18 | 8 to 10 |
+| 1 and 3 | 11 to 13 | 10 to 12 |
+| all three, with a window of 3 kB that does not grow while bytes queue | 6 to 9 | 8 to 9 |
+| **all three, with 6 kB and a lead of 8 s** | 6 | 5 to 6 |
+
+No part gains much alone, which is why the first attempt's single switches showed nothing. Over 120 roots the last row still drifted to 12 and 8, against 7 and 8 with a lead of 100 s: a favourite that
+had used up its lead kept all others from going early. It is now passed over.
+
+**What failed.** Fetching only the oldest block gave 9 to 20. Counting part of a slice for as long as the last whole one fixed the gangs too, but lost the rate among fifty connections.
+Requests of at least 2 KiB for each holder, which signed blocks have, gave 8 and 8.
+
+The queue's own tests then showed two more weaknesses of the finder. Slow peers could lower the rate in a round in which the quick one had no turn, so that now takes two rounds.
+And the noise of three rounds passed for another program's queue, so 50 ms must now have been withheld first.
+
 ## Test
 
-`known_issue_a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed`, in `crates/sync/tests/traps/thin_uplinks.rs`, which is expected to fail.
-The other tests there run unsigned, but for the two gangs above and one more. Running all both ways would cost 270 s more of processor time.
+`a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed` and the one after it, in `crates/sync/tests/traps/thin_uplinks.rs`.
+`blocks_that_take_many_seconds_are_paced_to_their_end`, in `crates/queue/tests/sending/rate.rs`.

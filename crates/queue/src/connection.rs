@@ -21,6 +21,8 @@ const ACTIVE_TIME: Duration = Duration::from_secs(2);
 pub(crate) struct Limits {
     pub found: bool,
     pub held: bool,
+    /// Whether it has all on its way that it [may](Connection::room_bytes).
+    pub window: bool,
 }
 
 #[derive(Debug)]
@@ -33,6 +35,8 @@ pub(crate) struct Connection {
     pub progress: usize,
     /// The offset in `flight` at which its latest new block ends.
     pub block_end: u64,
+    /// How much of blocks it has been granted since it last was granted state.
+    pub block_run_bytes: u64,
     /// The lane of its latest message, how much of that has yet to be granted, and what it waits for.
     pub lane: Lane,
     pub wanted_bytes: usize,
@@ -65,6 +69,7 @@ impl Connection {
             blocks: SentBlocks::default(),
             progress: 0,
             block_end: 0,
+            block_run_bytes: 0,
             lane,
             wanted_bytes: 0,
             limits: Limits::default(),
@@ -89,6 +94,12 @@ impl Connection {
     pub(crate) fn is_bound_by(&self, capacity: Option<f64>) -> bool {
         let has_seen = |(seen, now)| seen <= EXEMPT_FACTOR * now;
         !self.is_near() && self.seen_capacity.zip(capacity).is_some_and(has_seen)
+    }
+
+    /// How much more of a block its window has room for.
+    pub(crate) fn room_bytes(&self) -> usize {
+        let on_the_way = self.block_run_bytes.min(self.flight.granted() - self.flight.acked());
+        self.flight.window_bytes(self.average.rate).saturating_sub(on_the_way) as usize
     }
 
     pub(crate) fn has_more(&self) -> bool {

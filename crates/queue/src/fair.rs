@@ -176,19 +176,26 @@ impl<T> FairQueue<T> {
         Some((turn, message))
     }
 
-    /// Takes the next message of `peer` before its turn, unless it, its host or its subnet is already
-    /// `most_lead` ahead of the last turn that its level gave in order. It is charged as usual, so the others
-    /// make up for it afterwards.
-    pub(crate) fn pop_early(&mut self, peer: PeerId, most_lead: u64) -> Option<(Turn, T)> {
-        let turn = Turn { peer, host: *self.hosts.get(&peer)? };
-        let mut level = &self.subnets;
-        for party in turn.parties() {
+    /// How far `peer`, its host or its subnet is ahead of the last turn that its level gave in order.
+    pub(crate) fn lead(&self, peer: PeerId) -> u64 {
+        let (mut level, mut lead) = (&self.subnets, 0);
+        for party in (Turn { peer, host: self.hosts[&peer] }).parties() {
             let account = &self.accounts[&party];
-            if account.usage.charged.saturating_sub(level.floor) >= most_lead {
-                return None;
-            }
+            lead = lead.max(account.usage.charged.saturating_sub(level.floor));
             level = &account.below;
         }
+        lead
+    }
+
+    /// The peers that have a message waiting.
+    pub(crate) fn waiting_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.lanes.keys().copied()
+    }
+
+    /// Takes the next message of `peer` before its turn. It is charged as usual, so the others make up for it
+    /// afterwards.
+    pub(crate) fn pop_early(&mut self, peer: PeerId) -> Option<(Turn, T)> {
+        let turn = Turn { peer, host: *self.hosts.get(&peer)? };
         let message = self.take_from_lane(peer, |_| true)?;
         self.update(&turn, |usage, floor| {
             usage.charged = usage.charged.max(*floor);

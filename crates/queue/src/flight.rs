@@ -5,11 +5,28 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::pacer::MIN_SLICE_BYTES;
+use crate::rate::FIRST_DELAY;
+
 /// The most grants whose times are kept. Later ones count as part of the last.
 const MAX_SLICES: usize = 512;
 
+/// Grants within this time count as one, so that those of a fast link's long round trip can all be kept.
+const SAME_TIME: Duration = Duration::from_millis(1);
+
 /// No round trip through a modem is this short.
 const NEAR_RTT: Duration = Duration::from_millis(1);
+
+/// Part of a slice that has taken this long shows a queue as well as all of it would.
+const LONG_DELAY: Duration = Duration::from_millis(250);
+
+/// A connection's window for blocks. It overtakes TCP's own within three round trips, unless its bytes queue.
+const FIRST_WINDOW_BYTES: u64 = 2 * MIN_SLICE_BYTES as u64;
+const PROMPT_FACTOR: u64 = 2;
+const QUEUED_DIVISOR: u64 = 4;
+
+/// It always has what the connection delivers in this time.
+const WINDOW_TIME: Duration = Duration::from_millis(500);
 
 /// What TCP knows of a connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,14 +43,15 @@ pub(crate) struct Delivery {
     pub bytes: u64,
     pub granted_bytes: u64,
     pub min_rtt: Duration,
-    /// The sum of the seconds for which each byte queued.
+    /// The bytes whose delay is known, and the sum of the seconds for which each queued.
+    pub timed_bytes: u64,
     byte_seconds: f64,
 }
 
 impl Delivery {
     /// For how long its bytes queued, on average.
     pub(crate) fn delay(&self) -> Duration {
-        Duration::from_secs_f64(self.byte_seconds / self.bytes.max(1) as f64)
+        Duration::from_secs_f64(self.byte_seconds / self.timed_bytes.max(1) as f64)
     }
 }
 
@@ -44,11 +62,15 @@ struct Slice {
     granted_at: Duration,
 }
 
-/// The offsets count all bytes granted to the connection, and `acked <= granted`.
+/// The offsets count all bytes granted to the connection, and `timed <= acked <= granted`.
 #[derive(Debug, Default)]
 pub(crate) struct Flight {
     granted: u64,
     acked: u64,
+    /// Up to where delays have been noted.
+    timed: u64,
+    /// By how much its window has grown.
+    earned_bytes: u64,
     slices: VecDeque<Slice>,
     polled_at: Duration,
     /// The least round trip, once anything has been acknowledged.
@@ -77,12 +99,18 @@ impl Flight {
         self.acked < self.granted
     }
 
+    /// How much of blocks may be on its way, if the connection has been delivering at `rate`. Every peer asks for
+    /// them in the same moment, and what their sockets take cannot be overtaken.
+    pub(crate) fn window_bytes(&self, rate: f64) -> u64 {
+        (FIRST_WINDOW_BYTES + self.earned_bytes).max((rate * WINDOW_TIME.as_secs_f64()) as u64)
+    }
+
     pub(crate) fn on_granted(&mut self, bytes: usize, now: Duration) {
         self.granted += bytes as u64;
         self.delivery.granted_bytes += bytes as u64;
         let is_full = self.slices.len() >= MAX_SLICES;
         match self.slices.back_mut() {
-            Some(last) if is_full || last.granted_at == now => last.end = self.granted,
+            Some(last) if is_full || now < last.granted_at + SAME_TIME => last.end = self.granted,
             _ => self.slices.push_back(Slice { end: self.granted, granted_at: now }),
         }
     }
@@ -108,11 +136,20 @@ impl Flight {
             return false;
         }
         let newest = self.granted_at(acked);
-        let on_the_way = acked_at.saturating_sub(newest + ack.min_rtt);
+        let delay = acked_at.saturating_sub(newest + ack.min_rtt);
+        // Where connections share the link equally, the first bytes of a slice leave at once however full it is.
+        if acked >= self.slices[0].end.min(self.timed + MIN_SLICE_BYTES as u64)
+            || delay > LONG_DELAY
+        {
+            let bytes = acked - std::mem::replace(&mut self.timed, acked);
+            self.delivery.timed_bytes += bytes;
+            self.delivery.byte_seconds += bytes as f64 * delay.as_secs_f64();
+        }
 
         let bytes = acked - self.acked;
+        self.earned_bytes +=
+            if delay < FIRST_DELAY { bytes * PROMPT_FACTOR } else { bytes / QUEUED_DIVISOR };
         self.delivery.bytes += bytes;
-        self.delivery.byte_seconds += bytes as f64 * on_the_way.as_secs_f64();
         self.delivery.min_rtt = ack.min_rtt;
         self.min_rtt = Some(ack.min_rtt);
         self.acked = acked;

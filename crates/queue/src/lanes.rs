@@ -59,8 +59,8 @@ impl Lanes {
         }
     }
 
-    pub(crate) fn has_waiting(&self, class: Class) -> bool {
-        !self.queues[class as usize].iter().all(FairQueue::is_empty)
+    pub(crate) fn waiting(&self, class: Class) -> impl Iterator<Item = PeerId> {
+        self.queues[class as usize].iter().flat_map(FairQueue::waiting_peers)
     }
 
     pub(crate) fn push(&mut self, lane: Lane, peer: PeerId, host: Host) {
@@ -71,13 +71,13 @@ impl Lanes {
         queue.push(peer, 0, ()).expect("the peer was added, and the queue has no bound");
     }
 
-    /// Takes the next of the connections that are `ready`, and charges it its `cost`. With blocks, the
-    /// `favourite` of a rank goes early, until it is `most_lead` ahead of its share.
+    /// Takes the next of the connections that are `ready`, and charges it its `cost`. With blocks, the one of a
+    /// rank with the most `progress` goes early, of those that are less than `most_lead` ahead of their share.
     pub(crate) fn pop(
         &mut self,
         ready: impl Fn(PeerId) -> bool,
         cost: impl FnOnce(PeerId) -> u64,
-        favourite: impl Fn(usize) -> Option<PeerId>,
+        progress: impl Fn(PeerId) -> usize,
         most_lead: u64,
     ) -> Option<PeerId> {
         for class in self.classes.order() {
@@ -87,8 +87,14 @@ impl Lanes {
                 let is_block = class == Class::Block as usize;
                 let may_be_early =
                     is_block && !queue.is_empty() && self.early_turns[rank] < MAX_EARLY_TURNS;
-                let early =
-                    may_be_early.then(|| queue.pop_early(favourite(rank)?, most_lead)).flatten();
+                let mut early = None;
+                if may_be_early {
+                    let favourite = queue
+                        .waiting_peers()
+                        .filter(|it| progress(*it) > 0 && ready(*it) && queue.lead(*it) < most_lead)
+                        .max_by_key(|it| progress(*it));
+                    early = favourite.and_then(|peer| queue.pop_early(peer));
+                }
                 let is_early = early.is_some();
                 let Some((turn, ())) = early.or_else(|| queue.pop(&ready)) else { continue };
                 if is_block {
@@ -183,7 +189,7 @@ mod tests {
         let host = |peer: PeerId| Host::of([10, peer as u8, 0, 1].into());
         (0..2).for_each(|peer| lanes.push(lane, peer, host(peer)));
         let turn = |_| {
-            let peer = lanes.pop(|_| true, |_| 1, |_| Some(1), most_lead).unwrap();
+            let peer = lanes.pop(|_| true, |_| 1, |peer| peer as usize, most_lead).unwrap();
             lanes.push(lane, peer, host(peer));
             peer
         };

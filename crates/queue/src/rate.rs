@@ -17,7 +17,7 @@ use crate::pacer::MIN_SLICE_BYTES;
 const TARGET_DELAY: Duration = Duration::from_millis(20);
 
 /// A limit is first set only for a longer queue than this, since TCP has a short one whenever it gains speed.
-const FIRST_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const FIRST_DELAY: Duration = Duration::from_millis(50);
 
 /// A round lasts a round trip, within these bounds. The upper one is also how long it waits for its bytes.
 pub(crate) const MIN_ROUND: Duration = Duration::from_millis(100);
@@ -91,15 +91,16 @@ impl Round {
             time,
             rate: bytes as f64 / time.as_secs_f64(),
             granted_rate: granted_bytes as f64 / time.as_secs_f64(),
-            delay: busiest.clone().map(|(it, _)| it.delay()).min()?,
-            common_delay: deliveries
-                .filter(|(it, has_more)| it.bytes > 0 && *has_more)
-                .map(|(it, _)| it.delay())
-                .min()
-                .unwrap_or_default(),
+            delay: least_delay(busiest.clone()),
+            common_delay: least_delay(deliveries.filter(|(_, has_more)| *has_more)),
             is_backlogged: busiest.any(|(_, has_more)| has_more),
         })
     }
+}
+
+fn least_delay(deliveries: impl Iterator<Item = (Delivery, bool)>) -> Duration {
+    let timed = deliveries.filter(|(it, _)| it.timed_bytes > 0);
+    timed.map(|(it, _)| it.delay()).min().unwrap_or_default()
 }
 
 /// Who was held back in a round.
@@ -183,6 +184,8 @@ impl RateFinder {
 
     pub(crate) fn on_round(&mut self, round: &Round, demand: Demand, now: Duration) {
         let last = std::mem::replace(&mut self.last, *round);
+        // The connection that would refute the others may have had no turn in this round.
+        let round = &Round { common_delay: round.common_delay.min(last.common_delay), ..*round };
         let has_queued = round.delay > self.target();
         let is_full = has_queued && round.is_backlogged;
         if is_full || (demand.was_limited && !demand.has_reserved) {
@@ -228,7 +231,9 @@ impl RateFinder {
             drain = Drain { delay: round.delay, rate, withheld: Duration::ZERO, ..drain };
         }
         drain.withheld += round.time.mul_f64(1.0 - self.gain);
-        let is_in_vain = drain.withheld > drain.delay / 2 && rate < FALLEN_RATE_SHARE * drain.rate;
+        // Over the two or three rounds that halve a short queue, deliveries vary by as much anyway.
+        let is_tried = drain.withheld > FIRST_DELAY.max(drain.delay / 2);
+        let is_in_vain = is_tried && rate < FALLEN_RATE_SHARE * drain.rate;
         let is_overdue =
             now > drain.since + DRAIN_TIME + DRAIN_FACTOR * (drain.longest + round.time);
         (!is_in_vain && !is_overdue).then_some(drain)

@@ -1,12 +1,13 @@
 //! The one queue for all that a node sends.
 //!
-//! A connection says how many bytes its next message has, and is granted them in slices. Three limits apply.
+//! A connection says how many bytes its next message has, and is granted them in slices. Four limits apply.
 //!
 //! - The operator's *cap* holds for every byte.
 //! - The rate that was *found* keeps a modem empty. It holds only for answers, and only on a connection that has
 //!   itself met the link's end at about that rate. So peers that read slowly while nobody else asks for anything
 //!   slow only themselves.
 //! - A crowd that takes another connection's share is [*held*](crate::hold) to a rate of its own.
+//! - A connection's first blocks wait for a *window*, which keeps them out of its socket until the link has been tried.
 //!
 //! A block without a signed list of chunks is passed on only whole. If its askers shared the link equally they would
 //! finish together, with all their uplinks idle until then. So within a rank the one that has most of it goes first.
@@ -21,7 +22,7 @@ use crate::connection::{Connection, Limits};
 use crate::flight::Ack;
 use crate::hold::Holds;
 use crate::lanes::{CLASS_WEIGHTS, Lane, Lanes, Rank, shares};
-use crate::pacer::Pacer;
+use crate::pacer::{MIN_SLICE_BYTES, Pacer};
 use crate::rate::{Demand, MIN_ROUND, RateFinder, Round};
 use crate::requests::Service;
 use crate::room::Room;
@@ -48,8 +49,9 @@ const OUTRUN_FACTOR: u64 = 2;
 /// Blocks are reserved no more of the link than this at a time.
 const MAX_RESERVED_TIME: Duration = Duration::from_secs(2);
 
-/// To finish a block, a peer may get ahead of its share by what the link carries in this time.
-const MAX_LEAD_TIME: Duration = Duration::from_secs(2);
+/// To finish a block, a peer may get ahead of its share by what the link carries in this time. One peer is often
+/// the first to finish several in a row.
+const MAX_LEAD_TIME: Duration = Duration::from_secs(8);
 
 /// An answer has at most what the link carries in this time. Shorter ones cost more processor time for each byte.
 const REPLY_TIME: Duration = Duration::from_secs(1);
@@ -76,7 +78,9 @@ pub struct SendQueue {
     /// How many connections each subnet has.
     subnets: BTreeMap<Subnet, usize>,
     lanes: Lanes,
-    /// How many of those in the lanes wait for each set of limits.
+    /// One whose message no limit counts. It needs no turn, and most messages are such.
+    unlimited: Option<PeerId>,
+    /// How many connections wait for each set of limits.
     waiting: BTreeMap<Limits, usize>,
     /// Those with answers that wait or are on their way. Only their bytes are timed.
     busy: BTreeSet<PeerId>,
@@ -89,6 +93,8 @@ pub struct SendQueue {
     reviewed_at: Duration,
     /// The bytes of blocks that have been begun, and not yet paid for at the found rate.
     reserved_bytes: usize,
+    /// Those that state has paid for, and that have yet to be granted.
+    prepaid_bytes: usize,
     /// Whether the found rate has kept anyone waiting in this round.
     was_limited: bool,
     round_began: Duration,
@@ -107,6 +113,7 @@ impl SendQueue {
             connections: BTreeMap::new(),
             subnets: BTreeMap::new(),
             lanes: Lanes::new(),
+            unlimited: None,
             waiting: BTreeMap::new(),
             busy: BTreeSet::new(),
             cap: Pacer::new(cap.map(|cap| cap.max(1) as f64), CAP_BURST),
@@ -117,6 +124,7 @@ impl SendQueue {
             underway: Underway::default(),
             reviewed_at: Duration::ZERO,
             reserved_bytes: 0,
+            prepaid_bytes: 0,
             was_limited: false,
             round_began: Duration::ZERO,
             next_poll: Duration::ZERO,
@@ -208,7 +216,6 @@ impl SendQueue {
             _ => Rank::Other,
         };
         connection.lane = Lane { class, rank };
-        connection.wanted_bytes = bytes;
         connection.is_blocked = false;
         if class != Class::Control {
             connection.answer_lane = connection.lane;
@@ -222,8 +229,16 @@ impl SendQueue {
             self.reserved_bytes += end.saturating_sub(start.max(connection.block_end)) as usize;
             connection.block_end = end;
         }
-        self.lanes.push(connection.lane, peer, connection.host);
-        self.begin_waiting(peer);
+        self.begin_waiting(peer, bytes);
+        let connection = &self.connections[&peer];
+        let is_counted = self.cap.rate().is_some()
+            || connection.limits != Limits::default()
+            || (self.found.rate().is_some() && !connection.is_near());
+        if is_counted || self.unlimited.is_some() {
+            self.lanes.push(connection.lane, peer, connection.host);
+        } else {
+            self.unlimited = Some(peer);
+        }
         if class == Class::Control {
             return;
         }
@@ -233,6 +248,9 @@ impl SendQueue {
             self.reviewed_at = now;
             self.begin_round(now);
             self.apply_limits();
+        }
+        if self.busy.is_empty() {
+            self.next_poll = now + self.poll_interval(peer);
         }
         self.busy.insert(peer);
     }
@@ -265,10 +283,12 @@ impl SendQueue {
         if self.busy.is_empty() || now < self.next_poll {
             return;
         }
+        let mut has_new_room = false;
         self.busy.retain(|peer| {
             let connection = self.connections.get_mut(peer).expect("a busy peer is connected");
             if connection.flight.has_unacked() && connection.flight.on_ack(ack_of(*peer), now) {
                 self.moved_at = now;
+                has_new_room |= connection.limits.window;
             }
             if !connection.has_more() {
                 self.underway.on_drained(*peer, connection.flight.min_rtt(), now);
@@ -277,16 +297,21 @@ impl SendQueue {
         });
         // A peer that has stopped reading must not keep the node awake.
         let quiet_for = now.saturating_sub(self.moved_at);
-        self.next_poll = now + (quiet_for / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let interval = self.busy.iter().map(|peer| self.poll_interval(*peer)).min();
+        self.next_poll =
+            now + (quiet_for / 8).clamp(interval.unwrap_or_default(), MAX_POLL_INTERVAL);
 
         let has_ended_round = self.try_to_end_round(now);
-        if self.try_to_review(now) || has_ended_round {
+        if self.try_to_review(now) || has_ended_round || has_new_room {
             self.apply_limits();
         }
     }
 
     /// The next bytes that may be written.
     pub fn poll_grant(&mut self, now: Duration) -> Option<Grant> {
+        if let Some(peer) = self.unlimited {
+            return Some(self.grant(peer, usize::MAX, Limits::default(), now));
+        }
         if now < self.cap.ready_at() {
             return None;
         }
@@ -297,15 +322,16 @@ impl SendQueue {
         }
         let is_held_due = now >= self.held.ready_at();
         let is_due = |peer| {
-            let Limits { found, held } = self.connections[&peer].limits;
-            (is_found_due || !found) && (is_held_due || !held)
+            let Limits { found, held, window } = self.connections[&peer].limits;
+            (is_found_due || !found) && (is_held_due || !held) && !window
         };
         // One that is exempt takes its turns at the found rate too, and only what it sends beyond them is free.
         let paid = |it: &Connection| Limits {
             found: is_found_due && self.found.rate().is_some() && !it.is_near(),
             held: it.limits.held,
+            window: false,
         };
-        let slice = |Limits { found, held }| {
+        let slice = |Limits { found, held, .. }| {
             let pacers = [(&self.cap, true), (&self.found, found), (&self.held, held)];
             pacers
                 .into_iter()
@@ -318,17 +344,10 @@ impl SendQueue {
             let connection = &self.connections[&peer];
             connection.wanted_bytes.min(slice(paid(connection)).unwrap_or(0)) as u64
         };
-        let favourite = |rank| {
-            let busy = self.busy.iter().map(|peer| (*peer, &self.connections[peer]));
-            let askers = busy.filter(|(peer, it)| {
-                let is_in_lane = it.lane.class == Class::Block && it.lane.rank as usize == rank;
-                it.progress > 0 && it.wanted_bytes > 0 && is_in_lane && is_due(*peer)
-            });
-            askers.max_by_key(|(_, it)| it.progress).map(|(peer, _)| peer)
-        };
+        let progress = |peer| self.connections[&peer].progress;
         let rate = self.cap.rate().into_iter().chain(self.finder.capacity()).reduce(f64::min);
         let most_lead = (rate.unwrap_or(0.0) * MAX_LEAD_TIME.as_secs_f64()) as u64;
-        let peer = self.lanes.pop(is_due, cost, favourite, most_lead)?;
+        let peer = self.lanes.pop(is_due, cost, progress, most_lead)?;
         let paid = paid(&self.connections[&peer]);
         Some(self.grant(peer, slice(paid).unwrap_or(usize::MAX), paid, now))
     }
@@ -374,19 +393,31 @@ impl SendQueue {
         Room::new(service, allows_busy, self.peer_rate(peer))
     }
 
+    /// How often to read the acknowledgements of `peer`. Unless its bytes are timed, only reviews need them.
+    fn poll_interval(&self, peer: PeerId) -> Duration {
+        let is_timed = !self.connections[&peer].flight.is_near() || self.underway.contains(peer);
+        if is_timed { MIN_POLL_INTERVAL } else { MIN_ROUND }
+    }
+
     /// When the first of those that wait may send, but for the cap.
     fn next_grant_at(&self) -> Option<Duration> {
         let ready_at =
             |pacer: &Pacer, applies| if applies { pacer.ready_at() } else { Duration::ZERO };
-        let limits = self.waiting.keys();
+        let limits = self.waiting.keys().filter(|it| !it.window);
         limits.map(|it| ready_at(&self.found, it.found).max(ready_at(&self.held, it.held))).min()
     }
 
     fn grant(&mut self, peer: PeerId, most_bytes: usize, paid: Limits, now: Duration) -> Grant {
         let connection = self.connections.get_mut(&peer).expect("a waiting peer is connected");
-        let bytes = connection.wanted_bytes.min(most_bytes);
+        let mut bytes = connection.wanted_bytes.min(most_bytes);
         connection.paid = paid;
         let class = connection.lane.class;
+        if class == Class::Block {
+            bytes = bytes.min(connection.room_bytes().max(MIN_SLICE_BYTES));
+            connection.block_run_bytes += bytes as u64;
+        } else if class == Class::State {
+            connection.block_run_bytes = 0;
+        }
         if class != Class::Control {
             connection.on_answer_granted(now);
         }
@@ -397,13 +428,16 @@ impl SendQueue {
         if self.busy.contains(&peer) {
             connection.flight.on_granted(bytes, now);
             self.moved_at = now;
-            self.next_poll = self.next_poll.min(now + MIN_POLL_INTERVAL);
         }
-        if bytes < connection.wanted_bytes {
-            connection.wanted_bytes -= bytes;
-            self.lanes.push(connection.lane, peer, connection.host);
-        } else {
-            self.end_waiting(peer);
+        let (left_bytes, lane, host) =
+            (connection.wanted_bytes - bytes, connection.lane, connection.host);
+        self.end_waiting(peer);
+        if self.busy.contains(&peer) {
+            self.next_poll = self.next_poll.min(now + self.poll_interval(peer));
+        }
+        if left_bytes > 0 {
+            self.lanes.push(lane, peer, host);
+            self.begin_waiting(peer, left_bytes);
         }
         if paid.found {
             self.pay_at_found_rate(class, bytes, now);
@@ -411,33 +445,47 @@ impl SendQueue {
         Grant { peer, bytes }
     }
 
-    /// A block that is exempt, or whose socket is full, uses the link without taking its turns. If state had
+    /// A block that is exempt, or whose socket or window is full, uses the link without taking its turns. If state had
     /// those turns, the block would be left with one connection's share. So state pays for them and leaves them.
     /// Each block is paid for once, so a peer that does not read it costs no more than one that does.
     fn pay_at_found_rate(&mut self, class: Class, bytes: usize, now: Duration) {
         let [_, blocks, state] = CLASS_WEIGHTS;
-        let (own_bytes, block_bytes) = match class {
-            Class::Block => (0, bytes),
-            Class::State if !self.lanes.has_waiting(Class::Block) => {
-                (bytes, bytes * (blocks / state) as usize)
+        let due_bytes = match class {
+            Class::Block => {
+                let unpaid_bytes = bytes.saturating_sub(self.prepaid_bytes);
+                self.prepaid_bytes = self.prepaid_bytes.saturating_sub(bytes);
+                self.reserved_bytes = self.reserved_bytes.saturating_sub(unpaid_bytes);
+                unpaid_bytes
             }
-            Class::State | Class::Control => (bytes, 0),
+            Class::State if !self.blocks_take_their_turns() => {
+                let block_bytes = self.reserved_bytes.min(bytes * (blocks / state) as usize);
+                self.reserved_bytes -= block_bytes;
+                self.prepaid_bytes += block_bytes;
+                bytes + block_bytes
+            }
+            Class::State | Class::Control => bytes,
         };
-        let block_bytes = block_bytes.min(self.reserved_bytes);
-        self.reserved_bytes -= block_bytes;
-        self.found.pay(own_bytes + block_bytes, now);
+        self.found.pay(due_bytes, now);
     }
 
-    /// Decides what the message of `peer` waits for.
-    fn begin_waiting(&mut self, peer: PeerId) {
+    fn blocks_take_their_turns(&self) -> bool {
+        self.lanes.waiting(Class::Block).any(|peer| !self.connections[&peer].limits.window)
+    }
+
+    /// Decides what the remaining `bytes` of the message of `peer` wait for.
+    fn begin_waiting(&mut self, peer: PeerId, bytes: usize) {
         let connection = self.connections.get_mut(&peer).expect("a waiting peer is connected");
+        connection.wanted_bytes = bytes;
         let is_answer = connection.lane.class != Class::Control;
         let found = is_answer && connection.is_bound_by(self.finder.capacity());
-        connection.limits = Limits { found, held: is_answer && !found && self.holds.is_held(peer) };
+        let held = is_answer && !found && self.holds.is_held(peer);
+        let window = connection.lane.class == Class::Block && connection.room_bytes() == 0;
+        connection.limits = Limits { found, held, window };
         *self.waiting.entry(connection.limits).or_default() += 1;
     }
 
     fn end_waiting(&mut self, peer: PeerId) {
+        self.unlimited.take_if(|it| *it == peer);
         if let Some(connection) = self.connections.get_mut(&peer)
             && std::mem::take(&mut connection.wanted_bytes) > 0
             && let Some(count @ 2..) = self.waiting.remove(&connection.limits)
@@ -451,8 +499,8 @@ impl SendQueue {
         self.held.set_rate(self.holds.rate());
         self.waiting.clear();
         let waiting = self.connections.iter().filter(|(_, it)| it.wanted_bytes > 0);
-        for peer in Vec::from_iter(waiting.map(|(peer, _)| *peer)) {
-            self.begin_waiting(peer);
+        for (peer, bytes) in Vec::from_iter(waiting.map(|(peer, it)| (*peer, it.wanted_bytes))) {
+            self.begin_waiting(peer, bytes);
         }
     }
 
@@ -490,7 +538,7 @@ impl SendQueue {
         else {
             return false;
         };
-        let has_reserved = self.reserved_bytes > 0 && !self.lanes.has_waiting(Class::Block);
+        let has_reserved = self.reserved_bytes > 0 && !self.blocks_take_their_turns();
         self.finder.on_round(&round, Demand { was_limited: self.was_limited, has_reserved }, now);
         self.note_who_saw_the_capacity(time);
         self.begin_round(now);
@@ -538,6 +586,8 @@ impl SendQueue {
         let unread_bytes = self.connections.values().map(unread).sum();
         let most_bytes = self.finder.capacity().unwrap_or(0.0) * MAX_RESERVED_TIME.as_secs_f64();
         self.reserved_bytes = self.reserved_bytes.min(unread_bytes).min(most_bytes as usize);
+        let ungranted = |it: &Connection| it.block_end.saturating_sub(it.flight.granted()) as usize;
+        self.prepaid_bytes = self.prepaid_bytes.min(self.connections.values().map(ungranted).sum());
         self.connections.values_mut().for_each(|it| it.flight.delivery = Default::default());
     }
 }

@@ -69,6 +69,10 @@ impl Underway {
         }
     }
 
+    pub(crate) fn contains(&self, peer: PeerId) -> bool {
+        self.answers.contains_key(&peer)
+    }
+
     pub(crate) fn forget(&mut self, peer: PeerId) {
         self.answers.remove(&peer);
         self.quick.remove(&peer);

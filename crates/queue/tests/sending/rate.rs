@@ -47,6 +47,14 @@ fn a_full_downlink_that_delays_every_acknowledgement_leaves_the_uplink_in_use() 
 }
 
 #[test]
+fn blocks_that_take_many_seconds_are_paced_to_their_end() {
+    let asker = |n| Peer { class: Class::Block, message_bytes: 4_000_000, ..peer(n) };
+    let mut link = Link::new(RATE, None, (0..8).map(asker));
+    link.run(10);
+    assert_full_and_quick(&mut link, 60);
+}
+
+#[test]
 fn a_rate_that_halves_and_doubles_is_followed() {
     let mut link = Link::new(RATE, None, (0..8).map(peer));
     for rate in [RATE, RATE / 2, RATE, 4 * RATE] {

@@ -551,9 +551,7 @@ fn blocks_whose_chunks_are_signed_do_not_jam_thin_uplinks() {
 }
 
 #[test]
-#[should_panic(expected = "a follower was")]
-fn known_issue_a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed()
-{
+fn a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed() {
     let mut network = Network::new(33);
     network.add_posers(10);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
@@ -563,8 +561,7 @@ fn known_issue_a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chun
 }
 
 #[test]
-#[should_panic(expected = "a follower was")]
-fn known_issue_a_gang_that_fetches_old_blocks_does_not_jam_thin_uplinks_if_chunks_are_not_signed() {
+fn a_gang_that_fetches_old_blocks_does_not_jam_thin_uplinks_if_chunks_are_not_signed() {
     let mut network = Network::new(33);
     network.add_posers(10);
     (network.posers_ask, network.posers_answer_after) = (true, Some(Duration::ZERO));
