@@ -215,7 +215,9 @@ impl SnapSync {
     /// pivot do not expire. Once any pass has been cut short, the later ones get all the time they need.
     pub(crate) fn can_change_pivot(&self, lead_bytes: f64, is_old: bool) -> bool {
         let gives_way = |scope| scope == Scope::Debts && is_old && self.passes_lost == 0;
-        self.unfinished_scope().is_none_or(gives_way) && self.free_bytes() > lead_bytes
+        self.unfinished_scope().is_none_or(gives_way)
+            && !self.needs_earlier_pivot()
+            && self.free_bytes() > lead_bytes
     }
 
     /// The scope of the pass, unless it only compares ranges that came after an earlier one at this pivot.

@@ -181,6 +181,15 @@ impl SnapSync {
         self.sharing.earlier.is_some()
     }
 
+    /// Whether a large tree can be asked for only at the earlier pivot, which another move would forget. If the
+    /// servers have gone, nobody may be able to confirm it at the next.
+    pub(super) fn needs_earlier_pivot(&self) -> bool {
+        let Some(earlier) = self.sharing.earlier.filter(|_| self.sharing.is_on) else {
+            return false;
+        };
+        self.debts.large_trees().any(|tree| tree.confirmed == Some(earlier))
+    }
+
     /// Notes whether there are fellows to trade with.
     pub(crate) fn set_sharing(&mut self, is_on: bool) {
         self.has_unconfirmed |= is_on && !self.sharing.is_on;
