@@ -85,6 +85,14 @@ With 1 MB every 400 ms among 40 nodes on 1 Gbit/s, a request soon has the whole 
 
 The joiner was new in all four, and took 4 to 6 s. Why it was quickest among old servers was not traced. An old node passes on no list, so behind one a block moves as if unsigned.
 
+A later build was run three times in turn among 24 such nodes, at a load of 80 to 180. A plain copy takes 3.3 s.
+
+| | 99% of roots, s | the join, s |
+|---|--:|--:|
+| all c6ddbc0f | 8.9, 6.0, 7.4 | 4.0, 3.8, 4.3 |
+| half, the first group old | 5.5, 6.0, 4.4 | 3.8, 4.5, 4.0 |
+| half, the first group new | 4.9, 6.7, 6.5 | 5.0, 4.0, 4.0 |
+
 On a quiet machine of 32 cores, one run each of 82c1ee10 gave `large-blocks` 99% in 6.1 s and a join of 1.045 times its bound, and `home-blocks` 3.5 s and 1.02. No node lagged more than one root.
 
 Four nodes on 1 Gbit/s, with 15,000 changes every 400 ms and a load of 200: the threads of the engine, the network, the checkers and the server took 9.1 ms for each block, against 7.8 in c6ddbc0f. Applying it took over 130.

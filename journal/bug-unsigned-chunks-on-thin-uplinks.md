@@ -80,6 +80,8 @@ Requests of at least 2 KiB for each holder, which signed blocks have, gave 8 and
 The queue's own tests then showed two more weaknesses of the finder. Slow peers could lower the rate in a round in which the quick one had no turn, so that now takes two rounds.
 And the noise of three rounds passed for another program's queue, so 50 ms must now have been withheld first.
 
+The new timing also had a crowd deadlock once its server died. One joiner had moved two pivots beyond the last at which its largest tree was confirmed, and it alone had a part of that tree. It now stays.
+
 ## Test
 
 `a_gang_that_fetches_every_block_does_not_jam_thin_uplinks_if_chunks_are_not_signed` and the one after it, in `crates/sync/tests/traps/thin_uplinks.rs`.

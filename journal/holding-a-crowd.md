@@ -70,3 +70,12 @@ With no blocks, 30 downloads at 30 Mbit/s and 50 at 100 each used 99% of their f
 
 **A full downlink** delays acknowledgements, which looks like a queue. In virtual time, with 70 ms of that, the finder lowered its rate for 4 s before it gave up, and 92% of the first 30 s were used.
 It now gives up once deliveries have fallen by a fifth and the delay has not, and over 95% are. Comparing single rounds failed: they vary by a third.
+
+## A capacity that grows faster
+
+To use the last fifth, the capacity was let grow by 3% a second, and not 0.5%, while no claimant's socket was full. Blocks lost far more than the link gained, so it stays. It is one constant, and was not committed. Two runs each, with `--relay`:
+
+| | 15 Mbit/s, 8 of 9 slow | 30 Mbit/s, 30 | 10 Mbit/s, 16 in one subnet and one more |
+|---|--:|--:|--:|
+| **0.5%** | 88, 89; 715, 867 | 94, 91; 651, 640 | 89, 79; 635, 569 |
+| 3% | 95, 97; 968, 1,015 | 98, 98; 1,611, 1,509 | 92, 95; 661, 772 |

@@ -30,6 +30,11 @@ That test asks for 30 s, and still fails. Its 18 nodes share 0.12 of a core. In 
 
 Real processes ran `heal-storm` once, on 32 cores that other work kept full (a load of about 600). The cut nodes were back after 39 to 45 s, and a join took up to 40 s. The others fell up to eight roots behind, and none of their logs shows a heal.
 
+Three runs at once on a quiet machine, each on nine cores, had the last cut node back after 29.6, 28.9 and 31.1 s. The others fell 4, 3 and 4 roots behind, and the joins took 15, 25 and 26 s.
+
+In that test's network, replies take four seconds and more, and requests are still sent again meanwhile. Letting a heal's request take as long as most peers' replies do had the last node back in 46 s, where a build of half an hour before took 56.
+That is one condition in `Dispatch::begin`. It was not committed, since it was not tried against the gangs.
+
 ## A heal that stalls
 
 A heal that has written keeps blocks out until they reach its pivot. That doubled the lag of a node on late blocks.
