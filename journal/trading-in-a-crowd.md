@@ -1,6 +1,6 @@
 # Joiners trade at a grid of pivots, and go on at the old one while they move
 
-**Status: stands.** [The design](../docs/design/crowds.md) says what was built, and [pieces-by-hash](pieces-by-hash.md) has the serving side.
+**Status: stands, but [windows and pieces are now sized otherwise](filling-a-crowds-links.md).** [The design](../docs/design/crowds.md) says what was built, and [pieces-by-hash](pieces-by-hash.md) has the serving side.
 
 **The problem.** A joiner gave nothing until it was synced, and all took the lowest keys first. In `flash-crowd.toml` a hundred took 443 s, where the bound is 27.
 
