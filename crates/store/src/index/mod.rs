@@ -20,7 +20,7 @@ pub(crate) use self::history::{Children, Version};
 pub(crate) use self::rehash::{Without, hashes_match, prune, rehash};
 pub(crate) use self::rewind::{Earlier, Rewind, Subtree};
 pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
-pub(crate) use self::walk::{Walk, pages_under};
+pub(crate) use self::walk::{Walk, fold_pages, pages_under};
 pub(crate) use crate::pages::IndexedPage;
 
 #[cfg(test)]

@@ -97,6 +97,11 @@ impl Index {
         &self.branches[id.0 as usize].cells
     }
 
+    /// The most branches that it has had.
+    pub(super) fn branch_count(&self) -> usize {
+        self.branches.len()
+    }
+
     /// The cell at exactly `path`, or an empty one if a page lies above that.
     pub(crate) fn cell(&self, tree: Tree, path: &Path) -> Cell {
         (0..path.depth()).fold(self.root(tree), |cell, depth| match cell {

@@ -1,11 +1,16 @@
 //! Going through all pages, a few at a time, while the index changes.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{Path, Tree, nibble};
 
 use super::cell::Cell;
 use super::trees::Index;
+use crate::Options;
+use crate::cores::map_on_all_cores;
 use crate::pages::IndexedPage;
+
+/// A walk through fewer branches than this takes about as long as waking the other cores.
+const SHARED_OUT_BRANCHES: usize = 1024;
 
 impl IndexedPage {
     pub(crate) fn cell(&self) -> Cell {
@@ -71,6 +76,36 @@ impl Walk {
     }
 }
 
+/// Shows `visit` every page, on all cores if there are many. Each part of the index has a `T` of its own.
+pub(crate) fn fold_pages<T: Default + Send + Sync>(
+    index: &Index,
+    options: &Options,
+    visit: impl Fn(&mut T, IndexedPage) + Sync,
+) -> Vec<T> {
+    let part_of = |tree: Tree, key: &B256| match tree {
+        Tree::Accounts => nibble(key, 0),
+        Tree::Storage(account) => 16 + nibble(&account, 0),
+    };
+    let fold = |&(tree, key): &(Tree, B256)| {
+        let mut folded = T::default();
+        Walk { next: Some((tree, key)), accounts_only: false }.advance(index, |page| {
+            let is_inside = part_of(page.tree, page.path.first_key()) == part_of(tree, &key);
+            if is_inside {
+                visit(&mut folded, page);
+            }
+            is_inside
+        });
+        folded
+    };
+    let keys = (0..16).map(|nibble| *Path::ROOT.child(nibble).first_key());
+    let mut starts = Vec::from_iter(keys.clone().map(|key| (Tree::Accounts, key)));
+    starts.extend(keys.map(|key| (Tree::Storage(key), B256::ZERO)));
+    if index.branch_count() < SHARED_OUT_BRANCHES {
+        return starts.iter().map(fold).collect();
+    }
+    map_on_all_cores(options, &starts, fold)
+}
+
 /// Shows `visit` every page under `cell`, which is or was at `place`.
 pub(crate) fn pages_under(
     index: &Index,
@@ -96,7 +131,7 @@ fn descend(
         Cell::Empty => true,
         Cell::Page { node, stored } => visit(IndexedPage { tree, path, node, stored }),
         Cell::Branch { id, .. } => {
-            let first = from.map_or(0, |key| larkspur_trie::nibble(key, path.depth()));
+            let first = from.map_or(0, |key| nibble(key, path.depth()));
             (first..16).all(|nibble| {
                 let child = index.cells(id)[usize::from(nibble)];
                 let from = if nibble == first { from } else { None };

@@ -12,7 +12,7 @@ use larkspur_trie::{Path, Tree};
 
 use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::files::{Location, RecordKind};
-use crate::index::{Cell, HeldPage, IndexedPage, Walk};
+use crate::index::{Cell, HeldPage, IndexedPage, fold_pages};
 use crate::pages::RawPage;
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
@@ -34,13 +34,12 @@ impl Cleaning {
     pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Self {
         let index = writer.shared().index.read();
         let is_inside = |record: &Location| files.contains(&record.start.file);
-        let mut pages = Vec::new();
-        Walk::all().advance(&index, |IndexedPage { tree, path, stored, .. }| {
-            if let Some(record) = stored.records().find(is_inside) {
-                pages.push((record, (tree, path)));
+        let pages = fold_pages(&index, writer.options(), |pages: &mut Vec<_>, page| {
+            if let Some(record) = page.stored.records().find(is_inside) {
+                pages.push((record, (page.tree, page.path)));
             }
-            true
         });
+        let pages = pages.concat();
         let codes = index.codes().iter().filter(|(_, record)| is_inside(record));
         let codes = codes.map(|(hash, record)| (*record, *hash)).collect();
         Self { pages: last_first(pages), codes: last_first(codes), held: None, files }

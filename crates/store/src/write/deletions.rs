@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use larkspur_trie::Malformed;
 
+use crate::Options;
 use crate::codec::{put_number, take_number};
-use crate::files::{Location, Position, RecordKind, Records};
-use crate::index::{Index, Walk};
+use crate::files::{Position, RecordKind, Records};
+use crate::index::{Index, fold_pages};
 
 /// A write carries a copy once the log has grown by this many times its size. That is far less garbage than
 /// cleaning ever takes a file for, so it cannot keep cleaning from ending.
@@ -27,17 +28,21 @@ pub(super) struct CarriedDeletions {
 
 impl CarriedDeletions {
     /// Those of `index`, which has the log up to `until`.
-    pub(super) fn list(index: &Index, until: Position) -> Self {
-        let mut last_live = BTreeMap::<u32, u32>::new();
-        let mut live = |Location { start, .. }| {
-            let last = last_live.entry(start.file).or_default();
-            *last = start.offset.max(*last);
+    pub(super) fn list(index: &Index, options: &Options, until: Position) -> Self {
+        let note = |last_live: &mut BTreeMap<u32, u32>, Position { file, offset }| {
+            let last = last_live.entry(file).or_default();
+            *last = offset.max(*last);
         };
-        Walk::all().advance(index, |page| {
-            page.stored.records().for_each(&mut live);
-            true
+        let parts = fold_pages(index, options, |part, page| {
+            for record in page.stored.records() {
+                note(part, record.start);
+            }
         });
-        index.codes().values().copied().for_each(live);
+        let of_pages = parts.into_iter().flatten().map(|(file, offset)| Position { file, offset });
+        let mut last_live = BTreeMap::new();
+        for start in of_pages.chain(index.codes().values().map(|record| record.start)) {
+            note(&mut last_live, start);
+        }
         let mut body = Vec::new();
         let files = last_live.iter().flat_map(|(file, offset)| [*file, *offset]);
         let start = [until.file, until.offset, last_live.len() as u32];

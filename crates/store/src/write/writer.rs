@@ -421,7 +421,7 @@ impl Writer {
 
     /// Lists the deletions that writes carry from now on. The index must have the log up to `until`.
     pub(crate) fn list_deletions(&mut self, until: Position) {
-        self.deletions = CarriedDeletions::list(&self.shared.index.read(), until);
+        self.deletions = CarriedDeletions::list(&self.shared.index.read(), &self.options, until);
     }
 
     /// Durably writes so many copies of them, each in a sector of its own.
