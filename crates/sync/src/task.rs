@@ -230,6 +230,11 @@ pub(crate) trait TaskSource {
     /// Whether round trips count for more than bytes, because heals have not been ending in time.
     fn is_hurried(&self) -> bool;
 
+    /// Whether a download that has more to ask for is not rolled forward until this is done.
+    fn rolling_waits_for(&self, _: &Assignment) -> bool {
+        false
+    }
+
     /// Whether it trades with fellow joiners.
     fn is_sharing(&self) -> bool;
 

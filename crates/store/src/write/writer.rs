@@ -399,10 +399,15 @@ impl Writer {
         self.holed_trees = HoledTrees::of(&self.shared.index.read());
     }
 
+    /// Stops looking for holes in the trees that have none left, as after a download.
+    pub(crate) fn forget_filled_holes(&mut self) {
+        self.holed_trees.forget_filled(&self.shared.index.read());
+    }
+
     /// Has records name the holes that none does: those of format 10, and those of the pages that a repair has `lost`.
     /// Writes keep that true, so it is done once in an opening.
     pub(crate) fn name_all_holes(&mut self, lost: &[(Tree, Path)]) -> Result<()> {
-        self.holed_trees.forget_filled(&self.shared.index.read());
+        self.forget_filled_holes();
         if self.has_named_all_holes {
             return Ok(());
         }

@@ -99,8 +99,9 @@ pub(crate) struct Syncer {
     held: Held,
     freshness: Freshness,
     readiness: Readiness,
-    /// When ranges and healing last made the store complete.
-    declared_at: Option<Duration>,
+    /// Whether ranges and healing have made the store complete, and when its root was first fresh after that.
+    has_healed: bool,
+    fresh_since: Option<Duration>,
     outbox: Outbox,
     /// The last pivot at which pieces have been opened to fellows. They may finish it after it has left the window.
     shared_pivot: Option<TrustedHeader>,
@@ -150,7 +151,8 @@ impl Syncer {
             ),
             held,
             healed_since: None,
-            declared_at: None,
+            has_healed: false,
+            fresh_since: None,
             freshness: Freshness(config.max_age()),
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
@@ -193,8 +195,15 @@ impl Syncer {
         let held = self.held.newest.as_ref().filter(|held| chain.may_read(held));
         let mut held = held.map(|held| &**held);
         // A join ends at its pivot, which may be some roots old. Clients should not see it start behind.
+        // Peers are given little time for that, and our own writer more.
+        let mut patience = SHORT_PATIENCE;
+        if self.is_applying_blocks() {
+            patience = patience.max(self.freshness.0);
+        }
         if let (Some(ours), Some(head)) = (held, heard)
-            && self.declared_at.is_some_and(|at| now < at + SHORT_PATIENCE)
+            && self.has_healed
+            && self.freshness.admits(ours, unix_ms)
+            && now < *self.fresh_since.get_or_insert(now) + patience
             && ours.number.saturating_add(1) < head.number
             && first_block_offered(ours.number + 1, context) == Some(ours.number + 1)
         {

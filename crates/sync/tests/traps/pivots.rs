@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_sync::REPLY_TIMEOUT;
+use larkspur_sync::{REPLY_TIMEOUT, RollForward};
 use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
@@ -260,6 +260,45 @@ fn a_roll_waits_for_old_ranges_for_half_of_the_window() {
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(0..=16), state_bytes: None });
     assert_eq!(roots_until_blocks_are_fetched(&mut chain, &mut joiner), Some(8));
+}
+
+#[test]
+fn a_peer_that_sits_on_an_old_range_does_not_keep_a_busy_download_from_rolling() {
+    let mut chain = Chain::with(|state| {
+        state.extend((1_000..9_000).map(|number| (hashed(number), Contents::default())));
+    });
+    (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.answers_per_turn = 1;
+    joiner.run(&chain, |it| it.peer == 0, |joiner| !joiner.withheld.is_empty());
+    for _ in 0..4 {
+        chain.change(|state| state.get_mut(&SMALL).unwrap().nonce += 1);
+    }
+    chain.window = 0..=4;
+    let has_rolled = |joiner: &Joiner| {
+        joiner.answered.iter().any(|it| matches!(it.request, Request::GetBlocks { .. }))
+    };
+    joiner.run(&chain, |it| it.peer == 0, has_rolled);
+    assert!(joiner.stored(Tree::Accounts) < 7_000, "the download was over first");
+}
+
+#[test]
+fn a_joiner_that_is_still_applying_blocks_is_not_synced_at_the_first_fresh_root() {
+    let mut chain = Chain::new();
+    (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
+    let mut joiner = Joiner::with(&chain, 2, |config| config.roll_forward = RollForward::Never);
+    download_giant(&mut joiner, &chain, 300);
+    for _ in 0..6 {
+        chain.change(|state| state.get_mut(&SMALL).unwrap().nonce += 1);
+    }
+    chain.window = 0..=6;
+    joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_some());
+    joiner.disk_stalled = true;
+    joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+    assert_eq!(joiner.synced_at(), None);
+    joiner.disk_stalled = false;
+    joiner.run(&chain, |_| true, |joiner| joiner.synced_at().is_some());
+    assert_eq!(joiner.synced_at().unwrap().number, 6);
 }
 
 #[test]

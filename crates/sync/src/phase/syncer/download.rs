@@ -27,7 +27,7 @@ impl Syncer {
             pivot: self.snap.pivot(),
             lowest: lowest.max(ahead),
             rolled_to: self.roller.applied_to().max(left_tip),
-            healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
+            healed_from: self.follower.tip().filter(|_| self.has_healed),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),

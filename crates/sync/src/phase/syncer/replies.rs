@@ -169,6 +169,18 @@ impl TaskSource for Syncer {
         !self.fetcher.is_fetching() && !self.snap.heal().has_free()
     }
 
+    fn rolling_waits_for(&self, Assignment { task, pivot, .. }: &Assignment) -> bool {
+        let is_old = self.snap.pivot().is_some_and(|current| pivot.number < current.number);
+        self.roller.is_on()
+            && !self.snap.is_sharing()
+            && self.snap.free_bytes() > 0.0
+            && match task {
+                Task::AccountRange(_) | Task::StorageRanges { .. } => is_old,
+                Task::Blocks(_) | Task::Heal { .. } => true,
+                _ => false,
+            }
+    }
+
     fn is_hurried(&self) -> bool {
         self.snap.is_hurried()
     }

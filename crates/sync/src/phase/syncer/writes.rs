@@ -76,7 +76,7 @@ impl Syncer {
                 self.backlog.end_write(false);
                 self.submissions.on_written(Ok(()));
                 if self.is_applying_blocks() {
-                    self.on_complete(now);
+                    self.on_complete();
                 }
             }
             Outcome::Declared => {
@@ -117,12 +117,12 @@ impl Syncer {
                     );
                     self.follower.on_bad_block(&tip);
                 }
-                self.on_complete(now);
+                self.on_complete();
             }
             Applied::NoRoom => {
                 self.backlog.end_write(true);
                 self.submissions.on_written(Err(Rejection::NoRoom));
-                self.on_complete(now);
+                self.on_complete();
             }
             Applied::MustReopen => {
                 self.backlog.end_write(true);
@@ -137,7 +137,7 @@ impl Syncer {
             self.follower.on_heal_ended(self.base().map_or(0, |base| base.number), now);
         }
         self.follower.on_advanced();
-        self.on_complete(now);
+        self.on_complete();
     }
 
     fn on_stored(&mut self, stored: larkspur_store::Written) {
@@ -145,13 +145,14 @@ impl Syncer {
         self.snap.on_written(stored, write, pivot);
     }
 
-    fn on_complete(&mut self, now: Duration) {
+    fn on_complete(&mut self) {
         let header = self.base().expect("a complete store has a base").clone();
         assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
         self.snap.cancel();
         self.snap.on_complete(header.root, self.held.stored_bytes);
         if !matches!(self.mode, Mode::Committing { was_complete: true }) {
-            self.declared_at = Some(now);
+            self.has_healed = true;
+            self.fresh_since = None;
         }
         self.mode = Mode::Complete(header);
     }
