@@ -48,9 +48,9 @@ struct Args {
     /// The memory that one write may take, in MiB. A node gives it a tenth of its shared memory.
     #[arg(long, default_value_t = 80)]
     write_mib: usize,
-    /// Drop the store's files from the page cache before each run.
+    /// Before each run, drop all but this share of the store from the page cache. The newest files stay.
     #[arg(long)]
-    cold: bool,
+    cached: Option<f64>,
 }
 
 fn main() -> Result<()> {
@@ -131,8 +131,8 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path) -> Result<()> {
         let run = run.collect::<Result<Vec<_>>>()?;
         changes +=
             (0..args.merged).map(|back| scenario.chain.changes_of(number - back)).sum::<u32>();
-        if args.cold {
-            drop_from_cache(dir)?;
+        if let Some(share) = args.cached {
+            drop_from_cache(dir, share)?;
         }
         let began = Instant::now();
         let applied = spent.on(|| store.apply(&run, Sender::Peer))??;
@@ -148,11 +148,21 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn drop_from_cache(dir: &Path) -> Result<()> {
+fn drop_from_cache(dir: &Path, kept_share: f64) -> Result<()> {
+    let mut logs = Vec::new();
     for file in fs::read_dir(dir)? {
-        let file = File::open(file?.path())?;
-        file.sync_data()?;
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        let path = file?.path();
+        if path.extension().is_some_and(|it| it == "log") {
+            logs.push((path.clone(), path.metadata()?.len() as f64));
+        }
+    }
+    logs.sort_by(|a, b| b.0.cmp(&a.0));
+    let mut room_bytes = kept_share * logs.iter().map(|(_, bytes)| bytes).sum::<f64>();
+    for (path, bytes) in logs {
+        room_bytes -= bytes;
+        if room_bytes < 0.0 {
+            rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
     }
     Ok(())
 }

@@ -47,8 +47,8 @@ pub(super) enum CleaningMode {
     DiskShort { free_bytes: u64 },
 }
 
-/// The files before `tail` to empty next: those with the most garbage for their size, up to one
-/// file's worth of live records.
+/// The files before `tail` to empty next: those with the most garbage for their size, up to a
+/// 64th of all live records.
 pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BTreeSet<u32> {
     let space = writer.space();
     let options = writer.options();
@@ -78,7 +78,7 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
     files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 
-    let mut most_bytes = space.file_bytes(options).max(step_bytes);
+    let mut most_bytes = space.cleaned_together_bytes(options).max(step_bytes);
     if let CleaningMode::DiskShort { free_bytes } = mode {
         most_bytes = most_bytes.min(free_bytes / 2);
     }

@@ -134,7 +134,13 @@ impl Space {
         (self.live_bytes / FILES).min(MAX_FILE_BYTES).max(options.file_bytes)
     }
 
-    /// The same for writes in bulk. The device is idle while one file is ended and the next begun.
+    /// The live records that cleaning looks for in one walk through the index. Were that one file's, which
+    /// stop growing, each byte cleaned would cost more the larger the store is.
+    pub(crate) fn cleaned_together_bytes(&self, options: &Options) -> u64 {
+        (self.live_bytes / FILES).max(options.file_bytes)
+    }
+
+    /// The size at which the head is ended for writes in bulk. The device is idle while one file is ended and the next begun.
     pub(super) fn bulk_file_bytes(&self, options: &Options) -> u64 {
         (self.live_bytes / BULK_FILES).min(MAX_FILE_BYTES).max(BULK_FILES * options.file_bytes)
     }
