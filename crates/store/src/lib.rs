@@ -55,7 +55,7 @@ pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{
-    FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
+    Cache, FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
 };
 pub use gaps::Gaps;
 pub use import::Import;

@@ -1,4 +1,4 @@
-//! Large appends that bypass the page cache, and go on while the next is worked out.
+//! Large appends that go on while the next is worked out, and can bypass the page cache.
 //!
 //! Through the page cache an append costs the kernel more than packing its pages costs us, and the
 //! device starts on it only at the next sync. These behave as cached writes do: they can be read at
@@ -23,6 +23,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use super::records::Part;
+use super::system::Cache;
 
 /// What the device is given at a time. It is copied to an aligned address first.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -61,6 +62,8 @@ struct State {
     written: u64,
     taken: u64,
     end: u64,
+    /// All before this offset goes through the page cache.
+    cached_until: u64,
     threads: usize,
     is_closed: bool,
     /// The file lacks bytes that were accepted, so every later write and sync fails in the same way.
@@ -80,6 +83,7 @@ impl DirectAppends {
         (file, path): (&fs::File, &Path),
         parts: Vec<Part>,
         offset: u64,
+        cache: Cache,
     ) -> io::Result<()> {
         let mut state = self.0.state.lock();
         let most_queued = if offset == state.end { MAX_QUEUED_BYTES } else { 0 };
@@ -101,6 +105,9 @@ impl DirectAppends {
             let start = state.end;
             state.end += part.len() as u64;
             state.parts.push_back((start, Arc::new(part)));
+        }
+        if cache == Cache::Fill {
+            state.cached_until = state.end;
         }
         self.0.changed.notify_all();
         Ok(())
@@ -173,7 +180,8 @@ impl Queue {
             if self.wait_for(offset, &mut state).is_err() {
                 break;
             }
-            match MutexGuard::unlocked(&mut state, || files.write(block, offset, page)) {
+            let is_direct = block.len() >= page && offset >= state.cached_until;
+            match MutexGuard::unlocked(&mut state, || files.write(block, offset, is_direct)) {
                 Ok(()) => state.note_written(end),
                 Err(error) => {
                     state.failure = Some(Errno::from_io_error(&error).unwrap_or(Errno::IO))
@@ -226,8 +234,8 @@ fn copy(parts: &[Placed], offset: u64, mut out: &mut [u8]) {
 }
 
 impl Files {
-    fn write(&self, block: &[u8], offset: u64, page: usize) -> io::Result<()> {
-        if let Some(direct) = self.direct.as_ref().filter(|_| block.len() >= page) {
+    fn write(&self, block: &[u8], offset: u64, is_direct: bool) -> io::Result<()> {
+        if let Some(direct) = self.direct.as_ref().filter(|_| is_direct) {
             match direct.write_all_at(block, offset) {
                 // Some file systems open a file for direct writes and then refuse them, or need a larger alignment.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
@@ -289,9 +297,10 @@ mod tests {
             if step % 4 == 0 && step < 8 {
                 file.write_at(&bytes, offset as u64).unwrap();
             } else {
-                file.append_uncached(
+                file.queue_append(
                     [first, &[], second].map(|part| part.to_vec().into()).into(),
                     offset as u64,
+                    if step % 5 == 0 { Cache::Fill } else { Cache::Bypass },
                 )
                 .unwrap();
             }
@@ -371,10 +380,12 @@ mod tests {
         let appends = DirectAppends::default();
         let full = Path::new("/dev/full");
         let file = fs::File::options().write(true).open(full).unwrap();
-        appends.begin((&file, full), vec![vec![7; 10_000].into()], 0).unwrap();
+        appends.begin((&file, full), vec![vec![7; 10_000].into()], 0, Cache::Bypass).unwrap();
         for _ in 0..2 {
             assert_eq!(appends.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
-            assert!(appends.begin((&file, full), vec![vec![8].into()], 10_000).is_err());
+            assert!(
+                appends.begin((&file, full), vec![vec![8].into()], 10_000, Cache::Bypass).is_err()
+            );
         }
         let mut read = [0; 100];
         assert!(appends.read(&mut read, 9_000).unwrap() && read == [7; 100]);

@@ -17,7 +17,7 @@ use super::mark::{MarkCopies, MarkFile, mark_bytes};
 use super::note::Note;
 use super::record::{self, Location, Position, RecordKind};
 use super::records::Records;
-use super::system::{File, Lock};
+use super::system::{Cache, File, Lock};
 use crate::{Error, Result};
 
 /// Asking whether a record is cached costs about as much as prefetching it, so only some are asked.
@@ -134,13 +134,13 @@ impl Log {
     }
 
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
-    /// they start. They are durable after the next [`Self::sync`]. With `uncached` they bypass the page cache.
+    /// they start. They are durable after the next [`Self::sync`]. If they are `queued`, another thread writes them.
     /// `update` is told where they end, and brings the note up to date.
     pub(crate) fn append(
         &self,
         records: Records,
         file_bytes: u64,
-        uncached: bool,
+        queued: Option<Cache>,
         update: impl FnOnce(&mut Note, Position),
     ) -> Result<Position> {
         let Tail { head, end, .. } = self.healthy_tail()?;
@@ -153,10 +153,9 @@ impl Log {
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
         let parts = records.seal_in_parts(self.salt, start);
         let offset = start.offset.into();
-        let written = if uncached {
-            head.append_uncached(parts, offset)
-        } else {
-            head.write_parts(parts, offset)
+        let written = match queued {
+            Some(cache) => head.queue_append(parts, offset, cache),
+            None => head.write_parts(parts, offset),
         };
         self.note_failure(written.map_err(Error::from))?;
         let mut tail = self.tail.lock();

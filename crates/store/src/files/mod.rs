@@ -37,4 +37,4 @@ pub(crate) use self::records::{Records, SharedRecord, SharedRecords};
 pub(crate) use self::scan::{Found, Scanner, read_scattered};
 pub(crate) use self::stretch::Stretch;
 pub(crate) use self::system::SECTOR_BYTES;
-pub use self::system::{File, FileSystem, Lock};
+pub use self::system::{Cache, File, FileSystem, Lock};

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use super::direct::DirectAppends;
 use super::records::Part;
-use super::system::{File, FileSystem, Lock};
+use super::system::{Cache, File, FileSystem, Lock};
 
 /// The real file system.
 #[derive(Clone, Copy, Debug)]
@@ -141,8 +141,8 @@ impl File for OsFile {
         self.file.write_all_at(bytes, offset)
     }
 
-    fn append_uncached(&self, parts: Vec<Part>, offset: u64) -> io::Result<()> {
-        self.direct.begin((&self.file, &self.path), parts, offset)
+    fn queue_append(&self, parts: Vec<Part>, offset: u64, cache: Cache) -> io::Result<()> {
+        self.direct.begin((&self.file, &self.path), parts, offset, cache)
     }
 
     fn allocate(&self, len: u64) -> io::Result<()> {

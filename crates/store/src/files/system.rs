@@ -110,9 +110,9 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
-    /// Appends large `parts` that need not be kept in the page cache. `offset` is the end of the file,
+    /// Appends large `parts`, and need not wait for that. `offset` is the end of the file,
     /// which must not have been renamed, since it may be opened a second time.
-    fn append_uncached(&self, parts: Vec<Part>, offset: u64) -> io::Result<()> {
+    fn queue_append(&self, parts: Vec<Part>, offset: u64, _: Cache) -> io::Result<()> {
         self.write_parts(parts, offset)
     }
 
@@ -121,4 +121,13 @@ pub trait File: Send + Sync {
 
     /// Makes its bytes durable.
     fn sync(&self) -> io::Result<()>;
+}
+
+/// What an append does with the page cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cache {
+    /// Its bytes will soon be read.
+    Fill,
+    /// They will not, and so are not worth the copy.
+    Bypass,
 }

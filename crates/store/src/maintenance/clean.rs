@@ -55,8 +55,13 @@ impl Cleaning {
         files.map(|(_, file)| file.live_bytes).sum()
     }
 
-    /// Moves about `bytes` of records, durably.
-    pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
+    /// Moves about `bytes` of records.
+    pub(super) fn step(
+        &mut self,
+        writer: &mut Writer,
+        bytes: u64,
+        durability: Durability,
+    ) -> Result<()> {
         let mut changes = Changes::default();
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
             let pages = self.next_pages(writer, bytes - changes.records.len() as u64);
@@ -81,7 +86,7 @@ impl Cleaning {
             }
         }
         if changes.records.len() > 0 {
-            writer.apply(changes, writer.meta().clone(), Durability::Now)?;
+            writer.apply(changes, writer.meta().clone(), durability)?;
         }
         Ok(())
     }

@@ -169,11 +169,15 @@ impl Store {
         progress: Progress,
     ) -> Result<Written> {
         let bytes = changes.records.len();
-        let is_bulk = bytes >= self.writer.options().bulk_bytes().max(self.cache_credit_bytes);
-        if !is_bulk {
-            self.cache_credit_bytes = self.cache_credit_bytes.saturating_sub(bytes);
-        }
-        let durability = if is_bulk { Durability::LaterInBulk } else { Durability::Later };
+        let bulk_bytes = self.writer.options().bulk_bytes();
+        let durability = if self.cache_credit_bytes >= bulk_bytes.max(bytes) {
+            Durability::LaterQueued
+        } else if bytes >= bulk_bytes {
+            Durability::LaterInBulk
+        } else {
+            Durability::Later
+        };
+        self.cache_credit_bytes = self.cache_credit_bytes.saturating_sub(bytes);
         self.heal_bytes += changes.bytes();
         self.write_unchecked(changes, meta, progress, durability, false)
     }

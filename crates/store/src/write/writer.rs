@@ -17,7 +17,7 @@ use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
 use super::space::Space;
 use crate::debts::Debts;
-use crate::files::{Note, Position};
+use crate::files::{Cache, Note, Position};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::read::View;
@@ -38,6 +38,8 @@ pub(crate) enum Durability {
     Now,
     /// At the next checkpoint.
     Later,
+    /// The same, while the writer goes on. Filling the page cache can take over half of its time.
+    LaterQueued,
     /// The same, for a download that arrives as fast as it can be written. It bypasses the page cache.
     LaterInBulk,
 }
@@ -270,7 +272,12 @@ impl Writer {
         };
         let log_bytes = self.space.bytes() + self.last_write_bytes;
         self.undo_log.make_way_for(log_bytes);
-        let start = log.append(records, file_bytes, is_bulk, |note, end| {
+        let queued = match durability {
+            Durability::Now | Durability::Later => None,
+            Durability::LaterQueued => Some(Cache::Fill),
+            Durability::LaterInBulk => Some(Cache::Bypass),
+        };
+        let start = log.append(records, file_bytes, queued, |note, end| {
             note_commit(note, &commit.meta, end)
         })?;
         let start = start.after(spare_bytes);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use larkspur_store::{File, FileSystem, Lock, Options, Part, Repair, Result, Store};
+use larkspur_store::{Cache, File, FileSystem, Lock, Options, Part, Repair, Result, Store};
 use parking_lot::Mutex;
 use rand::Rng;
 use rustix::io::Errno;
@@ -448,7 +448,7 @@ impl File for SimFile {
         result
     }
 
-    fn append_uncached(&self, parts: Vec<Part>, offset: u64) -> io::Result<()> {
+    fn queue_append(&self, parts: Vec<Part>, offset: u64, _: Cache) -> io::Result<()> {
         self.report_lost_append()?;
         let bytes = Vec::from_iter(parts.into_iter().map(Part::into_vec)).concat();
         let errno = match self.write_at(&bytes, offset) {
