@@ -183,6 +183,13 @@ impl Log {
         self.note_failure(self.create_head())
     }
 
+    /// Ends the head, and leaves the next file to the next append. So nothing is left unsynced.
+    pub(crate) fn end_file(&self) -> Result<()> {
+        self.sync()?;
+        self.tail.lock().head = None;
+        Ok(())
+    }
+
     fn create_head(&self) -> Result<Arc<dyn File>> {
         self.make_mark()?;
         let before = self.end();
