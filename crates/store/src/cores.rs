@@ -11,6 +11,10 @@ const THREAD_BYTES: usize = 2 << 20;
 /// With at least this many pages the work is spread over the cores. Fewer take about as long as waking them.
 pub(crate) const PARALLEL_PAGES: usize = 256;
 
+/// A block gets a core for each so many pages, which take about 25 ms. On eight cores, a block of 2,000
+/// changes takes twice the processor time that it does on one. Blocks that are merged get more.
+pub(crate) const BLOCK_PAGES_A_CORE: usize = 1500;
+
 /// Maps `items` on this thread and on the pool's.
 ///
 /// When verifying keeps every core busy, a thread that is woken waits milliseconds for its turn. So
@@ -20,7 +24,17 @@ pub(crate) fn map_on_all_cores<T: Sync, R: Send + Sync>(
     items: &[T],
     map: impl Fn(&T) -> R + Sync,
 ) -> Vec<R> {
-    let threads = items.len().min(options.write_bytes / THREAD_BYTES);
+    map_on_cores(usize::MAX, options, items, map)
+}
+
+/// The same, on at most so many `cores`.
+pub(crate) fn map_on_cores<T: Sync, R: Send + Sync>(
+    cores: usize,
+    options: &Options,
+    items: &[T],
+    map: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    let threads = cores.min(items.len()).min(options.write_bytes / THREAD_BYTES);
     if threads <= 1 {
         return items.iter().map(map).collect();
     }

@@ -14,7 +14,7 @@ use super::locate::Target;
 use super::owed::needs_only_debts;
 use super::set::{Layout, StorageRoots};
 use super::writer::Writer;
-use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
+use crate::cores::{BLOCK_PAGES_A_CORE, PARALLEL_PAGES, map_on_cores};
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
@@ -208,7 +208,10 @@ pub(super) fn in_chunks<T: Work>(
         part.pages.reserve(chunk.len());
         work(chunk, &mut part).map(|()| part)
     };
-    for part in map_on_all_cores(planner.options, &chunks, work_apart) {
+    let is_of_changes =
+        planner.roots != StorageRoots::Named && new_bytes < planner.options.parallel_bytes();
+    let cores = if is_of_changes { items.len().div_ceil(BLOCK_PAGES_A_CORE) } else { usize::MAX };
+    for part in map_on_cores(cores, planner.options, &chunks, work_apart) {
         out.append(part?);
     }
     Ok(())

@@ -9,7 +9,7 @@ use super::changes::Changes;
 use super::locate::Target;
 use super::planner::{Planner, chunks};
 use crate::Result;
-use crate::cores::map_on_all_cores;
+use crate::cores::{BLOCK_PAGES_A_CORE, map_on_cores};
 
 /// About how many edits a share has. That is some milliseconds of work, and enough reads at once for a device.
 pub(super) const SHARE_EDITS: usize = 256;
@@ -21,6 +21,7 @@ pub(super) fn in_shares<'a>(
     out: &mut Changes,
     work: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
+    let cores = root.edit_count() / BLOCK_PAGES_A_CORE;
     let mut parts = Vec::new();
     root.divide(planner, SHARE_EDITS, &mut parts);
     let mut edits = 0;
@@ -50,7 +51,7 @@ pub(super) fn in_shares<'a>(
         let done = chunks.try_for_each(|(chunk, _)| work(chunk, &mut changes));
         (at, done.map(|()| changes))
     };
-    let mut planned = map_on_all_cores(planner.options, &shares, plan_share);
+    let mut planned = map_on_cores(cores, planner.options, &shares, plan_share);
     planned.sort_by_key(|(at, _)| *at);
     for (_, changes) in planned {
         out.append(changes?);

@@ -11,7 +11,7 @@ use larkspur_trie::{Branches, EMPTY_ROOT, NodeRef, Path, Tree};
 use super::changes::{BranchChange, Changes, Content, PageChange};
 use super::planner::Planner;
 use crate::Options;
-use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
+use crate::cores::{BLOCK_PAGES_A_CORE, PARALLEL_PAGES, map_on_cores};
 use crate::index::{Cell, Index};
 use crate::pages::Weight;
 
@@ -22,7 +22,7 @@ const PREFETCHED_TOGETHER: usize = 128;
 /// About how many branches a block changes for each page of a large state.
 const BRANCHES_A_PAGE: usize = 3;
 
-/// The branches above this many pages of one tree take a millisecond, and are hashed on all cores.
+/// The branches above this many pages of one tree take a millisecond, and are hashed in sixteen parts.
 const SHARED_OUT_PAGES: usize = 2 * PARALLEL_PAGES;
 
 const NO_CELLS: &[Cell] = &[Cell::Empty; 16];
@@ -181,7 +181,8 @@ impl<'a> Top<'a> {
         if path != Path::ROOT || pages.len() < SHARED_OUT_PAGES {
             return children.for_each(|pages| walk_child(self, pages));
         }
-        let parts = map_on_all_cores(self.options, &Vec::from_iter(children), |pages| {
+        let cores = pages.len().div_ceil(BLOCK_PAGES_A_CORE);
+        let parts = map_on_cores(cores, self.options, &Vec::from_iter(children), |pages| {
             let mut part = Self::new(self.index, self.options, self.merge_bytes, pages.len());
             walk_child(&mut part, pages);
             part.hash();
