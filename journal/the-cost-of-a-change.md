@@ -1,5 +1,7 @@
 # The cost of a change
 
+**Status: partly overturned** by [Joining a heavy chain](joining-a-heavy-chain.md): small blocks use one core again, and cleaning has files of its own.
+
 ## Problem
 
 A follower took 24 to 28 µs of processor time for a change, and over 50 in large blocks. A node that was behind merged its blocks, and so became slower still. The aims were 10 µs, 150,000 changes a second

@@ -40,6 +40,19 @@ fn a_store_that_has_followed_for_long_is_not_much_larger_than_a_fresh_one() {
 }
 
 #[test]
+fn cleaning_after_large_blocks_leaves_none_of_the_log_unsynced() {
+    let (mut world, disk) = (World::new(2), SimFs::default());
+    world.large_block(20_000, 0, 0);
+    let mut store = world.import(&disk, Options { file_bytes: 2_000, ..options() });
+    for _ in 0..12 {
+        let block = world.large_block(4_000, 1_000, 0);
+        world.commit(&mut store, block).unwrap();
+        assert!(!disk.unsynced_files().iter().any(|path| is_log(path)));
+    }
+    world::assert_consistent(&store);
+}
+
+#[test]
 fn the_flat_size_stays_exact_however_long_the_store_follows() {
     let (mut world, disk) = (World::sized(4, 300, 400), SimFs::default());
     let mut store = world.import(&disk, options());
