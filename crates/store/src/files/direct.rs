@@ -353,7 +353,7 @@ mod tests {
                 for len in [5_000_001, 10, 4096, 700_000, 1, 2_100_000].into_iter().cycle() {
                     let Some(bytes) = all[offset..].chunks(len).next() else { return };
                     let parts = bytes.chunks(300_000).map(|part| part.to_vec().into()).collect();
-                    file.append_uncached(parts, offset as u64).unwrap();
+                    file.queue_append(parts, offset as u64, Cache::Bypass).unwrap();
                     offset += bytes.len();
                 }
             });
