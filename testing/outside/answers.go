@@ -185,12 +185,17 @@ func (h *history) refusal(i int) {
 	e := h.events[i]
 	r := e.Read
 	isTimedOut := r.Method == "eth_call" && r.Error.Code == -32000 && e.Got-e.Sent >= callLimitMs
-	isTooNew := r.Method == "eth_call" && r.Error.Code == -32601 && h.during(e, "older")
+	isTooNew := (r.Method == "eth_call" || r.Query != nil) && r.Error.Code == -32601 && h.during(e, "older")
 	h.hold("http", e, isTimedOut || isTooNew || slices.Contains([]int{-32001, -32002, -32603}, r.Error.Code))
 	switch r.Error.Code {
 	case -32603:
 		h.hold("willing", e, h.during(e, storeTroubles...))
 	case -32001:
+		if r.Method == getChanges {
+			if from, _ := r.since(e.place()); !h.heldThroughout(i, from) {
+				return
+			}
+		}
 		h.hold("willing", e, r.Block != latest && !h.heldThroughout(i, e.place()) || h.during(e, storeTroubles...))
 	case -32002:
 		// Between two statuses a node can fall behind and catch up, but only if it hears of another head.

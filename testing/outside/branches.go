@@ -55,6 +55,11 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "down", http.StatusBadGateway)
 		return
 	}
+	if call.Method == "eth_getLogs" { // of any branch, as go-ethereum gives them by hash
+		log := map[string]any{"address": address(0), "topics": []hash{}, "blockHash": call.Params[0].(map[string]any)["blockHash"]}
+		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": []any{log}})
+		return
+	}
 	wanted := fmt.Sprint(append(call.Params, "")[0])
 	blocks := s.tell(wanted == "latest").all()
 	if s.isAtFirst.Load() {
@@ -79,7 +84,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for _, b := range slices.Backward(blocks) {
 		if wanted == "latest" || wanted == b.id.Hex() {
-			result = b.asEthereums()
+			result = s.node.chain.asEthereums(b)
 			break
 		}
 	}
@@ -87,14 +92,18 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // asEthereums is a block as a source gives it, with fields that no node can know or work out.
-func (b block) asEthereums() map[string]any {
-	return map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.id, "parentHash": b.Parent, "stateRoot": b.Root,
+func (c *chain) asEthereums(b block) map[string]any {
+	fields := map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.id, "parentHash": b.Parent, "stateRoot": b.Root,
 		"timestamp": hexutil.Uint64(b.TimeMs / 1000), "miner": address(int(b.Number)), "extraData": hexutil.Bytes(b.id[:b.Number%32]),
 		"gasLimit": "0x1c9c380", "gasUsed": hexutil.Uint64(b.Size), "baseFeePerGas": hexutil.Uint64(b.TimeMs), "uncles": []hash{},
 		"transactions": []hash{b.Block, keccak(b.id[:])}, "withdrawals": []any{map[string]any{"index": "0x1", "amount": "0x00"}},
 		"sha3Uncles": hash{}, "transactionsRoot": b.Block, "receiptsRoot": b.Block, "logsBloom": make(hexutil.Bytes, 256),
 		"difficulty": "0x0", "mixHash": b.Parent, "nonce": make(hexutil.Bytes, 8),
 		"ofLaterFork": map[string]any{"none": nil, "count": 3, "text": "é\"\n"}}
+	if c.namesAccessLists {
+		fields["blockAccessListHash"] = b.Block
+	}
+	return fields
 }
 
 // gave tells whether a client got one of the chain's blocks with all that a source says of it, and nothing else.
@@ -103,7 +112,7 @@ func (c *chain) gave(result []byte) bool {
 	json.Unmarshal(result, &got)
 	for _, b := range slices.Backward(c.all()) {
 		if got["hash"] == b.id.Hex() {
-			check(json.Unmarshal(must(json.Marshal(b.asEthereums())), &want))
+			check(json.Unmarshal(must(json.Marshal(c.asEthereums(b))), &want))
 			return reflect.DeepEqual(got, want)
 		}
 	}
@@ -176,14 +185,21 @@ func (b *branches) linger() {
 	}
 }
 
-func followBranches() {
-	c, genesis := newSlowChain("branches", 2*time.Second)
-	b := &branches{link: newJoiner(c, "branches"), servers: map[*chain]*node{}}
+// reorganisations are played twice. If headers name access lists, the node first takes its store back to the common
+// ancestor. No peer has those lists, so it then heals from there.
+func reorganisations() []story {
+	return []story{{"branches", func() { followBranches("branches", false) }}, {"going-back", func() { followBranches("going-back", true) }}}
+}
+
+func followBranches(name string, namesAccessLists bool) {
+	c, genesis := newSlowChain(name, 2*time.Second)
+	c.namesAccessLists = namesAccessLists
+	b := &branches{link: newJoiner(c, name), servers: map[*chain]*node{}}
 	n := b.joiner
 	b.source = n.withSource()
 	c.extend(1)
 	for i := range 7 {
-		server := founder(c, genesis, fmt.Sprint("branches-server-", i), nil)
+		server := founder(c, genesis, fmt.Sprint(name, "-server-", i), nil)
 		server.hand(c, 1)
 		b.oneWay(server)
 		b.spare = append(b.spare, server)

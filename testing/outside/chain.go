@@ -76,6 +76,8 @@ type chain struct {
 	removedBytes int64
 	// Its nodes serve blocks from before the window, as they do by default.
 	keepsOldBlocks bool
+	// A root source gives its headers as those after the Amsterdam fork.
+	namesAccessLists bool
 }
 
 var (
@@ -268,7 +270,7 @@ func newSlowChain(name string, interval time.Duration) (*chain, []byte) {
 // fork makes a chain that has the same validators, and the same blocks up to `last`.
 func (c *chain) fork(last uint64) *chain {
 	f := &chain{name: fmt.Sprintf("%s, branch %d", c.file, forks.Add(1)), file: c.file, intervalMs: c.intervalMs, retained: c.retained,
-		signsChunks: c.signsChunks, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
+		signsChunks: c.signsChunks, namesAccessLists: c.namesAccessLists, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
 	for epoch := range c.head().Epoch + 4 {
 		f.sets.Store(epoch, c.validators(epoch))
 	}

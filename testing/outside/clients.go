@@ -8,12 +8,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/gorilla/websocket"
 )
 
 const latest, invented = -1, -1
@@ -30,8 +29,9 @@ type read struct {
 	Method  string
 	Address common.Address
 	Slot    hash
-	Block   int  // a number, or latest
-	ByHash  bool `json:",omitempty"`
+	Block   int    // a number, or latest
+	ByHash  bool   `json:",omitempty"`
+	Query   *query `json:",omitempty"`
 	reply
 }
 
@@ -61,6 +61,12 @@ func (n *node) load() {
 	each(10, func() { n.readSome(1) })
 	each(500, func() { n.readSome(2 + rand.N(8)) })
 	each(100, func() { n.readBy(func() string { return "eth_call" }, 1) }) // apart, since calls come last for the processor
+	each(100, func() { n.prove(n.current.Load(), latest) })                // apart, since the others wait for blocks that are arriving
+	each(200, n.index)
+	each(200, n.hearChanges)
+	if n.isSourced {
+		each(200, n.hearLogs)
+	}
 	each(200, n.hearHeads)
 	each(200, n.pollHeads)
 	ip := newIP()
@@ -100,26 +106,13 @@ func (n *node) probe() {
 
 // hearHeads records the heads that one subscription gets, until its connection ends.
 func (n *node) hearHeads() {
-	socket, _, err := websocket.DefaultDialer.Dial(strings.Replace(n.url(), "http", "ws", 1), nil)
-	if err != nil {
-		return
-	}
-	defer socket.Close()
-	stream := streams.Add(1)
-	socket.WriteMessage(websocket.TextMessage, request("eth_subscribe", "newHeads"))
-	for {
-		var message struct{ Params struct{ Result *head } }
-		sent := now()
-		if socket.ReadJSON(&message) != nil {
-			return
+	subscribe(n, "newHeads", func(got *head, e event) {
+		if got.StateRoot == nil {
+			got.StateRoot = &hash{} // which is wrong: only a filter may leave it out
 		}
-		if got := message.Params.Result; got != nil {
-			if got.StateRoot == nil {
-				got.StateRoot = &hash{} // which is wrong: only a filter may leave it out
-			}
-			record(event{Node: n.name, Kind: "head", Sent: sent - hearingMs, Value: stream, Head: got})
-		}
-	}
+		e.Kind, e.Head = "head", got
+		record(e)
+	})
 }
 
 // pollHeads does the same for a filter. It ends when a poll may have taken heads that never arrived.
@@ -171,6 +164,10 @@ func (n *node) newRead(c *chain, method string) (read, []any) {
 		if at = hexutil.Uint64(r.Block); r.ByHash {
 			at = pick[any](blocks[r.Block].id, map[string]hash{"blockHash": blocks[r.Block].id})
 		}
+	}
+	if slices.Contains(indexersReads, r.Method) {
+		params := r.indexersParams(c, at)
+		return r, params
 	}
 	switch r.Method {
 	case "eth_blockNumber":
@@ -229,11 +226,17 @@ func (n *node) askOnce(p *peer) bool {
 	blocks := c.all()
 	s := served{Request: pick[byte](getAccountRange, getSlots, getNodes, getAccounts, getDiffs), First: hash(noise(32)),
 		Account: keccak(address(skewed(contracts)).Bytes()), Block: max(invented, len(blocks)-1-rand.N(2*retained))}
-	root := hash(noise(32))
 	if rand.N(10) == 0 {
 		s.Block = invented
-	} else if s.Block != invented {
-		root = blocks[s.Block].Root
+	}
+	return n.askFor(p, c, &s)
+}
+
+// askFor records the answer to a request, and tells whether one came.
+func (n *node) askFor(p *peer, c *chain, s *served) bool {
+	root := hash(noise(32))
+	if s.Block != invented {
+		root = c.all()[s.Block].Root
 	}
 	id, size, sent := uint(1), uint(2000), now()
 	message := encode(id, root, s.First, lastKey, size)
@@ -247,7 +250,7 @@ func (n *node) askOnce(p *peer) bool {
 	}
 	var err error
 	if s.Answer, err = p.ask(s.Request, message); err == nil {
-		record(event{Node: n.name, Kind: "served", Sent: sent, Chain: c.name, Served: &s})
+		record(event{Node: n.name, Kind: "served", Sent: sent, Chain: c.name, Served: s})
 	}
 	return err == nil
 }

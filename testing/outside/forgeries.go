@@ -84,7 +84,9 @@ var forgeries = map[string]func(e *event) bool{
 		later := blocks[min(int(e.Head.Number)+1, len(blocks)-1)]
 		e.Head, e.Got = &head{Hash: later.id}, max(e.Got, later.madeMs)
 	}),
-	"kept": ofSynced(func(e *event) { e.Status.IsEmpty = true }),
+	"changes":  ofChanges(func(e *event) { e.Changes.Accounts = json.RawMessage("[]") }),
+	"unbroken": ofChanges(func(e *event) { e.Changes.From, e.Changes.Accounts = e.Changes.To, json.RawMessage("[]") }),
+	"kept":     ofSynced(func(e *event) { e.Status.IsEmpty = true }),
 	"passes on": of(func(e *event) bool { return e.Kind == "passed on" }, func(e *event) {
 		switch p := e.Passed; {
 		case p.Item != nil:
@@ -138,6 +140,10 @@ func ofExchange(request byte) func(*event) bool {
 	})
 }
 
+func ofChanges(spoil func(*event)) func(*event) bool {
+	return of(func(e *event) bool { return e.Kind == "changes" }, spoil)
+}
+
 func ofHead(spoil func(*event)) func(*event) bool {
 	return of(func(e *event) bool { return e.Kind == "head" && e.Head.StateRoot != nil }, spoil)
 }
@@ -153,7 +159,7 @@ func (v *verdict) noticesForgeries(claim string) bool {
 	tried, streams := 0, map[int64]bool{}
 	for i := from; tried < forgedEvents && !(events[i].Kind == "end" && events[i].What == "calm"); i++ {
 		forged := events[i]
-		if forged.Kind == "head" && !streams[forged.Value] {
+		if (forged.Kind == "head" || forged.Kind == "changes") && !streams[forged.Value] {
 			streams[forged.Value] = true // a stream may begin anywhere
 			continue
 		}

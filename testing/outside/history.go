@@ -19,7 +19,8 @@ type history struct {
 	started int64
 	marks   marks
 	floors  []floor
-	streams map[int64]place // the last head of each filter and subscription
+	streams map[int64]place   // the last head of each filter and subscription
+	logs    map[int64][]block // the blocks whose logs each subscriber has
 }
 
 type period struct{ from, until int64 }
@@ -63,7 +64,7 @@ func (p place) isOn(c *chain) bool { return p.on(c) == p.number }
 
 func newHistory(v *verdict, events []event) *history {
 	h := &history{verdict: v, node: events[0].node(), events: events, periods: map[string][]period{},
-		floors: []floor{{}}, streams: map[int64]place{}}
+		floors: []floor{{}}, streams: map[int64]place{}, logs: map[int64][]block{}}
 	for _, e := range events {
 		periods := h.periods[e.What]
 		isOpen := len(periods) > 0 && periods[len(periods)-1].until == math.MaxInt64

@@ -91,6 +91,10 @@ func (h *history) judge(i int) {
 		h.served(i)
 	case "head":
 		h.head(i)
+	case "changes":
+		h.changes(e)
+	case "log":
+		h.log(e)
 	case "passed on":
 		h.passedOn(e)
 	case "piece":
@@ -174,6 +178,10 @@ func (v *verdict) printFigures() {
 		switch e.Kind {
 		case "status", "ready", "read", "served", "head", "confirmed", "command", "passed on", "piece", "chunks":
 			calls[e.Kind]++
+		case "changes":
+			calls[map[bool]string{false: "changes", true: "gap"}[e.Changes.Gap]]++
+		case "log":
+			calls[map[bool]string{false: "log", true: "removed log"}[e.Log.Removed]]++
 		case "fault":
 			faults[e.What]++
 		case "memory":

@@ -70,14 +70,15 @@ type story struct {
 }
 
 // play takes the acts one after another, so that each has the whole machine, and the stories of an act side by side.
+// An act lasts as long as its longest story, so those that mostly wait belong in the first.
 func play() {
 	chosen := regexp.MustCompile(*only)
 	for _, act := range [][]story{
-		{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
-			{"laggard", meetLaggardAfterCrash}},
+		append(reorganisations(), []story{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
+			{"laggard", meetLaggardAfterCrash}, {"swarm", swarm}}...),
 		confirmations(),
 		append(followers(), story{"endless", callWithoutEnd}),
-		slices.Concat(networkFiles(), []story{{"swarm", swarm}, {"branches", followBranches},
+		slices.Concat(networkFiles(), restarts(), []story{
 			{"old-disk", startOnOldDisk}, {"no-period", startWithoutTrustPeriod}, {"loser", holdTheLoser},
 			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog}}),
 		append(piecewise(), story{"no-room-confirmed", waitForRoom}, story{"no-room-followed", giveUpRoot}),

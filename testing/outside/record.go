@@ -25,6 +25,8 @@ type event struct {
 	Read         *read     `json:",omitempty"`
 	Served       *served   `json:",omitempty"`
 	Head         *head     `json:",omitempty"`
+	Changes      *changes  `json:",omitempty"`
+	Log          *log      `json:",omitempty"`
 	Passed       *passed   `json:",omitempty"`
 	Exchange     *exchange `json:",omitempty"`
 	Root         *hash     `json:",omitempty"` // that a command went by

@@ -30,6 +30,9 @@ func proves(root, key hash, nodes []hexutil.Bytes) bool {
 }
 
 func (r *read) trueAt(p place) bool {
+	if r.Query != nil {
+		return r.indexedAt(p)
+	}
 	c, b := p.chain, p.block()
 	is := func(got json.RawMessage, want any) bool { return string(got) == fmt.Sprintf("%q", want) }
 	switch r.Method {
