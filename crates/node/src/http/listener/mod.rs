@@ -30,8 +30,7 @@ use tracing::warn;
 
 use self::socket::{Socket, Tracker};
 use self::table::{State, Table, max_message_bytes};
-use self::turns::Turn;
-pub(super) use self::turns::Turns;
+pub(super) use self::turns::{Turn, Turns};
 use super::rpc::too_large;
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
@@ -86,8 +85,13 @@ impl Caller {
     /// Waits for this client's turn to be answered. It lasts until [`Self::end_turn`], or until all
     /// clones of this are gone.
     pub(super) async fn take_turn(&self) {
-        let turn = self.turns.take(self.client).await;
+        let turn = self.take_owned_turn().await;
         *self.turn.lock() = Some(turn);
+    }
+
+    /// The same for work that is no request's. It lasts until it is dropped.
+    pub(super) async fn take_owned_turn(&self) -> Turn {
+        self.turns.take(self.client).await
     }
 
     pub(super) fn end_turn(&self) {

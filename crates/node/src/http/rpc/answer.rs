@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::error::Error;
 use super::params::BlockId;
 use crate::allocator::release_spare_memory;
-use crate::http::listener::{AnswerSize, Caller};
+use crate::http::listener::{AnswerSize, Caller, Turn};
 use crate::source_client::SourceError;
 
 /// Blocking calls to the root source.
@@ -70,10 +70,17 @@ pub(super) async fn pass_on<T: Send + 'static>(
     if !caller.is_connected() {
         return Err(Error::Interrupted);
     }
+    ask_on_thread(question.ask, source_turn).await
+}
+
+pub(super) async fn ask_on_thread<T: Send + 'static>(
+    ask: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    source_turn: Turn,
+) -> Result<T, Error> {
     let (sender, answer) = oneshot::channel();
     let ask = move || {
         // The turn goes with the answer, which takes memory until it has been written out.
-        sender.send(((question.ask)(), source_turn)).ok();
+        sender.send((ask(), source_turn)).ok();
         release_spare_memory();
     };
     thread::Builder::new().name("passed-on".into()).spawn(ask).map_err(|_| Error::Interrupted)?;

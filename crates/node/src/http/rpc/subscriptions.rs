@@ -3,14 +3,16 @@
 //! Changes and logs never have a gap that the client cannot see. One in the changes is announced. The
 //! subscription to logs has no way to say so, and its connection is closed instead.
 
+use std::future::ready;
+use std::thread;
 use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Rpc;
-use super::answer::{Question, pass_on, to_json};
+use super::answer::{ask_on_thread, to_json};
 use super::blocks::header_json;
 use super::changes::{self, Start};
 use super::error::Error;
@@ -20,7 +22,7 @@ use super::params::{BlockId, Params};
 use super::recent::Recent;
 use super::websocket::Client;
 use crate::http::CALL_TIMEOUT;
-use crate::http::listener::{AnswerSize, Caller};
+use crate::http::listener::{AnswerSize, Caller, Turn};
 use crate::source_client::SourceClient;
 
 /// How often the root source is asked for a subscriber, and the pause between. A backend that lags soon catches up.
@@ -76,10 +78,9 @@ impl Subscription {
         for head in rpc.heads.advance(&mut self.cursor).unwrap_or_default() {
             match &self.kind {
                 Kind::Heads => {
-                    let make = async { Ok(to_json(&header_json(&head)?)) };
-                    client
-                        .notify(self.id, &rpc.news.headers.get(head.hash(), make).await.ok()?)
-                        .await?;
+                    let make = |()| ready(header_json(&head).ok().map(|json| to_json(&json)));
+                    let json = rpc.news.headers.get(head.hash(), ready(()), make).await?;
+                    client.notify(self.id, &json).await?;
                 }
                 Kind::Changes => self.send_changes(last.as_ref(), &head, rpc, client).await?,
                 Kind::Logs(filter) => self.send_logs(filter, last, &head, rpc, client).await?,
@@ -97,11 +98,12 @@ impl Subscription {
         client: &mut Client,
     ) -> Option<()> {
         let mut start = Start::default();
-        while let Some(from) = from
-            && let key = (from.hash(), to.hash(), start)
-            && let make = changes_page(key, rpc, &client.caller)
-            && let Ok(page) = timeout(CALL_TIMEOUT, rpc.news.changes.get(key, make)).await.ok()?
-        {
+        while let Some(from) = from {
+            let key = (from.hash(), to.hash(), start);
+            let turn = client.caller.take_owned_turn();
+            let make = |turn| changes_page(key, rpc, &client.caller, turn);
+            let page = timeout(CALL_TIMEOUT, rpc.news.changes.get(key, turn, make)).await.ok()?;
+            let Some(page) = page else { break };
             let (json, next) = &*page;
             client.notify(self.id, json).await?;
             match next {
@@ -125,8 +127,9 @@ impl Subscription {
             return self.send_logs_of(&step, filter, rpc, client).await;
         };
         let (key, to) = ((from.hash(), to.hash()), to.clone());
-        let make = ask(rpc, &client.caller, move |source| logs::steps(source, &from, &to));
-        for step in rpc.news.steps.get(key, make).await.ok()?.as_deref()? {
+        let turn = client.caller.take_source_turn(AnswerSize::Small);
+        let make = |turn| ask(rpc, turn, move |source| logs::steps(source, &from, &to));
+        for step in rpc.news.steps.get(key, turn, make).await?.as_deref()? {
             self.send_logs_of(step, filter, rpc, client).await?;
         }
         Some(())
@@ -140,8 +143,9 @@ impl Subscription {
         client: &mut Client,
     ) -> Option<()> {
         let hash = step.hash;
-        let make = ask(rpc, &client.caller, move |source| logs::of_block(source, hash));
-        let logs = rpc.news.logs.get(hash, make).await.ok()?;
+        let turn = client.caller.take_source_turn(AnswerSize::Small);
+        let make = |turn| ask(rpc, turn, move |source| logs::of_block(source, hash));
+        let logs = rpc.news.logs.get(hash, turn, make).await?;
         for log in logs.as_deref()? {
             // Many long filters that match nothing must not keep the thread.
             tokio::task::consume_budget().await;
@@ -157,34 +161,35 @@ async fn changes_page(
     (from, to, start): (B256, B256, Start),
     rpc: &Rpc,
     caller: &Caller,
-) -> Result<(String, Option<Start>), Error> {
+    turn: Turn,
+) -> Option<(String, Option<Start>)> {
     let source = rpc.source.clone();
     let make = move || {
+        let _turn = turn;
         let page = changes::page(&*source, Some(BlockId::Hash(from)), BlockId::Hash(to), start);
         if let Err(Error::Store(error)) = &page {
             source.read_failed(error);
         }
         page.map(|(json, next)| (to_json(&json), next))
     };
-    caller.take_turn().await;
-    let page = rpc.read_threads.run(caller.client, make).await;
-    caller.end_turn();
-    page?
+    rpc.read_threads.run(caller.client, make).await.ok()?.ok()
 }
 
-/// The root source's answer, or none if that keeps failing.
+/// The root source's answer, which is none if that keeps failing.
 async fn ask<T: Send + 'static>(
     rpc: &Rpc,
-    caller: &Caller,
-    question: impl FnOnce(&SourceClient) -> Result<T, Error> + Clone + Send + 'static,
-) -> Result<Option<T>, Error> {
-    for _ in 0..ATTEMPTS {
-        let Some(source) = rpc.source.root_source() else { break };
-        let question = question.clone();
-        match pass_on(Question::new(AnswerSize::Small, move || question(&source)), caller).await {
-            Err(Error::RootSource(_)) => sleep(RETRY_INTERVAL).await,
-            answer => return answer.map(Some),
+    turn: Turn,
+    question: impl Fn(&SourceClient) -> Result<T, Error> + Send + 'static,
+) -> Option<Option<T>> {
+    let source = rpc.source.root_source()?;
+    let keep_asking = move || {
+        for _ in 1..ATTEMPTS {
+            if let Ok(answer) = question(&source) {
+                return Ok(Some(answer));
+            }
+            thread::sleep(RETRY_INTERVAL);
         }
-    }
-    Ok(None)
+        Ok(question(&source).ok())
+    };
+    ask_on_thread(keep_asking, turn).await.ok()
 }
