@@ -59,6 +59,7 @@ func TestUnderARootSourceTransactionsReceiptsAndOldBlocksAreGeths(tt *testing.T)
 		}
 	}
 	fails("not held", "eth_getBalance", chain.Sender(), "0x1")
+	fails("not held", "eth_getBalance", chain.Sender(), "finalized")
 	fails("block 0 (0x", "eth_getBalance", chain.Sender(), "finalized")
 	fails("not held", "eth_feeHistory", "0x1", "0x1", []int{50})
 	t.check(chain.Close())

@@ -220,11 +220,6 @@ func followBranches(name string, namesAccessLists bool) {
 	var final struct{ Hash hash }
 	json.Unmarshal(n.call("eth_getBlockByNumber", "latest", false).Result, &final)
 	b.source.final.Store(final.Hash.Hex())
-	proof := n.call("eth_getProof", address(0), []hash{}, final.Hash).Result
-	for _, tag := range []string{"safe", "finalized"} {
-		got := n.call("eth_getProof", address(0), []hash{}, tag).Result
-		n.expect("branch", got != nil && bytes.Equal(got, proof), "its %s state is that of the block which the source names", tag)
-	}
 	b.changeBranches()
 	b.troubleTheSource()
 	n.losePower()
@@ -234,13 +229,25 @@ func followBranches(name string, namesAccessLists bool) {
 	b.mu.Lock()
 }
 
+// readFinalState comes when the head has left that block behind, so that the latest state would be a wrong answer.
+func (b *branches) readFinalState() {
+	n := b.joiner
+	proof := n.call("eth_getProof", address(0), []hash{}, b.source.final.Load()).Result
+	for _, tag := range []string{"safe", "finalized"} {
+		got := n.call("eth_getProof", address(0), []hash{}, tag).Result
+		n.expect("branch", got != nil && bytes.Equal(got, proof), "its %s state is that of the block which the source names", tag)
+	}
+}
+
 func (b *branches) changeBranches() {
 	n := b.joiner
 	b.linger() // so that it holds the common ancestor
+	b.readFinalState()
 	b.withheld.Store(true)
-	b.reorganise(1, 1)
+	b.source.final.Store(b.reorganise(1, 1).head().id.Hex())
 	b.linger()
 	b.settles("a reorganisation while its peers were silent")
+	n.expect("branch", n.call("eth_getBalance", address(0), "safe").Result == nil, "it reads no safe state if its source names an abandoned block")
 
 	b.source.parentMs.Store(4000)
 	b.reorganise(2, 4)

@@ -290,6 +290,17 @@ mod tests {
     }
 
     #[test]
+    fn with_descriptors_to_spare_a_flood_still_closes_only_its_own_connections() {
+        let table = &mut Table::new(MAX_BUFFERED_BYTES, usize::MAX);
+        let kept =
+            [(honest(), State::Idle), (greedy(), State::Upgraded), (greedy(), State::Answering)]
+                .map(|(client, state)| open(table, client, state, 0));
+        (0..2 * MAX_CONNECTIONS).for_each(|_| _ = open(table, greedy(), State::Idle, 0));
+        assert_eq!(table.entries.len(), MAX_CONNECTIONS + 1);
+        assert!(kept.iter().all(|&id| table.state(id).is_some()));
+    }
+
+    #[test]
     fn ten_thousand_websockets_fit_and_one_clients_large_messages_close_only_its_own() {
         let table = &mut Table::new(MAX_BUFFERED_BYTES, usize::MAX);
         let kept = Vec::from_iter(
