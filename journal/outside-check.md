@@ -654,3 +654,22 @@ No node had more than 321 at `77f4281d`. The cause has not been found.
 
 **Time.** The new stories took 47 s alone, and the shapes 72 s. Side by side, as they are now, they took 148 s. Reading and judging the record took 102 s on one core, and 40 s on all.
 Each is one run on 32 cores under a load of 120 to 800, so what either change saves on a quiet machine is not known.
+
+## Indexers and restarts
+
+Someone who wrote none of the node added rows P100 to P113 and five claims. Every node under load now also has an indexer. Its ranges and changes are recorded as reads, so the rules for
+freshness, branches and refusals apply to them as they stand. The check keeps no copy of the state. It shows that each step is exact and begins where the last ended, which comes to the same, and names the step that was wrong.
+An answer of over 1,000 bytes is recorded by its hash.
+
+**One client could cost all others their subscriptions.** The first subscriber to want a page of changes claimed that work, and then waited for a turn of its own client.
+One address held 300 subscriptions and kept 400 connections asking for large changes, on two cores. A subscriber at another address then got a block's changes after 6.2 s and 7.9 s, and in a third run was closed after 30 s.
+Work is now claimed only with a turn in hand, and the same three runs gave 48, 81 and 73 ms. Logs had the same flaw. With only 30 subscriptions the first try had shown nothing.
+
+**Tried once, and found sound.**
+
+- 29 bad or huge values in each parameter of twelve methods: 928 calls, each with an answer or a short error, none of them -32603.
+- Floods of batches of 1,000 ranges or changes, and of 12 MB batches that wait for a block: at most 88 MiB of 256.
+- 10,000 subscribers, half of them to changes: all got both blocks, one of 1,500 slots, in 95 MiB.
+- A call that is refused as `syncing` is run again at once if the node has become readable. That looked like a loop of 2 s. But a node is readable only while its store is open, under one lock, so each round needs the node to change its state twice.
+
+**Time.** `branches` and `swarm` mostly wait, and made their act last 91 s. They now play beside `network`, which is longer.

@@ -82,3 +82,17 @@ Two more were fixed from the reading alone, and got their tests afterwards: old 
 | `under_two_copies_cross_the_link…` | Before it first landed, its limit went from 1.5 copies to 2. | It guards against getting worse. It does not show the aim of 1.3. |
 | `dials`, from outside | The first burst may have 64 dials. | That is the code's floor, which the document now states. |
 | `thin_uplinks.rs` | Its validator signs no chunks again, except in three tests. | As strict as before, but for the two gangs. They hold only if chunks are signed, and each has an unsigned twin that is expected to fail. |
+
+## With the new dispatcher of calls
+
+Someone who wrote none of that change read each of these against its earlier form.
+
+| test | change | finding |
+|---|---|---|
+| `branches`, from outside | State at `safe` and `finalized` was always refused. Now it is refused while the source names no such block, and is then that block's (P42). | **Weaker.** The source named the node's latest block, so a node that took `finalized` for `latest` could pass the new half. It is now asked two blocks later, and again when the source names an abandoned block. The longer list of reads that must not reach the source is stricter. |
+| `a_flood_of_connections_closes_only_its_own_kind…` | The table is given 512 descriptors. | Its assertions are the same, but it now reaches only the limit on descriptors. **A case was gone:** whom the limit of 512 HTTP connections closes, which is the one that a node usually meets. A second test has it. |
+| `a_block_that_is_not_held_is_an_error…` | The reads go as one batch, so that they wait for an arriving block once. Four methods more. | As strict: each answer needs the same code and words, and they are counted. |
+| `a_malformed_call_is_told_what_is_wrong` | Seven parameters are too many, where five were. | Right: `debug_accountRange` has six. The limit was never by method. |
+| The same, and `read.test.js` | The unknown method is `debug_traceCall`, and not `eth_getLogs`. | As strict. `eth_getLogs` exists now, and has cases of its own. |
+| `lookups_test.go` | State at `finalized` must fail with "block 0 (0x", and not with "not held". | Stricter about the block, but **looser** about the reason. It now needs both. |
+| Every story from outside | None, but a read of one of the next two blocks now waits for up to 2 s. | **Thinner:** the busiest client stood still just when its node was behind. One more client now reads only at `latest`. |
