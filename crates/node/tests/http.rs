@@ -575,6 +575,18 @@ fn a_block_filter_gives_each_head_once_and_loses_none_while_the_node_is_syncing(
 }
 
 #[test]
+fn a_head_that_the_node_goes_back_to_is_not_given_again() {
+    let mut node = Served::new();
+    let id = json!([node.result("eth_newBlockFilter", json!([]))]);
+    let first = common::advance(&mut node.store).0.hash();
+    let ancestor = node.store.reader().latest();
+    let second = common::advance(&mut node.store).0.hash();
+    assert_eq!(node.result("eth_getFilterChanges", id.clone()), json!([first, second]));
+    *node.node.stale_once.lock() = ancestor;
+    assert_eq!(node.result("eth_getFilterChanges", id), json!([]));
+}
+
+#[test]
 fn a_filter_that_is_installed_while_the_node_is_syncing_gives_every_head_from_then_on() {
     let mut node = Served::new();
     *node.node.reason.lock() = Reason::CatchingUp;

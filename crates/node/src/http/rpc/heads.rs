@@ -85,14 +85,16 @@ impl Heads {
     }
 
     /// Moves `cursor` to the newest head, and returns the readable blocks after the last one that the client
-    /// knows, oldest first. A head that has moved is always given, even if it has gone back.
+    /// knows, oldest first. A head that has gone back to one of those is no news, and the cursor stays: the next
+    /// block then shows the client that its branch was left.
     pub(super) fn advance(&self, cursor: &mut HeadCursor) -> Result<Vec<TrustedHeader>, Error> {
         let Readable { blocks, cursor: latest } = &*self.readable()?;
-        if cursor.head_hash() == latest.head_hash() {
-            return Ok(Vec::new());
-        }
         let is_known =
             |it: &TrustedHeader| it.number < cursor.known_from || cursor.known.contains(&it.hash());
+        if cursor.head.is_some() && latest.head_hash().is_some_and(|it| cursor.known.contains(&it))
+        {
+            return Ok(Vec::new());
+        }
         let ancestors = &blocks[..blocks.len() - 1];
         let first_new = ancestors.iter().rposition(is_known).map_or(0, |at| at + 1);
         *cursor = latest.clone();
