@@ -400,6 +400,25 @@ fn until_the_new_lists_come_reads_are_at_the_common_ancestor_and_so_is_the_disk(
 }
 
 #[test]
+fn a_node_that_has_healed_past_the_common_ancestor_is_not_read_at_an_earlier_root() {
+    let mut network = at_block_5(1);
+    (0..3).for_each(|_| network.mine());
+    network.reach(|exchange| {
+        if is_lists(exchange) {
+            exchange.response = Response::refusal(&exchange.request);
+        }
+        true
+    });
+    let ancestor = network.fork(1, 1);
+    assert!(!network.node.store().reader().held().contains(&ancestor));
+    for _ in 0..5 {
+        network.turn(|_| false);
+        assert_eq!(network.node.synced_at(), None);
+    }
+    network.reach(|_| true);
+}
+
+#[test]
 fn a_source_that_returns_to_the_first_branch_while_the_store_goes_back_is_followed_by_lists() {
     let mut network = at_block_5(1);
     let first = network.headers.clone();

@@ -8,7 +8,7 @@ use super::{Context, Mode, Syncer};
 use crate::jobs::Change;
 
 impl Syncer {
-    /// The newest held header on the source's branch, if the store is complete on another. A source that may
+    /// The common ancestor, if the store is complete on a branch that the source has left. A source that may
     /// only be lagging leaves the floor above its head, and moves nothing.
     pub(super) fn ancestor_to_rewind_to(&self, context: Context<'_>) -> Option<TrustedHeader> {
         let Context { chain, unix_ms, .. } = context;
@@ -17,7 +17,16 @@ impl Syncer {
         if !head.has_access_list() || !chain.is_abandoned(base) || head.number < chain.floor() {
             return None;
         }
-        self.held.headers.iter().rfind(|held| chain.may_read(held)).cloned()
+        // A skipped block may be the ancestor, and reads at a root before that would go back on the new branch too.
+        let parent_of = |child: &TrustedHeader| {
+            self.held
+                .headers
+                .iter()
+                .rfind(|it| it.number < child.number && it.hash() == child.parent)
+        };
+        std::iter::successors(parent_of(base), |child| parent_of(child))
+            .find(|held| chain.may_read(held))
+            .cloned()
     }
 
     /// The lists are fetched while the store goes back.
