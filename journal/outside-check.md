@@ -665,6 +665,13 @@ An answer of over 1,000 bytes is recorded by its hash.
 One address held 300 subscriptions and kept 400 connections asking for large changes, on two cores. A subscriber at another address then got a block's changes after 6.2 s and 7.9 s, and in a third run was closed after 30 s.
 Work is now claimed only with a turn in hand, and the same three runs gave 48, 81 and 73 ms. Logs had the same flaw. With only 30 subscriptions the first try had shown nothing.
 
+**Going back broke two older promises.** `going-back` is `branches` with headers that name access lists.
+
+- A node that had healed from block 18 to 21 lost only 21, went back to 18, and answered there (P26, P39). It took its newest held root on the new branch for the common ancestor. It now follows parent hashes back, and heals if one is not held.
+- Filters and subscriptions got the ancestor as a head for a second time (P28). They now get nothing until the new branch's first block.
+
+The judge was wrong there too. In the second for which a node may follow either branch, it took the true ancestor for a step back on the old one. `hasGoneBackTo` judges it on the new one, in that story alone. The first bug above was found with that rule in place.
+
 **Tried once, and found sound.**
 
 - 29 bad or huge values in each parameter of twelve methods: 928 calls, each with an answer or a short error, none of them -32603.

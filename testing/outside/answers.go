@@ -42,7 +42,7 @@ func (h *history) status(e event) {
 
 // answeredAt holds the block that a node gives as its latest against its chain and its past.
 func (h *history) answeredAt(e event, p place) {
-	if h.hold("branch", e, h.during(e, p.chain.name)) && h.hold("forward", e, h.isForward(e, p)) {
+	if h.hold("branch", e, h.during(e, p.chain.name)) && h.hold("forward", e, h.isForward(e, p) || h.hasGoneBackTo(e, p)) {
 		h.raise(e, p)
 	}
 }
@@ -103,7 +103,7 @@ func (h *history) lately(e event, is func(*status) bool) bool {
 // command judges the root that a command went by. One that fails goes by none.
 func (h *history) command(e event) {
 	p, ok := h.find(e, func(b block) bool { return b.Root == *e.Root })
-	if h.hold("commands", e, ok && h.isForward(e, p)) {
+	if h.hold("commands", e, ok && (h.isForward(e, p) || h.hasGoneBackTo(e, p))) {
 		h.hold("branch", e, h.during(e, p.chain.name))
 	}
 }

@@ -198,7 +198,11 @@ func followBranches(name string, namesAccessLists bool) {
 	n := b.joiner
 	b.source = n.withSource()
 	c.extend(1)
-	for i := range 7 {
+	servers := 7
+	if namesAccessLists {
+		servers += 2
+	}
+	for i := range servers {
 		server := founder(c, genesis, fmt.Sprint(name, "-server-", i), nil)
 		server.hand(c, 1)
 		b.oneWay(server)
@@ -221,6 +225,10 @@ func followBranches(name string, namesAccessLists bool) {
 	json.Unmarshal(n.call("eth_getBlockByNumber", "latest", false).Result, &final)
 	b.source.final.Store(final.Hash.Hex())
 	b.changeBranches()
+	if namesAccessLists {
+		b.goBack()
+		b.skipTheAncestor()
+	}
 	b.troubleTheSource()
 	n.losePower()
 	n.audit(b.source.branch.Load(), 0)
@@ -275,6 +283,43 @@ func (b *branches) changeBranches() {
 		n.onFullDisk(func() { n.disk.fill(); b.reorganise(2, 2); sleep(3 * hearingMs) })
 		b.settles("a reorganisation on a full disk")
 	}
+}
+
+// goBack abandons a block while the node is complete at it, holds its parent, and gets nothing from its peers.
+func (b *branches) goBack() {
+	b.mu.Lock()
+	n, left := b.joiner, b.source.branch.Load()
+	for range 2 {
+		b.grow(left, 1)
+		n.reaches(left, "recovers", "a block")
+	}
+	b.withheld.Store(true)
+	ancestor := left.all()[left.head().Number-1]
+	n.fault("a reorganisation")
+	b.grow(left.fork(ancestor.Number), 1)
+	n.until("branch", "it is read at the common ancestor", func(s status) bool { return s.State == "synced" && *s.Root == ancestor.Root })
+	n.prove(left, latest)
+	n.losePower()
+	n.expect("stored", n.verifiesAt(ancestor), "the ancestor that it went back to is whole on its disk")
+	n.start()
+	b.mu.Unlock()
+	b.settles("a power cut at the common ancestor")
+}
+
+// skipTheAncestor has the node heal past the common ancestor. It holds an earlier root, at which it must not answer again.
+func (b *branches) skipTheAncestor() {
+	b.mu.Lock()
+	n, left := b.joiner, b.source.branch.Load()
+	for _, count := range []int{1, 3} {
+		b.grow(left, count)
+		n.reaches(left, "recovers", "some blocks")
+	}
+	b.withheld.Store(true)
+	n.fault("a reorganisation")
+	b.grow(left.fork(left.head().Number-1), 1)
+	sleep(2 * hearingMs)
+	b.mu.Unlock()
+	b.settles("a reorganisation at a block that it had skipped")
 }
 
 func (b *branches) troubleTheSource() {

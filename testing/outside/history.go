@@ -134,6 +134,14 @@ func (h *history) isForward(e event, p place) bool {
 	return slices.ContainsFunc(h.floors[first:], func(f floor) bool { return p.number >= f.on(p.chain) })
 }
 
+// hasGoneBackTo is for the moment in which a node may follow either branch. Their common ancestor is then found on the
+// old one, where it is behind, and must be judged as a block of the new one.
+func (h *history) hasGoneBackTo(e event, p place) bool {
+	return p.chain.namesAccessLists && slices.ContainsFunc(h.followed(e), func(c *chain) bool {
+		return p.isOn(c) && h.isForward(e, place{c, p.number})
+	})
+}
+
 func (h *history) raise(e event, p place) {
 	last := h.floors[len(h.floors)-1]
 	if last.chain == nil && e.Sent > last.since || last.chain != nil && p.number > last.on(p.chain) {
