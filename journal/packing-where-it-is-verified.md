@@ -59,8 +59,9 @@ so each of five passes still reads them from the third. What the move gives is a
 
 One run each of the new program gave 4.12 for `twenty-five-gig.toml`, and 1.26 with 504 ns a leaf and 336 MiB for `one-core.toml` (with `--seed 31`). Both miss their aims of 1.5 and 0.95.
 
-**Every run at 10 or 25 Gbit/s fell to about 400 MiB a second once it had written about 8,400 MiB**, old or new, on eight cores or sixteen. That last quarter took the new program 7 s. We suspect the host's cache of the virtual disk, but have not shown it:
-a plain direct write beside each run took 2.3 to 3.5 GB/s, and was of only 2.9 GB. It could also be that too little of the last large trees is asked for at once.
+**Every run at 10 or 25 Gbit/s fell to about 400 MiB a second once it had written about 8,400 MiB**, old or new, on eight cores or sixteen. That last quarter took the new program 7 s. The cause is not known.
+We guessed at the host's cache of the virtual disk. But on another such machine a plain direct write of 11.7 GB of zeros took 3.0, 3.9 and 3.6 s, and did not slow down. Beside each join, one of 2.9 GB ran at 2.3 to 3.5 GB/s.
+The joiner's cores are partly idle over the whole join, so something waits. We have not looked at what is being fetched by then, or at what maintenance the writer does.
 
 ## Left
 
