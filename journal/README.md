@@ -75,6 +75,9 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Pieces by hash: what a joiner can prove, and how it sends that](pieces-by-hash.md)
 - [Joiners trade at a grid of pivots, and go on at the old one while they move](trading-in-a-crowd.md)
 - [Fellows that cost time](fellows-that-cost-time.md)
+- [Where a crowd's links were idle](filling-a-crowds-links.md)
+- [A peer's window goes by its rate and round trip, and the backlog stays as it is](windows.md)
+- [Under snap/2 a heal gets its nodes from the proofs of ranges](snap-2.md)
 
 ### The chain
 
@@ -94,6 +97,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [How many blocks go into one write](blocks-in-one-write.md)
 - [Blocks from before the window](old-blocks.md)
 - [A node confirms only the blocks that it has checked](confirming-only-what-was-checked.md)
+- [After a reorganisation the store goes back to the common ancestor](going-back.md)
 
 ### Hashing and the store
 
@@ -123,6 +127,12 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Deletions are kept in the log](deletions-in-the-log.md)
 - [Live records name the holes](holes-named-by-live-records.md)
 - [The cost of a change](the-cost-of-a-change.md)
+- [Joining and following a heavy chain](joining-a-heavy-chain.md)
+- [Hashing a tree in one pass, each hash straight into its parent](hashing-in-one-pass.md)
+- [A reply is packed into pages by the job that verifies it](packing-where-it-is-verified.md)
+- [Millions of small codes cost the joiner's writer, and still do](millions-of-small-codes.md)
+- [Held roots outlast a restart](undo-log.md)
+- [The check after a crash can run in the background](background-check.md)
 
 ### The network
 
@@ -146,6 +156,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Peers are kept in fixed pools](peer-pools.md)
 - [The bootnodes know every subnet](bootnodes-know-every-subnet.md)
 - [Ports behind a home router](port-mapping.md)
+- [From page to frame in one pass saves a server a sixth, and not a half](serving-in-one-pass.md)
 
 ### On many machines
 
@@ -153,6 +164,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Blocks do not wait behind ranges](blocks-before-ranges.md)
 - [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (replaced)
 - [A crowd is spread by drawing its peers again, and by a quota for each](spreading-a-download.md)
+- [Crowds and outages on many machines](crowds-on-many-machines.md)
 
 ### Running a node
 
@@ -164,6 +176,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 - [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)
 - [Calls run on revm, on threads of their own, and refuse a fork in doubt](calls.md)
+- [A read's cost was its change of threads, and then its page](rpc-speed.md)
+- [A block's changes are found by comparing tries](changes-for-indexers.md)
 
 ### Testing
 
@@ -223,7 +237,6 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Many connections of one host fill a thin link](bug-many-connections-fill-a-thin-link.md)
 - [Some nodes whose honest peers have no blocks do not settle near the head](bug-no-blocks-and-behind.md)
 - [A store with smaller pages than any node uses can pass its limit](bug-smaller-pages-pass-the-limit.md)
-- [Blocks that wait must be sent again after a repair has led back to the base](bug-waiting-blocks-sent-again.md)
 
 ### Fixed
 
@@ -495,10 +508,12 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node was synced at a block that nothing had checked, since it claimed the right root](bug-unchecked-twin-declared.md)
 - [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
 - [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
+- [Where chunks are not signed, a gang that fetches every block kept followers on thin uplinks behind](bug-unsigned-chunks-on-thin-uplinks.md)
 - [A full disk served a block, and held it back after a power cut](bug-unsynced-mark-on-a-full-disk.md)
 - [A node whose heals were late waited for blocks before each of them](bug-vain-waits-for-blocks.md)
 - [One flipped bit lost the handovers, and a full disk could not take one](bug-validators-damaged.md)
 - [One near peer could void all of a heal's guesses](bug-voided-guesses.md)
+- [Blocks that wait had to be sent again after a repair had led back to the base](bug-waiting-blocks-sent-again.md)
 - [The winning block of a number was dropped and fetched again](bug-winning-block-dropped.md)
 - [A peer's block with a wrong root could replace the last complete state](bug-wrong-block-replaces-the-base.md)
 - [A peer's block with a wrong root could still replace the state before it](bug-wrong-block-takes-the-base.md)
