@@ -83,15 +83,14 @@ impl Server {
         Self::serve_rpc(listener, access, routes(site, probes), buffered_bytes)
     }
 
-    /// The same for a node of `network` that is still being started, with `memory_bytes` of `--memory`.
+    /// The same for a node that is still being started, with `memory_bytes` of `--memory`.
     pub fn start_without_node(
         listener: TcpListener,
         access: AllowList,
-        network: u64,
         memory_bytes: u64,
         probes: &Probes,
     ) -> io::Result<(Self, Starting)> {
-        let (starting, routes) = Starting::new(network, probes);
+        let (starting, routes) = Starting::new(probes);
         Ok((Self::serve_rpc(listener, access, routes, bodies_bytes(memory_bytes))?, starting))
     }
 

@@ -1,16 +1,14 @@
 //! What `--http` answers until the node has opened its store, which can take minutes.
 //!
-//! The probes and `/status` say that it is starting. Any other request waits for the node, and its connection stays.
+//! The probes say that it is starting. Any other request waits for the node, and its connection stays. So does
+//! `/status`: scripts take the enode from its first answer, and that is not known yet.
 
+use axum::Router;
 use axum::extract::Request;
-use axum::http::StatusCode;
-use axum::routing::get;
-use axum::{Json, Router};
 use tokio::sync::watch;
 use tower::ServiceExt;
 
 use super::{Probes, Site};
-use crate::Report;
 
 /// Gives a [server that has no node yet](super::Server::start_without_node) its node.
 pub struct Starting {
@@ -20,7 +18,7 @@ pub struct Starting {
 
 impl Starting {
     /// Returns it with the routes to serve.
-    pub(super) fn new(network: u64, probes: &Probes) -> (Self, Router) {
+    pub(super) fn new(probes: &Probes) -> (Self, Router) {
         let of_node = watch::Sender::new(None::<Router>);
         let awaited = of_node.clone();
         let wait_for_node = async move |request: Request| {
@@ -28,9 +26,7 @@ impl Starting {
             let routes = awaited.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
             routes.unwrap_or_default().oneshot(request).await
         };
-        // A client that waits for a 200 goes on to use the enode, which is not known yet.
-        let status = (StatusCode::SERVICE_UNAVAILABLE, Json(Report::starting(network)));
-        let early = probes.clone().routes().route("/status", get(status)).fallback(wait_for_node);
+        let early = probes.clone().routes().fallback(wait_for_node);
 
         let present = of_node.subscribe();
         let routes = Router::new().fallback(async move |request: Request| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Limit;
-use crate::{Reason, Status, VERSION, units};
+use crate::{Reason, Status, units};
 
 /// Whether a node answers reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,31 +62,6 @@ pub struct Report {
 }
 
 impl Report {
-    /// That of a node of `network` which has not opened its store yet.
-    pub(crate) fn starting(network: u64) -> Self {
-        let reason = Reason::Starting;
-        Self {
-            state: State::Syncing,
-            reason: reason.to_string(),
-            reason_code: reason.code().to_owned(),
-            advice: None,
-            warnings: Vec::new(),
-            progress: 0.0,
-            seconds_left: None,
-            seconds_left_range: None,
-            rate: 0.0,
-            limit: None,
-            heal_gaining: None,
-            disk_free_bytes: None,
-            disk_room_bytes: None,
-            store_bytes: None,
-            store_limit_bytes: None,
-            kept_root_number: None,
-            uptime_seconds: 0.0,
-            status: Status { reason, network, version: VERSION.to_owned(), ..Status::default() },
-        }
-    }
-
     /// How far it is and what it is doing, in words.
     pub fn headline(&self) -> String {
         if let (State::Synced, Some(number)) = (self.state, self.status.number) {

@@ -103,7 +103,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let _lock = datadir.lock()?;
     let mut display = Display::start(&args.logging)?;
     let mut launcher = Launcher { datadir, settings, access, listener, probes };
-    let first_server = launcher.start_first_server(&network)?;
+    let first_server = launcher.start_first_server()?;
     let node = launcher.start_first_node(&network)?;
     let address_file = AddressFile::write(launcher.datadir.path(), launcher.listener.local_addr()?)
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
@@ -182,10 +182,10 @@ impl Launcher {
         Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
     }
 
-    fn start_first_server(&self, network: &Network) -> Result<(Server, Starting)> {
+    fn start_first_server(&self) -> Result<(Server, Starting)> {
         let (listener, access) = (self.listener.try_clone()?, self.access.clone());
         let memory_bytes = self.settings.memory_bytes;
-        Ok(Server::start_without_node(listener, access, network.id, memory_bytes, &self.probes)?)
+        Ok(Server::start_without_node(listener, access, memory_bytes, &self.probes)?)
     }
 
     fn start_first_node(&self, network: &Network) -> Result<Node, StartError> {
