@@ -679,4 +679,7 @@ The judge was wrong there too. In the second for which a node may follow either 
 - 10,000 subscribers, half of them to changes: all got both blocks, one of 1,500 slots, in 95 MiB.
 - A call that is refused as `syncing` is run again at once if the node has become readable. That looked like a loop of 2 s. But a node is readable only while its store is open, under one lock, so each round needs the node to change its state twice.
 
+**The new checks can fail.** One build had five planted bugs: accounts cached without their root, some accounts' slots left out of changes, a `from` that did not move, no logs for skipped blocks, and no wait for a block.
+`read`, `forward`, `branch`, `changes`, `unbroken`, `logs` and `arriving` broke. `old roots` has not been seen to fail.
+
 **Time.** `branches` and `swarm` mostly wait, and made their act last 91 s. They now play beside `network`, which is longer.

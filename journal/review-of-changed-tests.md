@@ -96,3 +96,5 @@ Someone who wrote none of that change read each of these against its earlier for
 | The same, and `read.test.js` | The unknown method is `debug_traceCall`, and not `eth_getLogs`. | As strict. `eth_getLogs` exists now, and has cases of its own. |
 | `lookups_test.go` | State at `finalized` must fail with "block 0 (0x", and not with "not held". | Stricter about the block, but **looser** about the reason. It now needs both. |
 | Every story from outside | None, but a read of one of the next two blocks now waits for up to 2 s. | **Thinner:** the busiest client stood still just when its node was behind. One more client now reads only at `latest`. |
+
+That reader added `hasGoneBackTo` to the outside check's judge, for [one new story](outside-check.md#indexers-and-restarts). A second reader found it right.
