@@ -32,8 +32,9 @@ pub(super) struct Life {
     pub is_harmed: bool,
     /// Whether the block log has been harmed since the last opening.
     pub is_block_log_harmed: bool,
-    /// Whether that was in a heal which may have given up its roots, or it has been told to free all room since.
-    pub may_lack_undo_log: bool,
+    /// The newest root that a kill may cost: the base of a heal that was opened with no other root, or the base when
+    /// it was last told to free all room.
+    pub last_without_undo: Option<u64>,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
     /// The folder of the last backup that was finished.
@@ -54,7 +55,7 @@ pub(super) fn live(seed: u64, features: Features) {
         held: None,
         is_harmed: false,
         is_block_log_harmed: false,
-        may_lack_undo_log: false,
+        last_without_undo: None,
         is_replayable: false,
         backup: None,
     };
@@ -138,7 +139,8 @@ impl Life {
         assert!(!store.must_reopen(), "a trial has outlasted an opening");
         self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_block_log_harmed = false;
-        self.may_lack_undo_log = store.head().is_none() && store.reader().held().len() == 1;
+        let may_lack_undo = store.head().is_none() && store.reader().held().len() == 1;
+        self.last_without_undo = store.base().filter(|_| may_lack_undo).map(|base| base.number);
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
@@ -156,12 +158,12 @@ impl Life {
             check_a_held_root(&reader, &self.chain.truth, &mut rng).unwrap();
         }
         if store.head().is_some()
-            && !self.may_lack_undo_log
             && options.slack_bytes >= usual.slack_bytes
             && options.history_bytes >= usual.history_bytes
         {
-            let [before, after] = [store.reader().held(), reader.held()]
+            let [mut before, after] = [store.reader().held(), reader.held()]
                 .map(|held| Vec::from_iter(held.iter().map(|header| header.number)));
+            before.retain(|number| Some(*number) > self.last_without_undo);
             assert!(after.ends_with(&before), "it held {before:?}, and would hold {after:?}");
         }
     }

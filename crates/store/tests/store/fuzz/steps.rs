@@ -94,9 +94,9 @@ impl<'a> Session<'a> {
             Some(head) => self.follow(head.number)?,
             None => self.heal()?,
         }
-        let Life { rng, features, may_lack_undo_log, .. } = self.life;
+        let Life { rng, features, last_without_undo, .. } = self.life;
         if features.reclaim.hits(rng) && !self.store.must_reopen() {
-            *may_lack_undo_log = true;
+            *last_without_undo = self.store.base().map(|base| base.number);
             self.store.reclaim()?;
         }
         if features.idle.hits(rng) {
