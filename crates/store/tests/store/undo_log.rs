@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 
 use larkspur_simfs::SimFs;
-use larkspur_store::{Options, Result, Store};
+use larkspur_store::{Error, Options, Result, Store};
+use larkspur_trie::Proven;
 use rayon::prelude::*;
 
-use crate::crashes::{CRASHES, ERRORS, crashed};
+use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
 use crate::mending::for_each_bad_record;
-use crate::world::{self, World, in_case, options};
+use crate::world::{self, Summary, World, in_case, open_checked, options};
 
 /// A disk, and the world at each block that its store has been given.
 #[derive(Clone)]
@@ -169,6 +170,42 @@ fn no_restart_brings_back_a_root_that_damage_has_cost() {
         for disk in [repaired, disk.copy()] {
             let held = story.read_held(&disk.open_store(options()).unwrap());
             assert!(held.len() <= 1, "{held:?}");
+        }
+    });
+}
+
+#[test]
+fn whichever_record_goes_bad_under_restored_roots_at_most_that_is_lost() {
+    let (story, source) = Story::new(4, options());
+    let world = &story.worlds[4];
+    for_each_bad_record(&story.disk.copy(), |disk, mut store| {
+        let repair = store.mend().unwrap();
+        let lost = repair.lost_pages.len() + repair.lost_codes.len();
+        assert!(lost == 1 || (lost == 0 && store.audit(|_| {}).is_ok()), "{repair}");
+        world::assert_consistent(&store);
+        let reopened = open_checked(&without_unsynced(disk)).unwrap();
+        assert!(Summary::of(&reopened) == Summary::of(&store));
+
+        world.finish(&source, &mut store);
+        store.declare(world.header()).unwrap();
+        store.audit(|_| {}).unwrap();
+    });
+}
+
+#[test]
+fn damage_in_a_heal_over_restored_roots_costs_the_base_only_if_that_needs_the_record() {
+    let (story, store) = Story::new(4, options());
+    drop(store);
+    for_each_bad_record(&story.disk, |disk, mut store| {
+        store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
+        if let Err(error) = store.mend() {
+            assert!(matches!(error, Error::Damaged(_)), "{error}");
+            drop(store);
+            disk.repair_store(options()).unwrap();
+            assert_eq!(story.read_held(&open_checked(disk).unwrap()), [4]);
+        } else {
+            let held = open_checked(&disk.copy()).unwrap().reader().held();
+            assert!(held.iter().all(|header| store.is_complete_at(header.root)));
         }
     });
 }
