@@ -133,7 +133,7 @@ fn adopt(mut changes: Changes, file: u32, commit: Commit, writer: &mut Writer, r
     if is_too_far || !changes.dropped_codes.is_empty() {
         reader.drop_held_roots();
     }
-    writer.adopt(&changes, Position { file, offset: 0 }, commit);
+    writer.adopt_again(&changes, Position { file, offset: 0 }, commit);
     reader.publish(writer.view());
     writer.expire();
 }

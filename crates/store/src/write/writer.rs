@@ -302,8 +302,17 @@ impl Writer {
         Ok(changes.debts)
     }
 
+    /// Makes the next version of the store from a write of an earlier opening. It gets a new undo
+    /// record, since a crash may have taken the first.
+    pub(crate) fn adopt_again(&mut self, changes: &Changes, start: Position, commit: Commit) {
+        let write = LoggedWrite { changes, start, before: &self.meta, commit: &commit };
+        let (oldest, log_bytes) = (*self.versions[0], self.space.bytes());
+        self.undo_log.append(&self.shared.index.read(), write, oldest, log_bytes);
+        self.adopt(changes, start, commit);
+    }
+
     /// Makes the next version of the store from a write that is in the log at `start`.
-    pub(crate) fn adopt(&mut self, changes: &Changes, start: Position, commit: Commit) {
+    fn adopt(&mut self, changes: &Changes, start: Position, commit: Commit) {
         self.install(changes, start);
         for account in &self.meta.orphans {
             if commit.meta.orphans.binary_search(account).is_err() {

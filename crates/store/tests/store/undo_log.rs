@@ -160,6 +160,25 @@ fn held_roots_outlast_a_stop_in_a_heal_whether_that_is_finished_or_taken_back() 
 }
 
 #[test]
+fn roots_that_are_held_after_a_power_cut_in_a_heal_outlast_the_next_stop() {
+    let (mut story, store) = Story::new(4, options());
+    store.close().unwrap();
+    let mut store = story.disk.open_store(options()).unwrap();
+    let mut next = story.worlds[4].clone();
+    let block = [next.block()];
+    store.roll_forward(&block, Default::default()).unwrap();
+
+    let disk = without_unsynced(&story.disk);
+    let mut store = disk.open_store(options()).unwrap();
+    assert_eq!(story.read_held(&store), [0, 1, 2, 3, 4]);
+    world::apply(&mut store, &block, next.header()).unwrap();
+    story.worlds.push(next);
+    while store.maintain().unwrap() {}
+    store.close().unwrap();
+    assert_eq!(story.read_held(&disk.open_store(options()).unwrap()), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn no_restart_brings_back_a_root_that_damage_has_cost() {
     let (story, store) = Story::new(2, options());
     drop(store);

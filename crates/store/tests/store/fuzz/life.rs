@@ -32,8 +32,7 @@ pub(super) struct Life {
     pub is_harmed: bool,
     /// Whether the block log has been harmed since the last opening.
     pub is_block_log_harmed: bool,
-    /// The newest root that a kill may cost: the base of a heal that was opened with no other root, or the base when
-    /// it was last told to free all room.
+    /// The newest root that a kill may cost: the base when it was last told to free all room, in this opening.
     pub last_without_undo: Option<u64>,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
     pub is_replayable: bool,
@@ -139,8 +138,7 @@ impl Life {
         assert!(!store.must_reopen(), "a trial has outlasted an opening");
         self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_block_log_harmed = false;
-        let may_lack_undo = store.head().is_none() && store.reader().held().len() == 1;
-        self.last_without_undo = store.base().filter(|_| may_lack_undo).map(|base| base.number);
+        self.last_without_undo = None;
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
