@@ -44,10 +44,11 @@ What the extra bytes cost on a real disk, and the opening on a heavy chain, were
 - **The same before a large heal,** which pinned those pages with the base and passed the size limit by 1%. A node that had not been restarted could always meet that.
 - **A record named every page of a destroyed tree,** which took 5 MB of memory for 65,536 pages. It now names about 8,000 at most, and a larger deletion ends the undo log.
 - **A store that opened in a heal and had no undo log** did not know that it held its base, and recorded nothing.
+- **A resumed heal was not recorded again.** If a power cut had taken one of its records, the opening held the earlier roots, and the next stop lost them, however clean. The fuzzer found it at seed 1219.
 
 ## Left
 
-A power cut takes the last record, and with it all earlier roots. A base that a large heal had given up, and that an opening in that heal holds again, does not outlast the next restart: the heal has no records.
+A power cut takes the last record, and with it all earlier roots.
 Under a root source, roots before a heal that skipped blocks are held again, but are read only while the headers between are known.
 
 ## Tests

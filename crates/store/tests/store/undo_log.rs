@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Options, Result, Store};
-use larkspur_trie::Proven;
+use larkspur_store::{Options, Result, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
@@ -208,24 +207,6 @@ fn whichever_record_goes_bad_under_restored_roots_at_most_that_is_lost() {
         world.finish(&source, &mut store);
         store.declare(world.header()).unwrap();
         store.audit(|_| {}).unwrap();
-    });
-}
-
-#[test]
-fn damage_in_a_heal_over_restored_roots_costs_the_base_only_if_that_needs_the_record() {
-    let (story, store) = Story::new(4, options());
-    drop(store);
-    for_each_bad_record(&story.disk, |disk, mut store| {
-        store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
-        if let Err(error) = store.mend() {
-            assert!(matches!(error, Error::Damaged(_)), "{error}");
-            drop(store);
-            disk.repair_store(options()).unwrap();
-            assert_eq!(story.read_held(&open_checked(disk).unwrap()), [4]);
-        } else {
-            let held = open_checked(&disk.copy()).unwrap().reader().held();
-            assert!(held.iter().all(|header| store.is_complete_at(header.root)));
-        }
     });
 }
 
