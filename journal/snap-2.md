@@ -32,7 +32,18 @@ nor its source. The place of the field is from an earlier test against version 1
 The 20.8 s is the first join from a geth that has just started. Over snap/1 such a join took 21.7 s.
 
 With 100,000 small contracts, and so many debts to confirm, a round trip of 200 ms and a block every 500 ms, a first and a second join took 16.4 and 7.9 s by snap/2, and 21.0 and 9.0 s by snap/1.
-But snap/2 healed 308 and 510 kB, against 25 and 23. No large heal was timed.
+But snap/2 healed 308 and 510 kB, against 25 and 23.
+
+**A large heal** was first timed afterwards, and hardly moved. A peer's window went by its rate, and replies of a few kB have next to no weight in that, so the window never grew.
+A snap/2 peer that has only such ranges open now gets up to 64, while its replies do not queue. The room of a hurried heal was tried first, in vain: it is bounded by 24 kB of possible waste.
+One geth, 100 ms away, has 250,000 leaves (13 MB) and no lists. One run each, on three busy cores:
+
+| changes missed | snap/1 | snap/2, window by rate | snap/2, up to 64 |
+|--:|--:|--:|--:|
+| 1,300 | 3.1 s, 1.0 MB | 38.5 s, 9.4 MB | 3.9 s, 9.4 MB |
+| 26,000 | 10.3 s, 7.2 MB | not ended within the run's four minutes | 14.3 s, 36.7 MB |
+
+The bytes remain: that last heal took nearly three times the whole state.
 
 An empty geth had the 1.5 million leaves from us after 20.0 and 46.3 s with a block each second, and after 20.5 s with two. A second run with two, while tests filled the same cores, had been sent 17 MB after 110 blocks, and
 had not ended at the benchmark's time limit. We did not find out why. geth moves its pivot at 120 blocks and we keep 128 lists, which leaves it 4 s at that pace, and 96 s on mainnet.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::ewma::Ewma;
+use crate::task::HEAL_RANGE_BYTES;
 
 /// What a peer is assumed to do until it has been measured. Its first request then has 24 KB, so
 /// that fifty at once take a slow link a few seconds.
@@ -198,6 +199,14 @@ impl Pace {
 
     pub(super) fn has_room_in_a_hurry(&self) -> bool {
         self.requests < HURRIED_REQUESTS
+    }
+
+    /// Whether it has only the ranges of a heal to answer, each with its proof, and takes more without delay.
+    /// Those are too small to move its rate, so the rate cannot say how many.
+    pub(super) fn has_room_for_heal_ranges(&self) -> bool {
+        self.expected_bytes <= self.requests * 2 * HEAL_RANGE_BYTES
+            && self.has_room_in_a_hurry()
+            && !self.is_queueing()
     }
 
     /// Whether its replies wait for a link or a processor, so that more bytes would take more time.

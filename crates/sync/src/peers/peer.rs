@@ -340,7 +340,7 @@ impl Peer {
         } else if self.conduct.is_good()
             && self.pace.expected_bytes() as u64 <= self.delivered_bytes
         {
-            self.pace.has_room(now)
+            self.pace.has_room(now) || (self.speaks_snap_2 && self.pace.has_room_for_heal_ranges())
         } else {
             self.pace.is_idle() && !self.conduct.is_backing_off(now)
         }

@@ -152,3 +152,19 @@ fn nodes_that_a_snap_1_peer_sits_on_come_as_ranges_from_the_others() {
     finish(&mut joiner, &chain);
     assert!(joiner.now - began < REPLY_TIMEOUT);
 }
+
+#[test]
+fn the_ranges_of_a_wide_level_are_asked_for_together() {
+    let mut chain = Chain::with(|state| _ = state.insert(GIANT, Contents::contract(5000)));
+    let mut joiner = synced(&chain, 1);
+    chain.change_slots(GIANT, |slots| slots.values_mut().step_by(10).for_each(|it| *it += 1));
+    joiner.handle(Event::Header(chain.head().clone()));
+    let mut most_in_a_round_trip = 0;
+    for _ in 0..1000 {
+        joiner.turn(&chain, by_snap_2);
+        most_in_a_round_trip = most_in_a_round_trip.max(joiner.answered.len());
+        joiner.answered.clear();
+    }
+    assert!(most_in_a_round_trip >= 24, "{most_in_a_round_trip}");
+    finish(&mut joiner, &chain);
+}
