@@ -30,3 +30,95 @@ fn a_simulated_join_takes_the_time_of_its_sites_link_and_fails_if_that_is_past_t
     let (code, report) = simulate("3s");
     assert_eq!((code, report["joined"].as_u64()), (Some(1), Some(0)), "{report}");
 }
+
+/// These joiners start at different roots, and some lose power before they have all come to one pivot.
+const RESTART_IN_A_CROWD: &str = r#"
+seed = 115
+timeout = "5m"
+
+[state]
+accounts = 100000
+contracts = 1
+slots = 300
+giants = [300]
+min_slots = 3
+storage_skew = 1.0
+values = "mixed"
+codes = 1
+code_bytes = 1
+twins = 0.0
+clustered = 0.5
+
+[chain]
+root_interval = "250ms"
+retained_roots = 128
+changes_per_root = 40
+hot_skew = 0.0
+inserts = 0.9
+deletes = 0.0
+wipes_per_root = 1.0
+validators = 4
+handover_every = 25
+
+[[sites]]
+name = "dc"
+downlink = "8Mbit"
+uplink = "4Mbit"
+
+[[peers]]
+name = "good"
+count = 2
+behaviour = "honest"
+rtt = "250ms"
+uplink = "4Mbit"
+
+[[peers]]
+name = "garbage"
+count = 1
+behaviour = "garbage"
+uplink = "4Mbit"
+turns_after = "0s"
+
+[[peers]]
+name = "trickle"
+count = 2
+behaviour = "trickle"
+uplink = "4Mbit"
+turns_after = "4s"
+
+[[joiners]]
+name = "new"
+count = 6
+spread = "6s"
+start = "0s"
+max_peers = 50
+downlink = "4Mbit"
+uplink = "4Mbit"
+site = "dc"
+
+[[faults]]
+at = "9s"
+target = "new"
+share = 0.5
+do = "power-loss"
+for = "1s"
+every = "11s"
+times = 2
+
+[[faults]]
+at = "90%"
+target = "good"
+share = 0.5
+do = "power-loss"
+for = "1s"
+every = "11s"
+times = 2
+"#;
+
+#[test]
+fn a_restarted_joiner_fetches_no_block_again_for_fellows_at_an_older_pivot() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("scenario.toml"), RESTART_IN_A_CROWD).unwrap();
+    let output = lab(folder.path(), "simulate", "scenario.toml", "").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

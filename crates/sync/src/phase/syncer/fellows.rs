@@ -94,9 +94,11 @@ impl Syncer {
         let head = chain.headers().newest()?.number;
         let is_due = chain.blocks().has_come(head) || self.is_turn_for_block(head, context);
         // Peers announce only the newest headers. That of the fellows' pivot comes with its block.
+        // A block that may have been applied before a restart is not fetched again for that.
+        let unapplied = self.roller.applied_to().saturating_add(1);
+        let oldest = chain.headers().oldest_number().max(unapplied);
         let is_unknown = |number: &u64| {
-            (chain.headers().oldest_number()..pivot.number).contains(number)
-                && chain.headers().get(*number).is_none()
+            (oldest..pivot.number).contains(number) && chain.headers().get(*number).is_none()
         };
         let theirs = (!self.snap.has_advanced()).then(|| peers.fellows_pivot(now)).flatten();
         let first = theirs.filter(is_unknown).unwrap_or(pivot.number.saturating_add(1));
