@@ -23,4 +23,4 @@ An ordinary block took about 145 ms in the same runs, so going back takes longer
 **A trap.** What a geth has served and refused is remembered by number. After a reorganisation those numbers mean other blocks, and a peer that
 was a moment late with the new branch would have been taken to lack its lists for good. So that is forgotten from the fork on.
 
-**Not done.** A node that is in the middle of a heal does not go back. Nor does one on a chain without lists, where it would add a write before the heal.
+**Not done.** A node that was down during the reorganisation heals, since it asks its source for no header below its own. A node that is in the middle of a heal does not go back. Nor does one on a chain without lists, where it would add a write before the heal.

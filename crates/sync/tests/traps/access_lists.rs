@@ -1,5 +1,7 @@
 //! Following and joining an Ethereum chain by its access lists, from peers that speak only snap/1 and eth/71, or only snap/2.
 
+mod forks;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -146,6 +148,7 @@ impl Network {
             parent: self.head().hash(),
             root: self.chain.head().root,
             block_hash: keccak256(&list),
+            timestamp_ms: self.chain.unix_ms,
             ..Header::default()
         };
         let header = TrustedHeader::vouched(header, self.chain.head().hash());
