@@ -109,3 +109,17 @@ Someone who wrote none of that change read each of these against its earlier for
 | Every story from outside | None, but a read of one of the next two blocks now waits for up to 2 s. | **Thinner:** the busiest client stood still just when its node was behind. One more client now reads only at `latest`. |
 
 That reader added `hasGoneBackTo` to the outside check's judge, for [one new story](outside-check.md#indexers-and-restarts). A second reader found it right.
+
+## Tests that changed with snap/2 and going back
+
+Read by someone who wrote neither the code nor the changes.
+
+| test | change | finding |
+|---|---|---|
+| `deep_nesting_is_refused…` | A reply of access lists may decode, if the list itself then does not. | Right, since a list is opened only after its hash. But it excused every code, and now excuses only snap's 9. |
+| `an_eth_status_with_a_total_difficulty…` | That form is now taken. A Status with two more fields is the one that is turned away. | As strict: that peer is still dropped as useless, and not as a liar. |
+| `a_message_that…has_an_unknown_code…` | The unknown code of snap is 10, and was 8. | As strict. `p2p.rs` still asserts that 8 is a breach under snap/1. |
+| `TestWeGetToEachNewBranchByItsAccessListsAlone` | The same forks. No byte may be healed, and the disk is verified. | Stricter. The heal after a reorganisation, which it used to reach, is in `snap2_test.go` and `access_lists.rs`. |
+
+**A false alarm, not changed.** With many nodes, the simulator counts a pause as time in which a block should have become durable (`many/node/mod.rs` passes zero to `on_stopped`).
+So a power loss at the end of a pause can seem to break promise 3. One of 600 random scenarios appears to be this. Eight others broke it truly, by fetching blocks again for the header of their fellows' pivot, which is fixed.

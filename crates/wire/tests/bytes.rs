@@ -170,7 +170,7 @@ fn deep_nesting_is_refused_without_recursion() {
             assert!(Request::decode(&raw).is_err());
             match Response::decode(&raw) {
                 // An access list is opened only once it has its header's hash.
-                Ok(Response::AccessLists(lists)) => {
+                Ok(Response::AccessLists(lists)) if (raw.protocol, code) == (Snap, 9) => {
                     assert!(larkspur_chain::AccessList::decode(&lists[0]).is_err())
                 }
                 response => assert!(response.is_err()),
