@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
-use larkspur_simfs::SimFs;
-use larkspur_store::{Options, Result, Store};
+use larkspur_simfs::{SimFs, StoreFile};
+use larkspur_store::{Error, Options, Result, Store};
+use larkspur_trie::Proven;
 use rayon::prelude::*;
 
-use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
+use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
 use crate::mending::for_each_bad_record;
 use crate::world::{self, Summary, World, in_case, open_checked, options};
 
@@ -208,6 +209,38 @@ fn whichever_record_goes_bad_under_restored_roots_at_most_that_is_lost() {
         store.declare(world.header()).unwrap();
         store.audit(|_| {}).unwrap();
     });
+}
+
+/// A bit is flipped, since a repair gives up the whole sector of a record that cannot be read.
+#[test]
+fn damage_in_a_heal_over_restored_roots_costs_the_base_only_if_that_needs_the_record() {
+    let (story, store) = Story::new(4, options());
+    drop(store);
+    let mut repairs = 0;
+    for path in story.disk.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(&story.disk, &path).records;
+        let repaired = records.into_par_iter().filter(|record| {
+            let disk = story.disk.copy();
+            let mut store = disk.open_store(options()).unwrap();
+            disk.flip_bit(&path, record.at.end - 1);
+            if store.reader().scrub(|| true).is_ok() {
+                return false;
+            }
+            store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
+            let Err(error) = store.mend() else {
+                let held = open_checked(&disk.copy()).unwrap().reader().held();
+                assert!(held.iter().all(|header| store.is_complete_at(header.root)));
+                return false;
+            };
+            assert!(matches!(error, Error::Damaged(_)), "{error}");
+            drop(store);
+            disk.repair_store(options()).unwrap();
+            assert_eq!(story.read_held(&open_checked(&disk).unwrap()), [4]);
+            true
+        });
+        repairs += repaired.count();
+    }
+    assert!(repairs > 0);
 }
 
 #[test]
