@@ -43,3 +43,8 @@ The first run was a wrong guess about the machines: the same tunnel carried 50 M
 
 Following alone fills these cores once the state is not in the page cache: a writer gets 4% of a core, for a thousand changes a second. Messages take 30%, in the nodes, the relay and the tunnel together, and nodes that were behind had up to 64 peers where others had 35.
 The 156,065 reads that were checked were right. The parts of four machines were not collected, and only half of the request logs, so promise 3 was not judged.
+
+## With processor time to spare
+
+The first runs could not tell a design that feeds its own overload from machines that were full before any fault. Since then sharing has been changed so that lost heal passes do not end it.
+So B and C are asked again on the same forty machines, with two cores for each eight peers. The joiners keep one.
