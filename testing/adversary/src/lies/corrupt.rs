@@ -20,7 +20,8 @@ pub(super) fn alter(
         Response::TrieDiffs(diffs) => flip_any(diffs, rng).map(|()| "altered diffs")?,
         Response::AccessLists(lists) => flip_any(lists, rng).map(|()| "altered blocks")?,
         Response::Blocks(blocks) => {
-            flip(&mut blocks.choose_mut(rng)?.1, rng);
+            let (_, block) = blocks.choose_mut(rng).filter(|(_, block)| !block.is_empty())?;
+            flip(block, rng);
             "altered blocks"
         }
         Response::Chunks(Chunks { list: Some(list), .. }) if rng.random() => {
@@ -89,4 +90,23 @@ pub(super) fn flip(blob: &mut Bytes, rng: &mut SeededRng) {
     let mut bytes = blob.to_vec();
     bytes[rng.random_range(0..blob.len())] ^= 1 << rng.random_range(0..8);
     *blob = bytes.into();
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain::{Header, SignedHeader};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_header_that_comes_without_its_block_has_nothing_to_alter() {
+        let header = SignedHeader {
+            header: Header::default(),
+            signatures: Vec::new(),
+            next_validators: Vec::new(),
+        };
+        let response = Response::Blocks(vec![(header, Bytes::new())]);
+        assert!(alter(response, &mut SeededRng::seed_from_u64(0)).is_none());
+    }
 }
