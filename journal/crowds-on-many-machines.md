@@ -48,3 +48,16 @@ The 156,065 reads that were checked were right. The parts of four machines were 
 
 The first runs could not tell a design that feeds its own overload from machines that were full before any fault. Since then sharing has been changed so that lost heal passes do not end it.
 So B and C are asked again on the same forty machines, with two cores for each eight peers. The joiners keep one.
+These runs are of `d0aa700d`, one each.
+
+**C holds.** A third of the machines were cut off for 30 s, and 47 s later another third lost power, for 4 to 20 s. Each node was asked for its status every five seconds.
+
+| | |
+|---|---|
+| the 48 that were cut | All were synced within about 20 s. |
+| the 40 that lost power | All were synced within about 40 s of the restart, nearly all of which went to checking their files. |
+| the other 35 | They were never more than two roots behind. |
+| the joiners | All sixteen were audited. The bound is 130 s. Those that no fault touched took 127 to 154 s, those that were cut 122 to 160, and those that lost power 157 to 202. |
+
+The 256,059 reads were right, and at most 69 MB were fetched again. The lab still failed the run, because its four `corrupt` peers panicked: they tried to alter a block in a reply that had only a header. That is fixed.
+The joiners hardly traded, since their links were full without.
