@@ -130,6 +130,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Joining and following a heavy chain](joining-a-heavy-chain.md)
 - [Hashing a tree in one pass, each hash straight into its parent](hashing-in-one-pass.md)
 - [A reply is packed into pages by the job that verifies it](packing-where-it-is-verified.md)
+- [The slow end of a fast join is the virtual disk's](the-slow-end-of-a-fast-join.md)
 - [Millions of small codes cost the joiner's writer, and still do](millions-of-small-codes.md)
 - [Held roots outlast a restart](undo-log.md)
 - [The check after a crash can run in the background](background-check.md)
