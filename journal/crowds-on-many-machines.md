@@ -61,3 +61,8 @@ These runs are of `d0aa700d`, one each.
 
 The 256,059 reads were right, and at most 69 MB were fetched again. The lab still failed the run, because its four `corrupt` peers panicked: they tried to alter a block in a reply that had only a header. That is fixed.
 The joiners hardly traded, since their links were full without.
+
+**B holds, barely.** With 13 of the 123 honest peers killed, the joins took 297 to 372 s, and the bound is 325.5. So the median was 0.97 and the slowest 1.143. Of the roots 99.9% were on time, no server was over two behind, and the busiest tenth sent 14%.
+All joiners were audited, and 482,214 reads were right. Each joiner that took over 325 s had a full core, of which the host withheld 13 to 15%. The nodes themselves took 120 to 182 s of processor time.
+
+So the network does recover where it has time to spare. Since the code and the cores both changed, these runs do not say whether sharing now holds up when servers are short. Eight peers on one core have not been run again.

@@ -101,3 +101,24 @@ a copy, and 1.28 on 44 with rolling forward. The largest had 3,000 nodes on 150 
 | `quiet`, second | Median 423 s, slowest 483. Only 88% of roots were timely. | [Blocks before ranges](blocks-before-ranges.md). |
 | 950 nodes on 39 cores, a root every 2 s | The machines were overloaded, and the joiners got nowhere. Stopped after 70 s. | The runs with many nodes had a root every 12 s. |
 | `spread`, first | Stopped with five of 60 joiners unfinished, all on one slow machine. | [Dialling the nearest first](spreading-a-crowd.md). |
+
+## The faults of `outages`, at `56929b8`
+
+`outages` has 80 million leaves, since that and eight nodes' own files fill four fifths of the disk that can lose power. The machines are in three groups, each with
+servers and joiners, and these were done to whole machines:
+
+| s after the joins began | |
+|--:|---|
+| 8 to 58 | The disks of three joiners and two servers are capped at 8 MiB/s or 50 operations a second. |
+| 25 to 30 | The second group loses power, and with it every write that was not synced. |
+| 50 to 70 | The first group, which has the chain, is cut off from the rest. |
+| 80 to 95 | The third group is paused. |
+| 105 to 110 | The third group loses power. |
+| 120 to 125 | The first group loses power, the chain too. |
+
+Every node came back from its power cut, and 97,021 reads were checked. Promise 3 is checked for every joiner, from the request logs of all machines (`merge --request-logs`), which came to 151 MB.
+The lab knows the moment of a power cut only to a second, so what was sent in that second counts as in flight. With all that was in flight the most is 101 MB.
+
+**The serving machines did not recover.** Four and a half minutes after the last fault, 101 of the 123 honest peers were still catching up, on full cores, and joiners got 8 to 26 Mbit/s.
+A node that was behind filled all its slots, even if it was only short of processor, and their gossip then took some of that.
+[It no longer does](bug-network-stays-behind.md), which has been measured on one machine and not on these. The run was stopped for want of machine time, so no joiner was audited.

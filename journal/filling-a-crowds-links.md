@@ -90,3 +90,6 @@ Six real joiners took in 1.07 copies of the state, with 40 s of following. Fifty
 
 They still do not run. At `--shrink 0.05`, `crowds/thousand.toml` had not reached 10 s after 290 s, on a busy machine, and 250 joiners at 0.1 had reached 20 s.
 With 40, the engine takes 29% of the simulator's time, the store's jobs 25% and serving 20%. So running nodes in parallel could gain a factor of four at most.
+
+The rest by rate is in the commit "Rest a fellow by its rate, and not by the time of its replies", and the next one takes it out. Two fault tests fail with it: a crowd whose server dies does not finish, and one slow server costs 33 s where 32.5 are allowed.
+Without it, at `ac82a9cd`, the hundred joiners of `flash-crowd` had medians of 27.2, 27.3 and 33.3 s, and the slowest took 31.2, 28.8 and 36.9. The bound is 27.15. In the third run the host withheld cores.
