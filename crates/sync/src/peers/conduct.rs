@@ -47,7 +47,7 @@ impl Conduct {
         self.failures == 0 && self.late_since.is_none()
     }
 
-    pub(crate) fn is_useless(&self, patience: Duration, now: Duration) -> bool {
+    pub(super) fn is_useless(&self, patience: Duration, now: Duration) -> bool {
         self.keeps_failing() || self.is_overdue(patience, now)
     }
 

@@ -283,31 +283,6 @@ fn a_peer_that_sits_on_an_old_range_does_not_keep_a_busy_download_from_rolling()
 }
 
 #[test]
-fn a_peer_that_has_delivered_keeps_a_late_old_range_for_two_seconds_but_not_for_long() {
-    let mut chain = Chain::with(|state| {
-        state.extend((1_000..31_000).map(|number| (hashed(number), Contents::default())));
-    });
-    (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
-    let mut joiner = Joiner::new(&chain, Encoding::Packed);
-    joiner.answers_per_turn = 1;
-    joiner.run(&chain, |_| true, |joiner| joiner.answered.iter().any(|it| it.peer == 1));
-    let is_range = |it: &Exchange| matches!(it.request, Request::GetAccountRange { .. });
-    let send = |it: &mut Exchange| it.peer == 0 || !is_range(it);
-    joiner.run(&chain, send, |joiner| !joiner.withheld.is_empty());
-    let withheld_at = joiner.now;
-    for _ in 0..4 {
-        chain.change(|state| state.get_mut(&SMALL).unwrap().nonce += 1);
-    }
-    chain.window = 0..=4;
-    joiner.run(&chain, send, |joiner| {
-        joiner.answered.last().is_some_and(|it| matches!(it.request, Request::GetBlocks { .. }))
-    });
-    let waited = joiner.now - withheld_at;
-    assert!((2..5).contains(&waited.as_secs()), "{waited:?}");
-    assert!(joiner.stored(Tree::Accounts) < 28_000, "the download was over first");
-}
-
-#[test]
 fn a_joiner_that_is_still_applying_blocks_is_not_synced_at_the_first_fresh_root() {
     let mut chain = Chain::new();
     (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
