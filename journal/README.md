@@ -222,6 +222,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [What the fixes for correctness cost a join](cost-of-correctness.md)
 - [Measuring against go-ethereum](against-go-ethereum.md) (partly replaced)
 - [First runs of crowds, chunks and heavy chains on a quiet machine](first-runs-of-crowds-and-chunks.md)
+- [A lone join fetched late ranges twice](bug-late-ranges-fetched-twice.md)
 
 ## Bugs
 
