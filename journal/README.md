@@ -78,6 +78,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Where a crowd's links were idle](filling-a-crowds-links.md)
 - [A peer's window goes by its rate and round trip, and the backlog stays as it is](windows.md)
 - [Under snap/2 a heal gets its nodes from the proofs of ranges](snap-2.md)
+- [A lone join fetches late ranges twice](late-ranges-fetched-twice.md) (not adopted)
 
 ### The chain
 
@@ -222,7 +223,6 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [What the fixes for correctness cost a join](cost-of-correctness.md)
 - [Measuring against go-ethereum](against-go-ethereum.md) (partly replaced)
 - [First runs of crowds, chunks and heavy chains on a quiet machine](first-runs-of-crowds-and-chunks.md)
-- [A lone join fetched late ranges twice](bug-late-ranges-fetched-twice.md)
 
 ## Bugs
 

@@ -80,7 +80,7 @@ Two more were fixed from the reading alone, and got their tests afterwards: old 
 | `crashes.rs` | "At most one root is held" became "the oldest hashes whole". | Right: the rule changed. The roots between are not hashed there; `undo_log.rs` reads all of them. |
 | `mending.rs` | Its store loses its undo files first. | **Weaker:** two of its tests fail with those files, on pages that only earlier roots read. Both now have a twin in `undo_log.rs`. The one in a heal flips a bit: with an unreadable record it failed, since the repair gave up the sector, and pages of the base with it. |
 | `recovery.rs` | No bit is flipped in an empty file. | As strict. |
-| The fuzzer's check that roots outlast a kill | It was off for a whole session that began in a heal, or freed all room. | **The first hid a real loss,** which is fixed, and that excuse is gone. The second is by design, and now excuses only the roots up to that moment. |
+| The fuzzer's check that roots outlast a kill | It was off for all of an opening that began in a heal, or freed all room. | **The first hid a real loss,** which is fixed, and that excuse is gone. The second is by design, and now excuses only the roots up to that moment. |
 | `thin_uplinks.rs`, `unchecked.rs` | Known issues lost their prefix. | Stricter. |
 | The simulator's crowds, `few_fellows.rs`, `lost_blocks.rs`, `access_lists.rs`, `block_memory.rs` | New tests, a new name, a new message. | No limit or seed changed. |
 

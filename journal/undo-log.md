@@ -53,4 +53,4 @@ Under a root source, roots before a heal that skipped blocks are held again, but
 
 ## Tests
 
-`crates/store/tests/store/undo_log.rs`. The crash sweeps hash the oldest root that an opening holds, and the fuzzer opens a copy of the disk after each session and asks for all roots.
+`crates/store/tests/store/undo_log.rs`. The crash sweeps hash the oldest root that an opening holds, and the fuzzer opens a copy of the disk after each stretch between two openings and asks for all roots.
