@@ -123,3 +123,8 @@ Read by someone who wrote neither the code nor the changes.
 
 **A false alarm, not changed.** With many nodes, the simulator counts a pause as time in which a block should have become durable (`many/node/mod.rs` passes zero to `on_stopped`).
 So a power loss at the end of a pause can seem to break promise 3. One of 600 random scenarios appears to be this. Eight others broke it truly, by fetching blocks again for the header of their fellows' pivot, which is fixed.
+
+## The ageing story's codes
+
+The outside check judged six answers of `debug_accountRange` wrong. Its ageing story deleted each code from its own truth, to save memory, and ranges with code were new. Played alone, the story failed three times of three.
+It now keeps small codes, and makes large ones again from a seed. A second reader worked out that exactly six of the recorded ranges had such a code, and found the check as strict, with the same sizes and faults.

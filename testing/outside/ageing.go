@@ -3,9 +3,9 @@ package main
 // A small network of one node, whose store is aged in seconds by blocks that each replace a large code.
 
 import (
-	"crypto/rand"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +28,7 @@ func age() {
 	stop(n)
 }
 
-// apply makes a block that changes one account, and hands it in. Clients read no account from 2*accounts on.
+// apply makes a block that changes one account, and hands it in. Clients name no account from 2*accounts on.
 func (n *node) apply(account int, code []byte, slots map[hash][]byte) (taken bool) {
 	c, key := n.chain, keccak(address(2*accounts+account).Bytes())
 	state, codes := c.open(c.head().Root), [][]byte{}
@@ -41,13 +41,12 @@ func (n *node) apply(account int, code []byte, slots map[hash][]byte) (taken boo
 		taken = n.offer(c, c.head())
 		return taken
 	})
-	c.forgetBody(code)
+	c.forgetBody()
 	return taken
 }
 
 // forgetBody keeps hundreds of fillers out of our memory.
-func (c *chain) forgetBody(code []byte) {
-	c.blobs.Delete(keccak(code))
+func (c *chain) forgetBody() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.blocks = slices.Clone(c.blocks)
@@ -55,8 +54,15 @@ func (c *chain) forgetBody(code []byte) {
 }
 
 func (n *node) applyFiller() bool {
-	code := make([]byte, fillerBytes)
-	rand.Read(code)
+	seed := hash(noise(32))
+	filler := func() []byte {
+		code := make([]byte, fillerBytes)
+		rand.NewChaCha8(seed).Read(code)
+		return code
+	}
+	code := filler()
+	// A range of accounts may have this code, so the judge must be able to make it again.
+	defer n.chain.blobs.Store(keccak(code), filler)
 	return n.apply(0, code, nil)
 }
 

@@ -69,7 +69,7 @@ type chain struct {
 	restarts    sync.Map                 // the epoch that a restart began, by the hash of the header that it went on from
 	strays      sync.Map                 // the numbers of misdated headers that its validators have signed
 	sets        sync.Map                 // the validators' keys, by epoch
-	blobs       *sync.Map                // trie nodes and code, by hash
+	blobs       *sync.Map                // trie nodes and code, or a function that makes it, by hash
 	mu          sync.Mutex
 	blocks      []block
 	// The same as a block's, for the one that is being made.
@@ -152,6 +152,9 @@ func (c *chain) open(root hash) *trie.Trie                     { return must(tri
 
 func (c *chain) blob(h hash) []byte {
 	found, _ := c.blobs.Load(h)
+	if remake, ok := found.(func() []byte); ok {
+		return remake()
+	}
 	blob, _ := found.([]byte)
 	return blob
 }
