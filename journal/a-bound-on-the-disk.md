@@ -109,7 +109,7 @@ The blocks of `aged.toml`, reversed every 300 roots, write 3.63 MB a root where 
 
 ## Large blocks, and why their two bounds are only stated
 
-**Disk** ([overturned](bug-large-block-meets-garbage.md)). A block's size on disk is known before it is written, so the node could clean first. But every node would then stop at the same block, for as long as it takes
+**Disk** ([overturned](bugs/room/large-block-meets-garbage.md)). A block's size on disk is known before it is written, so the node could clean first. But every node would then stop at the same block, for as long as it takes
 to free gigabytes, to spare a large store an excess of a percent or two for a few seconds.
 
 **Memory.** A follower's peak under `--memory 256MiB`, with blocks of 50,000 uniform changes on 10 million leaves (one run of the lab each, on a loaded Xeon):
@@ -122,7 +122,7 @@ to free gigabytes, to spare a large store an excess of a percent or two for a fe
 | and at once | 296 MB |
 
 The last made the store take 937 ms a block in place of 510. Neither reaches the setting, and either would apply to every join as well, so they are left to an operator who wants them.
-Working out a block in pieces would close this, and [now does](bug-block-passes-memory.md). It was [built later](attacking-the-bound.md#a-small-block-that-rewrites-every-page), for blocks that are far worse. At the default setting, blocks of 95,000 changes peaked at 733 MB.
+Working out a block in pieces would close this, and [now does](bugs/room/block-passes-memory.md). It was [built later](attacking-the-bound.md#a-small-block-that-rewrites-every-page), for blocks that are far worse. At the default setting, blocks of 95,000 changes peaked at 733 MB.
 
 ## `aged.toml` again
 

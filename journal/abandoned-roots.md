@@ -1,6 +1,6 @@
 # Whether a root is the chain's is asked at each read
 
-**Status: stands,** but for the time limit on fetching skipped blocks, [which has gone](bug-slow-source-join.md). [Reads stop meanwhile](bug-reads-while-linking.md).
+**Status: stands,** but for the time limit on fetching skipped blocks, [which has gone](bugs/ethereum/slow-source-join.md). [Reads stop meanwhile](bugs/ethereum/reads-while-linking.md).
 
 **Problem.** A root source went from block A2 to B4. The node, which was healing to A2, finished that heal
 *after* hearing of B4, declared A2, and answered a balance from it. It dropped its headers only when a new one had

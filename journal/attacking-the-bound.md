@@ -1,6 +1,6 @@
 # The bound was attacked by someone who had not built it
 
-**Status: partly replaced.** [Small codes](bug-small-codes.md) and [the drift of the flat size](bug-flat-size-drifts.md) have been fixed since. The excuse for replies after an outage [is gone](fewer-mechanisms.md#deleted), since a late true reply is
+**Status: partly replaced.** [Small codes](bugs/room/small-codes.md) and [the drift of the flat size](bugs/room/flat-size-drifts.md) have been fixed since. The excuse for replies after an outage [is gone](fewer-mechanisms.md#deleted), since a late true reply is
 no longer charged at all. Both finds under "Found and left" were [taken up later](fewer-mechanisms.md#two-finds-that-were-left).
 
 **The question.** Can a third of the peers, who collude and have read the code, keep a node behind, get honest peers
@@ -102,7 +102,7 @@ would have stopped at the same block. That case was worked out and not run.
 - *Replay it in pieces.* Chosen, since replaying blocks over a heal was there already, with its rules for crashes. The root is compared only afterwards,
   so a block that is both too large and wrong costs a heal.
 
-**Later:** [a delta can add a subtree](bug-block-rewrites-every-page.md), so such a block no longer has the pages written again.
+**Later:** [a delta can add a subtree](bugs/room/block-rewrites-every-page.md), so such a block no longer has the pages written again.
 
 ### Tiny codes
 

@@ -1,15 +1,15 @@
 # A second attack on discovery and connections
 
-**Status: partly overturned.** The fixes below let [any peer aim a node's dials](bug-records-unasked.md), [a burst outlast itself in the queue](bug-queue-outlasts-a-burst.md), and [a bootnode be forgotten](bug-bootnode-forgotten.md). Those are fixed, and the rest stands.
+**Status: partly overturned.** The fixes below let [any peer aim a node's dials](bugs/discovery/records-unasked.md), [a burst outlast itself in the queue](bugs/connections/queue-outlasts-a-burst.md), and [a bootnode be forgotten](bugs/discovery/bootnode-forgotten.md). Those are fixed, and the rest stands.
 
 **Problem.** Discovery was written anew, and most limits on connections had changed. Someone who had written neither looked for anything that grows without bound,
 or any harm that outlasts its attack. The runs used real nodes in a network namespace, on two cores of a busy machine.
 
 ## Found
 
-- [Addresses stayed blocked](bug-blocks-that-never-end.md) until a restart, and forged ones could fill the log.
-- [Made-up records were dialled for ever.](bug-dead-records-dialled-for-ever.md)
-- [A flood from forged addresses hid the network](bug-forged-flood-hides-the-network.md), and [sybils that kept asking kept a joiner out](bug-sybils-that-keep-asking.md).
+- [Addresses stayed blocked](bugs/discovery/blocks-that-never-end.md) until a restart, and forged ones could fill the log.
+- [Made-up records were dialled for ever.](bugs/discovery/dead-records-dialled-for-ever.md)
+- [A flood from forged addresses hid the network](bugs/discovery/forged-flood-hides-the-network.md), and [sybils that kept asking kept a joiner out](bugs/connections/sybils-that-keep-asking.md).
 
 ## Tried, and held
 
@@ -25,7 +25,7 @@ but waiting queries get those places first when they time out. Each host has one
 ## What outlasts an attack, for a time
 
 - Callers that have left are named in samples until each has been asked again. A minute after the second attack above, most of a sample was still theirs, while FINDNODE named only honest nodes.
-  The asking [begins after ten minutes](bug-gang-stays-in-samples.md).
+  The asking [begins after ten minutes](bugs/discovery/gang-stays-in-samples.md).
 - Votes on our address last ten minutes, a lost node is pinged for a week, and a dead record is dialled for an hour.
 
 ## Read, and not run

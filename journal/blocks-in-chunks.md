@@ -52,7 +52,7 @@ twenty askers shared four holders equally, finished together, and had nobody lef
 | **both** | 2 to 3 |
 
 Drawing among eight blocks cleared a backlog sooner than among four. On 15 Mbit/s it gains nothing: unsigned `large-blocks` now takes 13.2, 19.5, and the honest `home-blocks` 5.2, 7.0, with other changes in between.
-Four of those tests still failed unsigned. They passed after [changes to the sending queue](bug-unsigned-chunks-on-thin-uplinks.md).
+Four of those tests still failed unsigned. They passed after [changes to the sending queue](bugs/following/unsigned-chunks-on-thin-uplinks.md).
 
 ## What messages cost
 

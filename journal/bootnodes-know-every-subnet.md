@@ -3,7 +3,7 @@
 **Status: stands.**
 
 **Problem.** A node finds [the first subnets in its order](first-subnets.md) by asking others, who each kept 1,024. A third of 40,000 subnets could call on everyone, fill those lists, and
-[become 83% of a joiner's peers](bug-gang-calls-on-everyone.md). The search also took 600 queries, and each record in each answer had its signature checked, known or not.
+[become 83% of a joiner's peers](bugs/discovery/gang-calls-on-everyone.md). The search also took 600 queries, and each record in each answer had its signature checked, known or not.
 
 **Method.** The real crawl, schedule, directories and peer manager in virtual time, with modelled packets. Two of six bootnodes are bad. Figures are the gang's share in a joiner's first 30 s.
 
@@ -38,7 +38,7 @@ A test also showed that a node with a full list could take over 25 minutes to ca
 | all bootnodes are new, and know 600 nodes; the gang lists only itself | 31% / 38% | 26% / 39% | 26% / 46% | 25% / 49% |
 | all bootnodes are new, and the gang calls on everyone | 31% / 38% | 29% / 37% | 47% / 54% | 85% / 81% |
 
-The last row [stays open](bug-gang-calls-on-everyone.md). In the second the wait does harm at 40,000: the gang has 71% of the first 38 dials, against 49% without it, and later swaps make up for that.
+The last row [stays open](bugs/discovery/gang-calls-on-everyone.md). In the second the wait does harm at 40,000: the gang has 71% of the first 38 dials, against 49% without it, and later swaps make up for that.
 The model does not have a gang call on the joiner itself.
 
 ## Costs

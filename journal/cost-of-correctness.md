@@ -44,7 +44,7 @@ And for `d0a5a73a`, at full scale:
 | `treadmill` | before | 0.925, 0.924, 0.924 | 23.4, 23.9, 24.1 | 126, 127, 124 |
 | | after | 0.931, 0.925, 0.924 | 24.5, 25.7, 25.7 | 106, 101, 102 |
 
-So the standard join takes about 0.4% longer, and `treadmill` 6% more processor time. One kind of state paid far more: millions of tiny codes took 170 to 184 s, where `f90de9f` took 92 and 118. They [now take 54](bug-small-codes-pass-for-a-flood.md).
+So the standard join takes about 0.4% longer, and `treadmill` 6% more processor time. One kind of state paid far more: millions of tiny codes took 170 to 184 s, where `f90de9f` took 92 and 118. They [now take 54](bugs/connections/small-codes-pass-for-a-flood.md).
 
 And for `4e8086bf`, at full scale:
 
@@ -66,5 +66,5 @@ By the medians the standard join takes 0.3% longer, and `treadmill` 0.1%.
 | `6811c89` | 51.3, 49.5, 50.5 | 0.67 | 109 to 112 |
 | `f90de9f` | 51.0, 55.0, 58.7 | 0.61 | 112 to 113 |
 
-So following costs about a tenth more. With small blocks on crowded cores [the store's writer took 16% more](bug-slow-recovery.md). Since then a follower also
-[keeps each block on disk](bug-block-lost-in-an-outage.md). The time to confirm a block has not been measured again.
+So following costs about a tenth more. With small blocks on crowded cores [the store's writer took 16% more](bugs/following/slow-recovery.md). Since then a follower also
+[keeps each block on disk](bugs/following/block-lost-in-an-outage.md). The time to confirm a block has not been measured again.

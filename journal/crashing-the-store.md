@@ -2,7 +2,7 @@
 
 **Status: partly replaced.** The method and the fixes stand. One bad page is now [dropped without a full repair](mending.md), and a
 malformed account ("Limits") [no longer causes a panic](one-fault-on-every-node.md). Three more of those limits are gone:
-[a lost snapshot](bug-lost-snapshot-loses-the-root.md), [a torn mark](bug-lost-mark.md), and [what the scrub left out](bug-rot-that-only-an-opening-meets.md).
+[a lost snapshot](bugs/damage/lost-snapshot-loses-the-root.md), [a torn mark](bugs/damage/lost-mark.md), and [what the scrub left out](bugs/damage/rot-that-only-an-opening-meets.md).
 
 **Problem.** We replaced RocksDB by a storage engine of our own, which nobody had tried to break. All of `cargo test` had
 passed with the first store's syncs removed.

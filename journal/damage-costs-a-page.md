@@ -1,7 +1,7 @@
 # Damage costs a page, and a synced mark tells it from a torn write
 
 **Status: partly replaced.** The last paragraph no longer holds: a bad record that a read meets is
-[dropped without reading all the others](mending.md). Nor does [a lost mark](bug-lost-mark.md) still cost later blocks. The rest stands.
+[dropped without reading all the others](mending.md). Nor does [a lost mark](bugs/damage/lost-mark.md) still cost later blocks. The rest stands.
 
 **The problem.** One flipped bit in RocksDB's log or manifest discarded the whole store. Any other damage needed room for a
 second copy, and a shortened log passed for a torn write without a word.

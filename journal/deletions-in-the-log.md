@@ -5,7 +5,7 @@ Overturned for emptied pages, which [live records now name](holes-named-by-live-
 ## Problem
 
 Cleaning removes a clear record while the page that it hid stays in an older file. Three layers made up for that: the snapshot, two inventories of all live records, and a search by hashes.
-[One flipped bit in `index` and in each inventory](bug-index-and-inventories-lost.md) still cost a lone node its root, if eight pages of one tree had been emptied.
+[One flipped bit in `index` and in each inventory](bugs/damage/index-and-inventories-lost.md) still cost a lone node its root, if eight pages of one tree had been emptied.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Discovery trusts an address by who named it, and is paced from outside
 
-**Status: partly overturned.** Pacing the `discv5` crate from outside bounded neither [memory](bug-discovery-memory.md) nor
-[processor time](bug-costly-discovery-packets.md), and the node now speaks the protocol itself. A flood from forged addresses [no longer hides the network](bug-forged-flood-hides-the-network.md). The rules for addresses and subnets stand.
+**Status: partly overturned.** Pacing the `discv5` crate from outside bounded neither [memory](bugs/discovery/discovery-memory.md) nor
+[processor time](bugs/discovery/costly-discovery-packets.md), and the node now speaks the protocol itself. A flood from forged addresses [no longer hides the network](bugs/discovery/forged-flood-hides-the-network.md). The rules for addresses and subnets stand.
 
 ## Records that aim us at someone else
 

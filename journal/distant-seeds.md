@@ -12,9 +12,9 @@ The engine from before those fixes does not converge in one of the first 100, se
 intervals where there are no blocks, it passed 120 of 120. So these seeds find such defects, but seldom: the tests in
 `crates/sync/tests/traps/live_chain.rs` stage each by hand.
 
-That seed later failed for [another reason](bug-heal-needs-time.md), which is fixed.
+That seed later failed for [another reason](bugs/sync/heal-needs-time.md), which is fixed.
 
-**Left.** Of the first 600, two failed when they were added. See [slow heals](bug-heal-needs-time.md) and [saved blocks](bug-saved-blocks-pass-the-bound.md).
+**Left.** Of the first 600, two failed when they were added. See [slow heals](bugs/sync/heal-needs-time.md) and [saved blocks](bugs/room/saved-blocks-pass-the-bound.md).
 
 - Seed 1000000000437 has no honest blocks, requests of 613 bytes, a round trip of 0.58 root intervals and a lag of two. Its heals ended, but
   those that were traced took seven intervals or more after that lag, so their roots were stale by then. It passes now.

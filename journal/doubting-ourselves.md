@@ -35,4 +35,4 @@ again from the pivot's root. The third peer is not blamed. What is on disk stays
 
 So the quorum doubles each time: 3, 6, 12, and then no more until the store is complete. A gang gets three restarts of a pass for 21 lies.
 
-**Left.** A flipped bit [is known by the first true answer](bug-blamed-without-a-proof.md). For a hash that is wholly wrong, two honest peers are banned before the doubt arises, and [pardoned afterwards](bug-blamed-before-the-doubt.md). A node with peers in fewer than three subnets [doubts too](bug-few-peers-no-doubt.md).
+**Left.** A flipped bit [is known by the first true answer](bugs/sync/blamed-without-a-proof.md). For a hash that is wholly wrong, two honest peers are banned before the doubt arises, and [pardoned afterwards](bugs/sync/blamed-before-the-doubt.md). A node with peers in fewer than three subnets [doubts too](bugs/sync/few-peers-no-doubt.md).

@@ -1,6 +1,6 @@
 # Eight nodes to a machine, at the full state and rate of change
 
-**Status: stands,** but an overloaded network [now recovers](bug-network-stays-behind.md). It is a record of runs, at the commits that it names.
+**Status: stands,** but an overloaded network [now recovers](bugs/following/network-stays-behind.md). It is a record of runs, at the commits that it names.
 
 **Problem.** The full state, the full rate of change and many nodes to a machine had never been in one run, and on one-core machines the slowest join had taken
 1.45 to 1.63 times a plain copy. [The machines, and the results](../docs/results/scale.md).
@@ -121,4 +121,4 @@ The lab knows the moment of a power cut only to a second, so what was sent in th
 
 **The serving machines did not recover.** Four and a half minutes after the last fault, 101 of the 123 honest peers were still catching up, on full cores, and joiners got 8 to 26 Mbit/s.
 A node that was behind filled all its slots, even if it was only short of processor, and their gossip then took some of that.
-[It no longer does](bug-network-stays-behind.md), which has been measured on one machine and not on these. The run was stopped for want of machine time, so no joiner was audited.
+[It no longer does](bugs/following/network-stays-behind.md), which has been measured on one machine and not on these. The run was stopped for want of machine time, so no joiner was audited.

@@ -1,6 +1,6 @@
 # After a reorganisation the store goes back to the common ancestor
 
-**Status: stands.** On a chain with access lists it removes the cost of [reading only the root on the disk](bug-synced-at-an-ancestor.md).
+**Status: stands.** On a chain with access lists it removes the cost of [reading only the root on the disk](bugs/ethereum/synced-at-an-ancestor.md).
 
 **Problem.** A list has no old values, so the new branch's lists cannot be applied over the old branch. The node healed, and refused reads until it had.
 

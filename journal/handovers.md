@@ -1,6 +1,6 @@
 # A handover is a header, and trust runs out
 
-**Status: stands, but for which saved history counts under a network file ([now only one that descends from it](bug-wrong-network-file.md)).** What a peer may send unasked now grows [with each header](tenure-and-waste.md#waste), and not with the set in the
+**Status: stands, but for which saved history counts under a network file ([now only one that descends from it](bugs/trust/wrong-network-file.md)).** What a peer may send unasked now grows [with each header](tenure-and-waste.md#waste), and not with the set in the
 network file.
 
 **Problem.** Changing the validators took a new network file on every node. A node with the old one called its honest
@@ -53,7 +53,7 @@ A misdated handover that is *not* in the chain still halts the nodes that are sh
 so it is a real second history.
 
 **What is not done.** A node does not fetch handovers from before its own first network file, since it
-could check them only backward, by hash. [The file now carries them](bug-later-file-strands-a-joiner.md).
+could check them only backward, by hash. [The file now carries them](bugs/trust/later-file-strands-a-joiner.md).
 
 **Checks.** The simulator's validators hand over in a quarter of its seeds, and retired sets sign second histories. With
 the end of their period ignored, 13 of the first 400 seeds fail. `testing/scenarios/handover.toml` passes: on a shared 32-core Xeon

@@ -1,6 +1,6 @@
 # The largest block is 8 MiB, and nobody is sent one by surprise
 
-**Status: stands, but go-ethereum [now gets large codes too](bug-geth-gets-no-large-code.md).** Two numbers have changed: an item needs room in its request from 64 KiB on, not 512, and a code is taken to be
+**Status: stands, but go-ethereum [now gets large codes too](bugs/ethereum/geth-gets-no-large-code.md).** Two numbers have changed: an item needs room in its request from 64 KiB on, not 512, and a code is taken to be
 large after as many refusals as there are peers, from 3 to 24.
 
 **Problem.** No size was fixed, and each path had its own. RPC refused a block of over 4 MiB. An answer could add a

@@ -4,9 +4,9 @@
 
 Three million accounts, each with its own code of 45 bytes, are 342 MB. They took about a minute to join from one server. The aim was 10 s.
 
-We had suspected the server, or [its limit on requests](bug-small-codes-pass-for-a-flood.md). But the joiner's writer had 60% of all samples of both nodes, and the server's answering 14%.
+We had suspected the server, or [its limit on requests](bugs/connections/small-codes-pass-for-a-flood.md). But the joiner's writer had 60% of all samples of both nodes, and the server's answering 14%.
 
-- The index of codes was [a B-tree](bug-index-of-codes-doubles.md), and each code was looked up in it four times.
+- The index of codes was [a B-tree](bugs/room/index-of-codes-doubles.md), and each code was looked up in it four times.
 - A code's debt left 170 bytes of commit records beside its record of 62. Those are garbage at once, so cleaning moved every code about once more.
 - The engine searched its ordered set of free codes seven times for each, and went over all debts for each report.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Blocks were served from memory, and only within the window. A node that was away for longer had to heal, which takes round trips, its own uplink and its servers' reads.
-Worse, [a damaged node far ahead of its peers](bug-damaged-node-far-ahead-of-its-peers.md) had every block that they needed in its block log, and could not give them.
+Worse, [a damaged node far ahead of its peers](bugs/following/damaged-node-far-ahead-of-its-peers.md) had every block that they needed in its block log, and could not give them.
 
 ## What was chosen
 

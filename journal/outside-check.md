@@ -437,7 +437,7 @@ What the judge still allows:
   `spreading` showed it in three runs of six, and in none of 30 after the fix.
 - A node said `disk_stalled` for a moment while it saved the proof of an equivocation. That is fixed.
 - Once, a heal beside one liar and two peers that offer blocks and never send them took 37 s. A new peer that sat on its first request for blocks counted as busy for that long. That is fixed.
-- [A lost file can cost more than it had](bug-lost-file-costs-more.md), as it could before. That was mended later.
+- [A lost file can cost more than it had](bugs/damage/lost-file-costs-more.md), as it could before. That was mended later.
 
 On five cores, all 45 claims held at `3ed9224` and `71038a3`, and 44 at `64bdcc8`, where that file failed one. All held at `d2a4a46`, where that known issue did not show. A run takes five to six minutes, and had at most 2.3 GB on disk.
 
@@ -472,14 +472,14 @@ With its block it goes on at once, stalled disk or not: `a_header_goes_on_at_onc
 |---|---|
 | The simulator's bound on the disk | Restored, with no allowance. A rare seed fails it for the exceptions that store.md names. |
 | Its lost blocks | One interval and 100 ms, where it was two, and over any number of stops. A misdated header excuses nothing, a second header only the loser's block, and damage only a loss that a repair reports or cannot see. |
-| Its three roots | Restored under a root source. Without blocks seeds 0 to 399 passed, but at 1061 and 1338 a node never stayed that near for three roots. That has since been [fixed](bug-lag-without-blocks.md), and the rule holds there too. |
+| Its three roots | Restored under a root source. Without blocks seeds 0 to 399 passed, but at 1061 and 1338 a node never stayed that near for three roots. That has since been [fixed](bugs/following/lag-without-blocks.md), and the rule holds there too. |
 | Its follower that keeps up | Only a block that takes a whole interval to send disturbs it, where a quarter did. With few slots it must find good peers too. A fault still suspends the rule. |
 | Its node that goes back | Judged while it runs too. Seed 47438 was no false alarm: the node went from a misdated header 3 to header 2, which the check saw only if the store failed at that moment. |
 | The lab's read between two `syncing` statuses | Accepted only at a root that was reached during the visit, and was fresh when that very call was sent. The old rule cannot come back, as a node can rightly be synced for a moment. |
 | The lab's probes of a syncing node | Restored, from 16 addresses. |
 | The lab's `unbroken_from` | A process cannot take back a root that it has said it holds. |
 | The lab's measuring of folders; the short siege's sybils | Restored. |
-| `a_useful_peer_that_was_lost…` | Restored. It failed, and that [has been fixed](bug-lost-peer-waits-for-a-swap.md). |
+| `a_useful_peer_that_was_lost…` | Restored. It failed, and that [has been fixed](bugs/connections/lost-peer-waits-for-a-swap.md). |
 | The lab's 0.5 to 4 s for replies in flight | Restored: a second at most, and less if its sender was asked again. A reply that takes longer counts against the node. The eight short scenarios that were run with it pass. |
 | The block that aborted a node; the laggard | Restored [later](#the-last-partial-checks). A fuzzer whose pages only changed size at each opening did not find that block in 92 seeds. |
 
@@ -583,7 +583,7 @@ Each defect was planted again in today's code.
 
 By someone who wrote none of the node. All 57 claims held, and so did all 16 stories of the second harness.
 
-Of the 108 cases that first showed the bugs of `6811c89`, 99 did not show theirs. Seven rely on a step that a fix now refuses or makes needless, and [one](bug-small-codes.md) ran out of time.
+Of the 108 cases that first showed the bugs of `6811c89`, 99 did not show theirs. Seven rely on a step that a fix now refuses or makes needless, and [one](bugs/room/small-codes.md) ran out of time.
 Those eight were changed as their entries say. Each then passes, and still fails on the old code. The last could not be staged on a busy machine, and held when it was run as one of the 16.
 
 These stories were new, and are not kept. Each ran for about two minutes, but for the last.
@@ -594,7 +594,7 @@ These stories were new, and are not kept. Each ran for about two minutes, but fo
 | Five nodes take each other's `network current`, or the first file again, at any moment, with a handover every third block: by SIGHUP, after a crash, or on an empty disk | held |
 | Nodes of `f90de9f` are killed, also in a heal, and come back as this program beside some that stay old. Also with large heals | held |
 | A lone node with little room is handed blocks that take pieces, some with a wrong root, and loses power | held |
-| `pin --root-source` under load, while its source fails in four ways | [broken](bug-source-changes-during-a-call.md), and fixed |
+| `pin --root-source` under load, while its source fails in four ways | [broken](bugs/ethereum/source-changes-during-a-call.md), and fixed |
 
 ## Repeated at `d0a5a73a`
 
@@ -603,7 +603,7 @@ All 16 stories of the second harness held, and so did the first four above. Thre
 - `misdated-block` and `ancestor` rely on steps that a fix now refuses. The copy of `ancestor` no longer makes its backup, export and power cut.
 - `large-heals` held once as it is, and broke once on crowded cores. Its copy counts a confirmation over 300 ms, and a second reader judged that as strict.
 
-Of the 108 first cases, 100 did not show their bugs and six could not run. Two were reported as showing: `misdated-block`, by its driver's fault, and [the small codes](bug-small-codes.md), by its limit of time.
+Of the 108 first cases, 100 did not show their bugs and six could not run. Two were reported as showing: `misdated-block`, by its driver's fault, and [the small codes](bugs/room/small-codes.md), by its limit of time.
 The changed copies of these eight pass, and still fail on `6811c89`.
 
 ## Repeated at `a4639336`
@@ -611,17 +611,17 @@ The changed copies of these eight pass, and still fail on `6811c89`.
 By someone who wrote none of the node. 14 of the 16 stories held; `misdated-block` and `ancestor` rely on refused steps, and their changed copies were not run again. One of the 14 could not be staged on crowded cores, and held on quiet ones.
 Of the 108 first cases the same eight gave no clean result, for the same reasons. The other 100 did not show their bugs.
 
-312 new runs pressed [two stale headers of one number](bug-stale-loser-of-the-same-root.md), with cuts, pauses and kills. None of 153,261 answers was wrong, and every node was synced on the winner's chain within 4 s.
-The record of `large-heals` showed one bug that its judge does not look for: [a backup of a dead disk](bug-backup-of-a-dead-disk.md), which `fef8ead9` fixes.
+312 new runs pressed [two stale headers of one number](bugs/blocks/stale-loser-of-the-same-root.md), with cuts, pauses and kills. None of 153,261 answers was wrong, and every node was synced on the winner's chain within 4 s.
+The record of `large-heals` showed one bug that its judge does not look for: [a backup of a dead disk](bugs/operating/backup-of-a-dead-disk.md), which `fef8ead9` fixes.
 
 `aged.toml` passed, with 343,386 reads. `scripts/faults` passed all 40 runs with rolling forward and all 40 without, and each of the nine fuzzers ran for five minutes and found nothing.
 
 At `fef8ead9` the six stories that make backups under faults held again, with 861 backups, and so did the 18 cases about damage and commands. An attack with real bad sectors found one thing that both versions do:
-the kernel can fail the neighbours of a bad sector too, and a backup that copies then ends with an error. That [has since been fixed](bug-neighbours-of-a-bad-sector.md).
+the kernel can fail the neighbours of a bad sector too, and a backup that copies then ends with an error. That [has since been fixed](bugs/damage/neighbours-of-a-bad-sector.md).
 
 ## Repeated at `fef8ead9`, and at `4e8086bf`
 
-Someone who wrote none of the node ran the stories on new seeds, and found one broken promise: [the reason for a source that is behind](bug-source-behind-after-a-start.md).
+Someone who wrote none of the node ran the stories on new seeds, and found one broken promise: [the reason for a source that is behind](bugs/ethereum/source-behind-after-a-start.md).
 
 At `4e8086bf` that check ran again with all 108 first cases, and a second reader judged its record. Of 129 runs 122 held, with 188,813 reads and 114,465 claims to be synced.
 The other seven rely on a step that no longer happens: a large block that once filled the disk is taken, a file or a block from the future is refused, and no node goes back to an ancestor.

@@ -1,6 +1,6 @@
 # A node follows one report of its address, and asks to be dialled back
 
-**Status: partly overturned.** One report no longer [moves a public address](bug-one-liar-moves-our-address.md), a node [tries both families](bug-dead-ipv6-route.md), and [its UDP port is tested too](bug-closed-udp-port.md). The rest stands.
+**Status: partly overturned.** One report no longer [moves a public address](bugs/discovery/one-liar-moves-our-address.md), a node [tries both families](bugs/discovery/dead-ipv6-route.md), and [its UDP port is tested too](bugs/discovery/closed-udp-port.md). The rest stands.
 
 **Problem.** Twenty nodes with default flags in network namespaces, one of them the bootnode: each of the
 other 19 had one peer, gave `127.0.0.1` as its address, and warned of nothing. A record without an address

@@ -54,11 +54,11 @@ Some of those that pools were expected to replace:
 
 | without | this comes back |
 |---|---|
-| a swap for a dial that was overtaken | [a far peer loses every swap](bug-far-peer-loses-every-swap.md) |
-| a slot for a lost peer | [it waits for a swap](bug-lost-peer-waits-for-a-swap.md) |
-| the trial of the extra servers | [the prompt peer is dropped at once](bug-prompt-peer-dropped-at-once.md) |
-| the fourth dial | [servers are passed over](bug-servers-passed-over.md) |
-| the callers' queue, or the minute that follows it | [sybils that keep asking](bug-sybils-that-keep-asking.md) shut a joiner out |
+| a swap for a dial that was overtaken | [a far peer loses every swap](bugs/connections/far-peer-loses-every-swap.md) |
+| a slot for a lost peer | [it waits for a swap](bugs/connections/lost-peer-waits-for-a-swap.md) |
+| the trial of the extra servers | [the prompt peer is dropped at once](bugs/connections/prompt-peer-dropped-at-once.md) |
+| the fourth dial | [servers are passed over](bugs/discovery/servers-passed-over.md) |
+| the callers' queue, or the minute that follows it | [sybils that keep asking](bugs/connections/sybils-that-keep-asking.md) shut a joiner out |
 | the first turn, or the callers that came first | so do idle sybils with more subnets than there are slots |
 | the redraw | [a crowd stays on the first servers](spreading-a-download.md) |
 
@@ -70,7 +70,7 @@ These are about who leaves *within* a pool, which pools do not decide. One cycle
 - **A late answer to a dial may take any empty slot.** On full cores handshakes took over a second, so more dials were made, and a joiner that should have had ten fellows had 25. Only servers may now.
 - **A rate of dials costs nothing.** A table of dead records then takes over four minutes, and the bootnode came last. While no peer is useful, it now gets the fourth dial after 10 s.
 - **Seed 1000040002322 tests slots.** It failed with the first version and passed with the second. With other draws its network settled 7 times of 12 before, and 4 with either version. In the traces that were read both nodes had the good peer throughout,
-  and [healed through one thin link](bug-heal-through-a-thin-link.md). With no swaps after 130 s it was 2 of 12. Since the rule for healing has changed it is 12 of 12.
+  and [healed through one thin link](bugs/sync/heal-through-a-thin-link.md). With no swaps after 130 s it was 2 of 12. Since the rule for healing has changed it is 12 of 12.
 
 ## Left
 

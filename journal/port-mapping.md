@@ -14,4 +14,4 @@ The tests in `node/tests/cli/routers.rs` have a mock of each protocol, which add
 
 **Why `--map-port` is off by default.** It opens a firewall, and an upgrade should not do that unasked. In a data centre it would only send requests that nobody answers. Turn it on at home.
 
-**The liar.** The router's address has a vote and takes no turns, as a public interface's does. So with a router that answers, [one liar](bug-liar-gets-a-turn.md) cannot move the node.
+**The liar.** The router's address has a vote and takes no turns, as a public interface's does. So with a router that answers, [one liar](bugs/discovery/liar-gets-a-turn.md) cannot move the node.

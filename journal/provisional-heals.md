@@ -1,6 +1,6 @@
 # A heal over a held root is provisional
 
-**Status: partly replaced.** A large heal now [stays provisional](bug-large-heal-costs-the-root.md) while there is room.
+**Status: partly replaced.** A large heal now [stays provisional](bugs/room/large-heal-costs-the-root.md) while there is room.
 
 **The problem.** A follower heals in place: under a root source at every root, and otherwise when a block is late. It went on
 saying `synced` at its last root, which it could still read by undoing the heal in memory. But the undo data was never on

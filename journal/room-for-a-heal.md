@@ -3,7 +3,7 @@
 ## The problem
 
 A node with 376 MiB of state and 60 GB free lost the root that it had confirmed to a heal of 7% of its slots. A heal gave up the last complete root
-as soon as the folder neared its size limit, and garbage counted. [We had said](bug-heal-without-room.md) that no fix was possible. That argument
+as soon as the folder neared its size limit, and garbage counted. [We had said](bugs/room/heal-without-room.md) that no fix was possible. That argument
 assumes unrelated states and a full disk, and neither was so.
 
 ## The order of the promises

@@ -4,7 +4,7 @@
 
 **Problem.** A plan keeps a record for each page that changes, so a large block was written in pieces and its root was compared afterwards. Blocks over a heal were not compared at all.
 All that could then go wrong needed a way back. A block had five ways into the store, chosen in another crate, and each commit had four flags and three positions, which the engine copied.
-Seven fixed bugs lay between those, and two were open: a wrong block that did not fit stayed for good, and [a wrong block was confirmed](bug-block-confirmed-after-a-large-heal.md).
+Seven fixed bugs lay between those, and two were open: a wrong block that did not fit stayed for good, and [a wrong block was confirmed](bugs/blocks/block-confirmed-after-a-large-heal.md).
 
 **Choice.** `root_after` works out a root and writes nothing. One `Store::apply` goes by that and by one durable `Position`. [The store](../docs/design/store.md#applying-blocks) has the rules.
 

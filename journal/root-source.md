@@ -1,7 +1,7 @@
 # A root source gives heads, and nothing else
 
 **Status: partly replaced.** The first decision, to keep no chain of headers, let the node read from an abandoned branch, and gave way
-to [a check at each read](abandoned-roots.md). The store now [keeps its roots over a gap](bug-skip-drops-window.md). The rest stands.
+to [a check at each read](abandoned-roots.md). The store now [keeps its roots over a gap](bugs/ethereum/skip-drops-window.md). The rest stands.
 
 **Problem.** An Ethereum chain has no signed headers of ours and no blocks that we can apply, it
 reorganises, and go-ethereum drops a peer that offers `snap` without `eth`.

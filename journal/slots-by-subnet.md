@@ -1,7 +1,7 @@
 # A newcomer displaces a peer of the most crowded subnet
 
 **Status: partly replaced.** Displacing from the most crowded subnet stands, within each [pool](peer-pools.md). Swapping the slowest peers, and a subnet's memory of its
-bad servers, gave way to [random swaps](tenure-and-waste.md#who-is-kept). Sybils that keep asking now meet [a queue](bug-sybils-that-keep-asking.md).
+bad servers, gave way to [random swaps](tenure-and-waste.md#who-is-kept). Sybils that keep asking now meet [a queue](bugs/connections/sybils-that-keep-asking.md).
 
 **Problem.** Three addresses held all 138 inbound slots of a server, and none of five joiners got in until they left. And
 220 identities on one address, answering rightly at 1 kB a second, held all 150 slots of a joiner, which had 7% of the state

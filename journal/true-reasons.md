@@ -1,6 +1,6 @@
 # A reason must say what happened
 
-**Status: partly overturned.** Late roots alone no longer give `clock_off`: see [the bug](bug-false-clock-off.md). The rest stands.
+**Status: partly overturned.** Late roots alone no longer give `clock_off`: see [the bug](bugs/operating/false-clock-off.md). The rest stands.
 
 **Problem.** A new user was told "no peers are connected", with advice about NAT, in three cases where peers had
 connected: they dropped us, our network file trusted nobody, and our validators were not theirs. `clock_off` was said

@@ -105,12 +105,12 @@ These are **open**. None gives a wrong answer or loses data.
 
 | seed | |
 |---|---|
-| 1000105040603, 1000105203428 | [A heal through a thin link](bug-heal-through-a-thin-link.md). |
-| 1000105118287 | [It left its block for a stale rival](bug-stale-loser-of-the-same-root.md). |
-| 105271678 | [Behind, beside a slow peer](bug-slow-blocks-pass-for-a-jam.md). |
-| 2000105081364 | [The folder passed its limit](bug-smaller-pages-pass-the-limit.md). |
-| 105076354 | [The check asked for more than the promise](bug-check-wants-the-mark-at-the-end.md): on a full disk the store opens at its mark, and the disk has a later root. |
-| 105132828 | [The check wanted reads](bug-check-wants-reads-beside-rivals.md) while two headers of one number were fresh, which a node must refuse. |
+| 1000105040603, 1000105203428 | [A heal through a thin link](bugs/sync/heal-through-a-thin-link.md). |
+| 1000105118287 | [It left its block for a stale rival](bugs/blocks/stale-loser-of-the-same-root.md). |
+| 105271678 | [Behind, beside a slow peer](bugs/following/slow-blocks-pass-for-a-jam.md). |
+| 2000105081364 | [The folder passed its limit](bugs/room/smaller-pages-pass-the-limit.md). |
+| 105076354 | [The check asked for more than the promise](bugs/tests/check-wants-the-mark-at-the-end.md): on a full disk the store opens at its mark, and the disk has a later root. |
+| 105132828 | [The check wanted reads](bugs/tests/check-wants-reads-beside-rivals.md) while two headers of one number were fresh, which a node must refuse. |
 
 ## New seeds at `a4639336`
 
@@ -118,9 +118,9 @@ These are **open**. None gives a wrong answer or loses data.
 
 | seed | |
 |---|---|
-| 106020000, 106024460, 106047545, 106055929, 106067847 | [Behind, where no honest peer has blocks](bug-slow-blocks-pass-for-a-jam.md). |
-| 1000106008258, 1000106012007 | [A heal through a thin link](bug-heal-through-a-thin-link.md): its first cause, and its second. |
-| 2000106001796 | [The folder passed its limit](bug-folder-passes-a-tiny-slack.md). |
+| 106020000, 106024460, 106047545, 106055929, 106067847 | [Behind, where no honest peer has blocks](bugs/following/slow-blocks-pass-for-a-jam.md). |
+| 1000106008258, 1000106012007 | [A heal through a thin link](bugs/sync/heal-through-a-thin-link.md): its first cause, and its second. |
+| 2000106001796 | [The folder passed its limit](bugs/room/folder-passes-a-tiny-slack.md). |
 
 ## New seeds at `ee8c2af2`
 
@@ -128,6 +128,6 @@ These are **open**. None gives a wrong answer or loses data.
 
 | seed | |
 |---|---|
-| 110115552, 110129542, 110147987, 1000110031245 | [Behind, with no blocks](bug-no-blocks-and-behind.md). |
-| 110124307, 110150256 | The folder passed its limit, with [pages of 4,000 bytes](bug-smaller-pages-pass-the-limit.md). |
-| 1000110022864, 2000110057615 | [A block was fetched again](bug-block-fetched-again-after-faults.md). Fixed since. |
+| 110115552, 110129542, 110147987, 1000110031245 | [Behind, with no blocks](bugs/following/no-blocks-and-behind.md). |
+| 110124307, 110150256 | The folder passed its limit, with [pages of 4,000 bytes](bugs/room/smaller-pages-pass-the-limit.md). |
+| 1000110022864, 2000110057615 | [A block was fetched again](bugs/sync/block-fetched-again-after-faults.md). Fixed since. |

@@ -26,4 +26,4 @@ mistake before a test saw it.
 - The node's own header must be announced, and must not count as news. Otherwise an old disk is its own proof of being current.
 - A header that the network file contradicts can still be among the known ones. Declaring it again and again was a loop without end.
 - A read-only opening must end at the base, or a backup links files whose numbers are then used again.
-- If a peer's block fills the disk, the node must get past it all the same. So [it heals](bug-wrong-block-takes-the-base.md) once that trial has failed.
+- If a peer's block fills the disk, the node must get past it all the same. So [it heals](bugs/blocks/wrong-block-takes-the-base.md) once that trial has failed.

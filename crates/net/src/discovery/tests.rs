@@ -319,7 +319,7 @@ fn a_clique_that_calls_on_every_node_and_serves_little_or_nothing_does_not_keep_
 }
 
 #[test]
-#[ignore = "it prints the figures in journal/bug-gang-calls-on-everyone.md"]
+#[ignore = "it prints the figures in journal/bugs/discovery/gang-calls-on-everyone.md"]
 fn the_honest_peers_of_joiners_when_a_clique_calls_on_every_node() {
     let network = Network::new(40_000, Trick::CallsOnEveryone);
     let cases = [

@@ -1,29 +1,0 @@
-# One peer that served each pivot late kept a node from ever being synced
-
-Fixed. The late peer's share of the pivots [has grown since](bug-turns-starve-a-slow-peer.md).
-
-## How it showed
-
-The honest peer keeps four roots and no blocks, and with it alone the node is synced after a few lost passes. A snap/1 peer holds each answer until its root is 18 roots old, and sends one node at a time.
-Beside it the node was not synced in ten minutes. Every heal ended, at a root that was long stale.
-
-## Cause
-
-After a lost pass the pivot waits for a peer that is about to get it, and needs fewer votes to stay. A wait counted as paid if the peer served anything. So that peer had every pivot to itself,
-and each heal had too many roots to make up for the honest peer's window.
-
-## Fix
-
-After four pivots that were served and brought no fresh root, the plain vote gets a turn: for 16 pivots, none is waited for or kept for a few peers. Each further turn is 16 pivots longer, up to 256,
-until a heal ends at a fresh root (`phase/waits.rs`).
-
-It was not enough to stop waiting for such a peer, since its vote also kept the pivot.
-
-## Cost
-
-If the late peer is the honest one, and its heals are stale four times in a row, a majority that keeps one root can then cut that many passes short.
-A late peer can still cost a node four slow heals whenever it has lost a pass: the node of the test is synced after 235 s.
-
-## Test
-
-`a_snap_peer_that_serves_a_little_of_each_pivot_late_cannot_have_every_pivot_wait_for_it` in `crates/sync/tests/traps/live_chain.rs`.

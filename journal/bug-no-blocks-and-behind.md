@@ -1,24 +1,0 @@
-# Some nodes whose honest peers have no blocks do not settle near the head
-
-Open for seed 110129542, whose node has three slots among 21 peers of which 20 are bad. In its trace all three go to a gang that is six roots late. The other two pass since there is [one rule for healing](one-rule-for-healing.md).
-
-## How it showed
-
-In seeds 110115552, 110129542 and 110147987 no honest peer has blocks. After ten minutes a node held a root three, seven and four behind the head, where the simulator asks for under three.
-In 1000110031245 a join had not ended. No answer was wrong, and all four fail at `fef8ead9` too.
-
-## Cause
-
-Not traced. They may be [heals through a thin link](bug-heal-through-a-thin-link.md).
-
-## Fix
-
-None has been tried for these seeds.
-
-## Cost
-
-None.
-
-## Test
-
-`known_issue_nodes_that_get_no_blocks_settle_near_the_head` in `testing/simulator/src/tests.rs`.

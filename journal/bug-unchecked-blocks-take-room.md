@@ -1,32 +1,0 @@
-# Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full
-
-Fixed. The fix has since been replaced by [checking the root before the write](root-before-the-write.md).
-
-## How it showed
-
-These came with the fix that [lets such a block be taken back](bug-unchecked-block-stays.md). On the simulated disk, in a store whose heal had replaced its root:
-
-- A block that changed every page took the folder to 757,379 bytes, where the limit was 375,350.
-- 100 small blocks left 102 files. A store keeps all of its files open, and a node may be handed days of blocks.
-- A wrong block that was to be taken back on a full disk became final instead.
-
-## Cause
-
-- Only the disk decided whether a block could stay provisional. A complete store keeps the limit by repacking or by a refusal, and this one can do neither.
-- Every trial began a file. Snapshots and cleaning go by bytes, so small files add up.
-- Taking back begins with a write. When that failed, the node cleaned the store, which makes all provisional writes final.
-
-## Fix
-
-- A block that would pass the limit is replayed for good, with cleaning between its pieces.
-- A block begins a file only if the disk lacks the room to copy what comes before it in the present one.
-- The write that takes a block back uses the reserve.
-
-## Cost
-
-A wrong block that does not fit under the limit needs a peer's heal. Each such block is planned twice, and the disk is asked for room.
-
-## Test
-
-`unchecked_blocks_that_change_every_page_keep_within_the_size_limit`, `many_small_unchecked_blocks_share_a_file` and `a_wrong_block_is_taken_back_on_a_disk_that_is_full`,
-in `crates/store/tests/store/unchecked.rs`. The other tests there crash, fail, fill and damage the disk at each step, and the store's fuzzer has a variant with such blocks.

@@ -1,0 +1,367 @@
+# Bugs
+
+One entry for each: how it showed, its cause, its fix, what that cost, and its test. The first line of an entry says whether the bug is fixed,
+and whether a later design has replaced the fix. Its names and figures are those of its day. [The decisions](../README.md) have their own index.
+
+## Open
+
+A test whose name begins with `known_issue_` runs with the others, and is expected to fail. This table has every such test.
+
+| bug | test |
+|---|---|
+| [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
+| [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` |
+| [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
+| [Unchecked blocks pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit`, `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
+| [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
+| [A clock that has been ahead since the start is only suspected](trust/clock-ahead-since-the-start.md) | `known_issue_a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off` |
+| [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
+| [A crowd at two thin servers takes longer than one copy](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
+| [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md) | `known_issue_nodes_that_get_no_blocks_settle_near_the_head` |
+| [Nodes that all heal at once are slow to come back](../one-rule-for-healing.md#copies-of-a-heals-requests) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
+| [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
+| [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
+| [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | None: it takes a real kernel and a thin link. |
+
+## Blocks
+
+Applying, confirming and taking back blocks; two headers of one number.
+
+- [A block of an abandoned branch was passed on, and an old block was said not to have come](blocks/abandoned-block-passed-on.md)
+- [After a large heal, a block that leaves out what the heal wrote is confirmed](blocks/block-confirmed-after-a-large-heal.md)
+- [A wrong block was confirmed for a root that a heal had brought](blocks/block-confirmed-for-a-heals-work.md)
+- [After a kill in the pieces, another block was confirmed whose state was nowhere](blocks/block-confirmed-over-pieces.md)
+- [A block that did not fit undid every heal, as long as it was submitted again](blocks/block-without-room-undoes-heals.md)
+- [A block in pieces was confirmed before it was declared](blocks/confirmed-before-declared.md)
+- [A confirmed block was never passed on if its node restarted first](blocks/confirmed-block-not-passed-on.md)
+- [The loss of the mark and of the last files could take a node back behind a confirmed block](blocks/confirmed-block-only-in-the-log.md)
+- [A confirmed block was not passed on if the node knew its number in another form](blocks/confirmed-twin-not-passed-on.md)
+- [A damaged node could heal only to the rival of its confirmed block](blocks/damaged-node-heals-to-a-rival.md)
+- [A damaged node called a right block wrong, and confirmed a wrong one](blocks/damaged-node-judges-blocks.md)
+- [A damaged store healed back to a stale root, and fetched its blocks again](blocks/damaged-store-heals-backward.md)
+- [A half-healed node confirmed blocks that its commands did not see, and blamed a right one](blocks/half-healed-node.md)
+- [A heal took a node from its confirmed block to another of that number, which it had only heard of first](blocks/heal-to-a-stale-rival.md)
+- [After refusing a block, a node healed back and erased a confirmed one](blocks/heals-back-after-a-refusal.md)
+- [A node passed on a block that had lost to another of its number](blocks/kept-loser-passed-on.md)
+- [A node that left a block for another of its number forgot all that it had confirmed](blocks/loser-takes-the-floor-along.md)
+- [A node that had lost several confirmed blocks forgot the last when it was given the first again](blocks/lost-blocks-forgotten.md)
+- [A block in pieces destroyed the confirmed state before it](blocks/pieces-destroy-the-state.md)
+- [A large block with a wrong root was refused, applied, and later confirmed](blocks/refused-block-applied.md)
+- [A refused block was confirmed once the node was past its number](blocks/refused-block-confirmed-later.md)
+- [A block was "refused" although it was applied and passed on](blocks/refused-though-applied.md)
+- [A peer's blocks, or a full disk, made a replaced block final](blocks/replaced-block-made-final.md)
+- [Blocks that ended a heal were not kept for peers](blocks/replayed-blocks-not-kept.md)
+- [A block that was confirmed on its second submission was not passed on after a restart](blocks/resubmitted-block-not-saved.md)
+- [A node left the block that it had applied for another of that number, which it had only heard of first](blocks/stale-loser-of-the-same-root.md)
+- [A block with a wrong root stayed for good in a node whose heal had replaced its root](blocks/unchecked-block-stays.md)
+- [A restart at the end of a heal declared a block that nothing had checked](blocks/unchecked-twin-declared-after-a-restart.md)
+- [A node was synced at a block that nothing had checked, since it claimed the right root](blocks/unchecked-twin-declared.md)
+- [The winning block of a number was dropped and fetched again](blocks/winning-block-dropped.md)
+- [A peer's block with a wrong root could replace the last complete state](blocks/wrong-block-replaces-the-base.md)
+- [A peer's block with a wrong root could still replace the state before it](blocks/wrong-block-takes-the-base.md)
+
+## Trust
+
+Validators, handovers, network files, restarts of a network, and clocks.
+
+- [A node went back from a misdated root to its own ancestor](trust/ancestor-unseats-a-misdated-root.md)
+- [A confirmed block that was dated before its parent was erased](trust/block-older-than-its-parent.md)
+- [Beside lagging peers, the blocks before a misdated handover were fetched again](trust/blocks-before-a-handover-fetched-again.md)
+- [A node that was away threw out the fresh blocks before a misdated handover](trust/blocks-before-a-misdated-handover.md)
+- [A read error between two failed writes cost both copies of the validators](trust/both-copies-of-the-validators-torn.md)
+- [A clock that has been ahead since the start is only suspected](trust/clock-ahead-since-the-start.md)
+- [A clock that had been ahead left a node stuck after it was set](trust/clock-was-ahead.md)
+- [A crash shortened the trust by up to a 64th of its period](trust/crash-shortens-trust.md)
+- [A network file with a damaged handover was taken, and a misdated one was dropped from it](trust/damaged-handover-in-the-file.md)
+- [A file from a node that had heard a handover, and not applied it, stranded the heir](trust/file-before-the-handover-is-applied.md)
+- [A network file carried only the newest 256 KiB of handovers](trust/file-carries-few-handovers.md)
+- [Damage put the floor back on a chain that was given up](trust/floor-of-a-chain-that-was-given-up.md)
+- [After `network restart`, a node read from the chain that was given up](trust/given-up-chain-read.md)
+- [A node declared a block that the restart of its network had given up](trust/given-up-tip-declared.md)
+- [The header on disk was not checked against the network file](trust/header-on-disk-unchecked.md)
+- [A node that had lost its handovers erased the blocks after them](trust/heals-back-without-handovers.md)
+- [A new validator could not join with a current network file](trust/heir-cannot-join.md)
+- [A valid network file could not join from peers that began with later ones](trust/later-file-strands-a-joiner.md)
+- [A restarted node confirmed a misdated block, and then undid it](trust/misdated-block-undone.md)
+- [A failed save could bring back an older copy of the validators](trust/older-copy-of-the-validators.md)
+- [An older network file of the same chain cost confirmed blocks](trust/older-file-costs-blocks.md)
+- [A restart made a node forget an equivocation](trust/proof-forgotten.md)
+- [The proof of an equivocation hardly spread](trust/proof-not-passed-on.md)
+- [The blocks of a rehearsed restart counted under the real one](trust/rehearsed-restart-counts.md)
+- [One failed read made a node give up a good network file](trust/reload-blames-the-file.md)
+- [A restart of the network did not give up a block that damage had cost](trust/restart-did-not-give-up-a-lost-block.md)
+- [A restart from another node's store did not give up lost handovers](trust/restart-elsewhere-keeps-lost-handovers.md)
+- [A network that was restarted from a half-healed node had no state](trust/restart-from-a-healing-node.md)
+- [Retired keys got a false root read](trust/retired-keys.md)
+- [A network file from just before a handover cost a node with a slow clock its confirmed blocks](trust/slow-clock-costs-a-handover.md)
+- [Trust ended two roots too early](trust/trust-ends-early.md)
+- [One flipped bit lost the handovers, and a full disk could not take one](trust/validators-damaged.md)
+- [A wrong network file, used once, was trusted for ever](trust/wrong-network-file.md)
+
+## Sync
+
+Downloading and healing: pivots, debts, and who is blamed.
+
+- [After a crash, a peer that was behind had applied blocks fetched again](sync/applied-blocks-fetched-again.md)
+- [The first two peers that contradicted a node's own mistake stayed blamed](sync/blamed-before-the-doubt.md)
+- [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](sync/blamed-without-a-proof.md)
+- [An empty block was fetched again after a repair and a power cut](sync/block-fetched-again-after-a-repair.md)
+- [A block was fetched again after several faults in a row](sync/block-fetched-again-after-faults.md)
+- [Chosen keys made a joiner say that the state would not fit its disk](sync/chosen-keys-seem-endless.md)
+- [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)
+- [A download was declared at a header before a block that it had applied](sync/declared-below-an-empty-block.md)
+- [A storage root that was wrong in memory outlasted the doubt](sync/doubt-keeps-a-wrong-storage-root.md)
+- [A refusal as the specification describes it counted as a lie](sync/empty-refusal-is-a-lie.md)
+- [A join that had begun never ended while the state was empty](sync/empty-state-ends-no-join.md)
+- [A far peer whose first range was nearly empty was taken for useless](sync/far-peer-seems-slow.md)
+- [A node with peers in fewer than three subnets never doubted itself](sync/few-peers-no-doubt.md)
+- [A resumed download without blocks could go back to its first pivot](sync/floor-stays-at-the-first-pivot.md)
+- [A heal by trie nodes cancelled itself](sync/heal-cancels-itself.md)
+- [A node that gets no blocks stayed syncing if its heals were slow beside the chain](sync/heal-needs-time.md)
+- [A node with many far peers on thin links healed each root too late](sync/heal-outlasts-freshness-among-many-peers.md)
+- [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md)
+- [In some states every honest peer was rested after each answer](sync/honest-peers-rested.md)
+- [A heal in a hurry asked for more paths than a server looks up](sync/hurry-asks-too-many-paths.md)
+- [A heal that was quick because of the hurry ended the hurry](sync/hurry-ends-too-soon.md)
+- [A majority that lagged kept a healing node stale](sync/lagging-majority.md)
+- [One peer that served each pivot late kept a node from ever being synced](sync/late-peer-keeps-every-pivot.md)
+- [A joiner whose pivot was a losing header waited for a whole window](sync/losing-header-as-pivot.md)
+- [A majority that announced only the newest root stopped a join](sync/lost-passes-not-counted.md)
+- [With `--roll-forward never`, a very old root wiped a resumed download after a window](sync/no-floor-without-rolling.md)
+- [After a restart, one very old root wiped a download](sync/old-root-wipes-a-download.md)
+- [One snap/1 peer that never delivered could keep a join from ending](sync/pivot-waits-for-a-silent-peer.md)
+- [A node never joined from snap/1 peers that were two roots behind](sync/refusal-of-a-new-root.md)
+- [A saved block was dropped when the block that it waited for left the window](sync/saved-block-dropped.md)
+- [A sketch from an earlier opening made an honest peer a liar](sync/sketch-of-an-earlier-opening.md)
+- [The vote's turns could keep a slow honest peer from ever getting its heals in a row](sync/turns-starve-a-slow-peer.md)
+- [One near peer could void all of a heal's guesses](sync/voided-guesses.md)
+- [Blocks that wait had to be sent again after a repair had led back to the base](sync/waiting-blocks-sent-again.md)
+- [A flipped bit in the store's own copy of a debt was never doubted](sync/wrong-debt-never-doubted.md)
+
+## Following
+
+Keeping up with the head, and passing blocks on.
+
+- [A node that was a block behind when all stopped could not get that block](following/block-lost-in-an-outage.md)
+- [A peer that serves a few heals and stops can prolong a jam](following/brief-server-prolongs-a-jam.md)
+- [A damaged node far ahead of its peers waits for them, and they for it](following/damaged-node-far-ahead-of-its-peers.md)
+- [One peer could make a node on late blocks stale](following/false-heal-makes-a-node-stale.md)
+- [One peer can make a node stale if its blocks are five roots late](following/false-heal-on-later-blocks.md)
+- [Peers that fetch without a turn can keep followers on thin uplinks behind](following/fetching-without-a-turn.md)
+- [Peers that sat on their first request for blocks were asked for nothing for half a minute](following/first-request-for-blocks.md)
+- [A gang that asked for blocks kept followers on thin uplinks behind](following/gang-takes-thin-uplinks.md)
+- [Followers on thin uplinks fell behind without end](following/jam-on-thin-uplinks.md)
+- [A node whose peers had no blocks stayed three or four roots behind](following/lag-without-blocks.md)
+- [A large block stayed with a slow peer for five roots](following/large-block-waits.md)
+- [One bad peer could keep a node on late blocks, beside a peer that had the head](following/late-blocks-hold-a-node-back.md)
+- [Laggards' blocks could keep a node a whole short window behind](following/late-blocks-in-a-short-window.md)
+- [A busy peer on our side of the modem hides a full uplink](following/local-peer-hides-a-full-uplink.md)
+- [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](following/many-posers.md)
+- [A network with time to spare did not come back from an outage](following/network-stays-behind.md)
+- [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md)
+- [One old block for each root kept a node from healing](following/old-blocks-end-heals.md)
+- [Peers that only posed as followers held up every run on a thin uplink](following/posers-hold-up-runs.md)
+- [Nodes that restarted together answered several roots behind the network](following/restarted-together.md)
+- [A restarted node took its own saved block for the network's head](following/saved-block-taken-for-news.md)
+- [Where no honest peer has blocks, peers that send theirs slowly could keep a node behind](following/slow-blocks-pass-for-a-jam.md)
+- [A busy network came back from an outage only just, or not in time](following/slow-recovery.md)
+- [A lag that swung by three roots kept a node waiting for blocks](following/swinging-lag-renews-the-wait.md)
+- [Thin uplinks were taken for quick ones, and a quick one for thin](following/thin-uplinks-misjudged.md)
+- [A node trailed far laggards by their blocks, beside a peer that had fresh roots](following/trailing-far-laggards.md)
+- [A jam on thin uplinks could turn a network to healing for good](following/trailing-offers-end-the-wait.md)
+- [Where chunks are not signed, a gang that fetches every block kept followers on thin uplinks behind](following/unsigned-chunks-on-thin-uplinks.md)
+- [A node whose heals were late waited for blocks before each of them](following/vain-waits-for-blocks.md)
+
+## Damage
+
+Crashes, bit rot and lost files in the store.
+
+- [An audit passed a page in which the start of a key was wrong](damage/audit-passes-a-moved-key.md)
+- [A store that had its root back after damage could lose it in a power cut](damage/base-back-but-not-durable.md)
+- [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
+- [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
+- [The store's fuzzer once opened without the root that it had held](damage/fuzzer-lost-a-held-root.md)
+- [The loss of the snapshot and of both inventories costs the root](damage/index-and-inventories-lost.md)
+- [Damage to the last commit cost a root whose pages were all sound](damage/last-commit-costs-the-root.md)
+- [The loss of a file of the log could cost more than that file had](damage/lost-file-costs-more.md)
+- [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](damage/lost-mark.md)
+- [One flipped bit in `index` took the root from a store whose log was sound](damage/lost-snapshot-loses-the-root.md)
+- [On a full disk that copies on write, damage could pass for a torn write](damage/mark-on-a-disk-that-copies.md)
+- [After an opening on a full disk, damage could pass for a torn write](damage/mark-stays-behind-on-a-full-disk.md)
+- [Mending kept a failed trial, and gave up a sound base](damage/mending-over-provisional-writes.md)
+- [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
+- [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
+- [A repair that was interrupted lost the root under a heal of several files](damage/repair-interrupted-in-a-long-heal.md)
+- [A store that lost the snapshot of its repair could hold a root with wrong slots](damage/repair-undone-by-a-lost-snapshot.md)
+- [Rot in `index`, or in garbage after the snapshot, was never found](damage/rot-that-only-an-opening-meets.md)
+- [Two rotted copies of the mark and a full disk held back a confirmed block](damage/rotted-mark-holds-a-block-back.md)
+- [A repair's search for deleted pages could take minutes](damage/search-takes-minutes.md)
+- [One bad sector brought a deleted page back, and cost a sound root](damage/sector-under-a-clear.md)
+- [After a repair, a stray slot kept a store from ever being complete](damage/slot-that-no-heal-removes.md)
+- [After two mendings a node said `synced` with a contract's storage gone](damage/synced-without-storage.md)
+- [Taking writes back on a full disk damaged the store](damage/taking-back-on-a-full-disk.md)
+- [A flipped bit in a header brought back a torn write, and cost a sound root](damage/torn-write-comes-back.md)
+- [Beside a running node, a command missed the last block if two copies of the mark had rotted](damage/two-rotten-copies-of-the-mark.md)
+- [A full disk served a block, and held it back after a power cut](damage/unsynced-mark-on-a-full-disk.md)
+
+## Room
+
+The limits on disk and memory, and a full disk.
+
+- [The densest blocks and a flood together pass `--memory`](room/block-and-flood-pass-memory.md)
+- [The folder passes its limit after a submitted block that is larger than the slack](room/block-larger-than-the-slack.md)
+- [A block of many changes took memory on top of `--memory`](room/block-passes-memory.md)
+- [A small block of chosen keys had every page written again](room/block-rewrites-every-page.md)
+- [The check after a crash listed every small code at once](room/check-lists-every-code.md)
+- [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md)
+- [Destroying a tree took memory for each of its pages](room/destroyed-tree-is-listed.md)
+- [A repair without inventories left the flat size too small](room/flat-size-after-lost-inventories.md)
+- [The layout of a destroyed tree could make the flat size drift](room/flat-size-drifts.md)
+- [A state of many small pages can take the folder past its limit](room/folder-passes-a-tiny-slack.md)
+- [The data folder passes its limit during a block that deletes from most pages, and with very small pages](room/folder-passes-its-limit.md)
+- [A full disk was cleaned only once](room/full-disk-cleaned-once.md)
+- [A store whose own garbage had filled a quota waited for ever in a heal](room/garbage-stops-a-heal.md)
+- [A heal was not cut into pieces](room/heal-in-one-write.md)
+- [A heal that does not fit beside the last complete root replaces it](room/heal-without-room.md)
+- [A million small codes took a node past its memory](room/index-of-codes-doubles.md)
+- [A large block took a folder past its limit, although cleaning could have made room](room/large-block-meets-garbage.md)
+- [A heal of over 64 MiB, or a full disk during any heal, cost the last complete root](room/large-heal-costs-the-root.md)
+- [The mark was counted as smaller than it is](room/mark-counted-short.md)
+- [A long heal replaced the last complete root for want of memory, though the disk had room](room/memory-costs-the-root.md)
+- [A small block that merged many branches took far more memory than a write may](room/merges-pass-the-memory.md)
+- [On a full disk, a store whose heal had to be taken back never opened](room/no-room-to-take-back.md)
+- [A read at an old root copied tens of megabytes](room/old-root-reads-copy.md)
+- [One valid block stopped a follower on the advised disk](room/one-write-fills-the-disk.md)
+- [Pieces that were smaller than a page wrote it again and again](room/pieces-smaller-than-a-page.md)
+- [Blocks that were replayed over a heal took the folder past its limit](room/replays-pass-the-limit.md)
+- [The flat size of a destroyed tree could be off by more than a percent](room/sample-misses-by-a-percent.md)
+- [Blocks that wait for an earlier one could take a store past its bound on disk](room/saved-blocks-pass-the-bound.md)
+- [Accounts that let go of a shared code made every node drop its held roots](room/shared-code-drops-roots.md)
+- [Contracts that lost most of their slots kept the folder over its limit](room/shrunken-storage-keeps-its-room.md)
+- [A state of small codes did not fit the advised disk](room/small-codes.md)
+- [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md)
+- [A snapshot could not be larger than 4 GiB](room/snapshot-of-four-gibibytes.md)
+- [The files of a block that was taken back kept their room, and a full disk did not open](room/taken-back-files-kept-their-room.md)
+- [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](room/unchecked-blocks-take-room.md)
+- [Codes that nothing names took memory in proportion to the disk](room/unnamed-codes-take-memory.md)
+
+## Connections
+
+Peer slots, dialling, and what a connection may cost.
+
+- [An honest peer in a crash loop was banned](connections/banned-for-greetings.md)
+- [Connections that had closed left a debt under a cap](connections/debt-of-closed-connections.md)
+- [Empty connections from 130 subnets kept a joiner out of an idle server](connections/empty-connections.md)
+- [A node with no free slot never got a peer that took over a second to answer its dial](connections/far-peer-loses-every-swap.md)
+- [One host kept a synced node unready with requests](connections/flood-of-requests.md)
+- [A gang kept a slot from every swap by handing it on](connections/gang-hands-a-slot-on.md)
+- [The heads of large frames could get an honest peer evicted](connections/heads-of-large-frames.md)
+- [An `auth` with an altered first byte was accepted](connections/hybrid-point-in-auth.md)
+- [Six idle connections made a server throttle honest joiners](connections/idle-connections-throttle-joiners.md)
+- [A new node with few slots was slow to leave peers that lag far](connections/joiner-among-laggards.md)
+- [One connection that never sent its Status took all of `--download-rate`](connections/junk-before-the-status.md)
+- [A useful peer that was lost waited for a swap](connections/lost-peer-waits-for-a-swap.md)
+- [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md)
+- [With `--listen [::]`, one host counted as any number of subnets](connections/one-host-many-subnets.md)
+- [A follower with few slots swapped out its only useful peer](connections/only-useful-peer-swapped.md)
+- [A node with two slots dropped the prompt peer in the moment that it had found it](connections/prompt-peer-dropped-at-once.md)
+- [One burst of dials could make a joiner wait for hours](connections/queue-outlasts-a-burst.md)
+- [Far peers threw each other out a second after they had come](connections/slow-dials-throw-each-other-out.md)
+- [A joiner that asked for very small codes was read as slowly as a flood](connections/small-codes-pass-for-a-flood.md)
+- [Sybils that queued could rotate out a follower's only source of blocks](connections/source-rotated-out.md)
+- [Sybils that kept asking could keep a joiner out of a server for good](connections/sybils-that-keep-asking.md)
+- [Two bad nodes could take every dial of a node that was behind](connections/turned-away-on-purpose.md)
+- [A node with two slots can be slow to find the one honest peer among dozens](connections/two-slots-among-many.md)
+- [A peer could send unfinished messages without ever being charged](connections/unfinished-messages.md)
+
+## Discovery
+
+Finding nodes, and a node's own address.
+
+- [A flood could leave addresses blocked in discovery until a restart](discovery/blocks-that-never-end.md)
+- [A node could stop dialling its bootnodes](discovery/bootnode-forgotten.md)
+- [A node whose UDP port alone was closed was not warned](discovery/closed-udp-port.md)
+- [Discovery packets that were costly to read took a whole core](discovery/costly-discovery-packets.md)
+- [A node whose IPv6 route led nowhere could not query a bootnode that had both families](discovery/dead-ipv6-route.md)
+- [Records that led nowhere were dialled for ever](discovery/dead-records-dialled-for-ever.md)
+- [One near host took a core and a half, and most ports, by asking to be dialled back](discovery/dial-backs-take-a-core.md)
+- [Discovery did not recover from 90 s without UDP](discovery/discovery-after-an-outage.md)
+- [One failed receive left discovery deaf](discovery/discovery-deaf-after-an-error.md)
+- [Discovery packets from one address grew a node without bound](discovery/discovery-memory.md)
+- [Anyone could act under another node's id in discovery](discovery/discovery-under-another-id.md)
+- [A flood of UDP from forged addresses hid the network from a new node](discovery/forged-flood-hides-the-network.md)
+- [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md)
+- [A gang that had left stayed in a node's samples](discovery/gang-stays-in-samples.md)
+- [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md)
+- [Nodes of one subnet shut each other out of being dialled back](discovery/neighbours-refused-a-dial-back.md)
+- [One liar could keep a new node at a wrong address](discovery/one-liar-moves-our-address.md)
+- [Listed strangers could keep honest nodes from being pinged](discovery/pings-starved.md)
+- [Any peer could have a node dial third parties, and pass their addresses on](discovery/records-unasked.md)
+- [Nodes that were cut off together forgot all other peers](discovery/saved-peers-forgotten.md)
+- [A gang that had all the first places could get every dial, for good](discovery/servers-passed-over.md)
+- [A stranger could have a node send UDP to its own loopback](discovery/udp-to-own-machine.md)
+
+## Ethereum
+
+Root sources, other clients, and forks of a pinned state.
+
+- [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
+- [Under a root source, tips and the next base fee were made up](ethereum/fees-made-up.md)
+- [Filters and subscriptions left out heads that could be read](ethereum/filters-skip-heads.md)
+- [A node that was started without its root source denied every transaction](ethereum/forgotten-source-denies-transactions.md)
+- [A state that was pinned for a fork made up fees, and denied transactions](ethereum/fork-was-told-untruths.md)
+- [Honest go-ethereum peers were called liars](ethereum/geth-cuts-storage-short.md)
+- [go-ethereum could not join a state that has a large code](ethereum/geth-gets-no-large-code.md)
+- [One large code made every go-ethereum peer a liar](ethereum/geth-sends-large-codes.md)
+- [A block of over 10 MiB could not be passed on](ethereum/large-source-answer.md)
+- [A chain whose network id is not its chain id could not be joined](ethereum/network-id.md)
+- [One failed call to the root source cost every held root, or the pivot](ethereum/one-failed-parent.md)
+- [Receipts and blocks were passed on from a source on another chain](ethereum/other-chain-passed-on.md)
+- [A pinned state said that a transaction of an earlier block was not mined](ethereum/pinned-denies-earlier-transactions.md)
+- [Reads came from an abandoned branch while the new one's parents were fetched](ethereum/reads-while-linking.md)
+- [A pinned block was given with the transactions of its rival](ethereum/saved-transactions-of-a-rival.md)
+- [Under a root source one skipped block dropped every held root](ethereum/skip-drops-window.md)
+- [Calls that waited for the root source kept all reads waiting](ethereum/slow-source-blocks-reads.md)
+- [A slow root source kept a join from ending](ethereum/slow-source-join.md)
+- [After a start, a node blamed its peers for a root source that was behind](ethereum/source-behind-after-a-start.md)
+- [A source that came back during a call had its wrong answer passed on](ethereum/source-changes-during-a-call.md)
+- [A root source that fell back to block 0 wiped the store](ethereum/source-falls-back.md)
+- [A root source's key reached the log, `/status`, errors and the metrics port](ethereum/source-key-leaks.md)
+- [A root source that lagged took the node back](ethereum/source-lags.md)
+- [In a reorganisation a node said `synced` at a root that was not on its disk](ethereum/synced-at-an-ancestor.md)
+
+## Operating
+
+Commands, backups, RPC and `/status`.
+
+- [Four calls answered where they should have failed, or gave a default](operating/answers-that-should-be-errors.md)
+- [A backup could link the files of another store](operating/backup-links-another-store.md)
+- [A backup took a dead disk for bad sectors, and copied zeros for hours](operating/backup-of-a-dead-disk.md)
+- [A backup of a damaged store exited with 0, and one of a mended store failed](operating/backup-of-damage.md)
+- [With a network file, `block` signed a number again, and `export` went by an earlier block](operating/block-signed-again-under-a-network-file.md)
+- [A log that could not be written froze the node and its signals](operating/blocked-log.md)
+- [A closed store was reported as empty](operating/closed-store-seems-empty.md)
+- [After damage, `block` and `backup` went by a block before a confirmed one](operating/commands-behind-a-lost-block.md)
+- [A command that read the store kept a node out, and a reload then ended the node](operating/commands-keep-a-node-out.md)
+- [Commands removed or overwrote files that they had not made](operating/commands-remove-others-files.md)
+- [`--datadir` was overruled, and a command talked to another node](operating/datadir-overruled.md)
+- [A node with a right clock said `clock_off`](operating/false-clock-off.md)
+- [A node said `disk_stalled` on waking from a pause](operating/false-disk-stalled.md)
+- [`init` loaded a wrong state from another client's genesis](operating/init-drops-unknown-fields.md)
+- [`init` refused an export, and dropped fields of a genesis](operating/init-misreads-files.md)
+- [A new key, data folder or backup could be lost in a power cut](operating/new-names-not-synced.md)
+- [`/status` said `stored_bytes: 0` just after a start](operating/nothing-stored-after-a-start.md)
+- [A call with a negative or fractional id was refused, with all of its batch](operating/odd-id-failed-a-batch.md)
+- [Five kinds of odd input were taken without a word](operating/odd-input-was-taken.md)
+- [A panic on some threads left the node half alive](operating/panic-leaves-half-a-node.md)
+- [One request of 17 MiB took a gigabyte](operating/request-takes-a-gigabyte.md)
+- [A second node started in the folder of one whose disk was full](operating/second-node-in-a-folder.md)
+- [Five commands did not do what the documents say](operating/small-faults-of-commands.md)
+- [`stored_bytes` stood still while a node followed](operating/stored-bytes-stand-still.md)
+
+## Tests
+
+Checks that were themselves wrong.
+
+- [The simulator wanted reads while two headers of one number were fresh](tests/check-wants-reads-beside-rivals.md)
+- [The simulator took a later root on the disk for a step back](tests/check-wants-the-mark-at-the-end.md)

@@ -1,0 +1,36 @@
+# Many connections of one host fill a thin link
+
+Half fixed: a subnet's connections share their first allowances. The kernel's buffers are still open.
+
+## How it showed
+
+A synced node followed four servers on a link of 8 Mbit/s. One host opened 130 connections, sent requests on each, and dialled again whenever one ended.
+In that minute `/ready` failed at 11 to 15 of 30 looks. The node was ready again within seconds of the end, and the host had to send every byte itself.
+On 14 Mbit/s it failed at 3. On 20 Mbit/s it failed at none, even if each connection made way for a new one after 100 kB and so kept the link full. On 3 Mbit/s four connections were enough, at 20 looks.
+
+## Cause
+
+The host keeps to TCP's rules, so these are bytes that we invite. [The limit on requests](flood-of-requests.md) leaves two things to each connection, however many its host has:
+
+- It may send 128 KiB of requests before it has earned any. A new connection may do so again.
+- Once we stop reading it, the kernel still takes what fits its receive buffer. That is 128 KiB at first, and it grew to about 2 MB.
+
+In one run the link carried 26 MB in the first 25 s. Of that we had read 11 MB from the host, and another 10 MB lay unread in its sockets. In another, 23 MB lay unread after 55 s, and it was still rising.
+
+## Fix
+
+The first 128 KiB of each connection now come out of 1 MiB for its subnet, which refills at 8 KiB a second and outlasts the connection. That is eight connections' worth, since honest nodes
+share addresses. The run above was not repeated. Nothing is built for the buffers.
+
+- *Receive buffers of 64 KiB* were tried, by the kernel's `tcp_rmem`. The node was still unready at 1, 4 and 5 of 30 looks. And such a buffer would limit each server that is 100 ms away to about 5 Mbit/s.
+- *Fewer connections for each host* was not tried. Honest nodes share addresses.
+
+Neither would stop the host from sending the same bytes without regard to TCP. A firewall in front of the link can limit the connections of one address.
+
+## Cost
+
+None.
+
+## Test
+
+`a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`. It shows the first allowance. The buffers take a real kernel and a thin link.
