@@ -34,7 +34,7 @@ busy with other work (load 12 on 32 cores):
 | lark/1 | 512 KiB | 0.42, 0.48, 0.50 | 0.56, 0.56, 0.74 | 1,786, 1,655, 1,337 |
 
 **Decision.** GCM costs an eighth, for joiner and server alike, and saves about a third of the
-joiner's whole budget. It is kept, and specified in `docs/design/lark-1.md`. It also gives each direction
+joiner's whole budget. It is kept, and specified in `docs/design/lark.md`. It also gives each direction
 its own key, where RLPx uses one key stream for both. The standard frames stay for every peer
 without lark/1.
 

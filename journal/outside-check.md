@@ -7,7 +7,7 @@ often closed by a later one. [What our checks missed](what-the-checks-missed.md)
 before its author had read the node or the lab's checker, and shares no code with them.
 
 - **The truth is its own:** a state of 30,000 accounts and a giant on go-ethereum's trie, four validators,
-  a block a second, 12 roots kept. Its RLPx and lark/1 frames follow `docs/design/lark-1.md`, which was enough.
+  a block a second, 12 roots kept. Its RLPx and lark/1 frames follow `docs/design/lark.md`, which was enough.
 - **The faults are the kernel's.** Each node has an ext4 file system on a loop device, which is shut down
   without a flush, frozen, or filled. That takes root; without it those three are left out, and it says so.
 - **Joiners meet servers only through relays,** which lie, cut, and count each leaf that is delivered twice.
@@ -30,7 +30,7 @@ Eight nodes, 28 kills, 14 power cuts, on a machine with a load of 100 to 250. No
 | It downloads again within 3 s of a restart | a target | at most 356 ms |
 | `synced`, `/ready` and reads only at a fresh root, despite replays | promise 4; *fresh* | 49,570 |
 | It says `no_fresh_root`, `not_served`, `disk_full` or `disk_stalled` when that is so | operating.md | each brought about |
-| No header is trusted with too few, repeated or foreign signatures, or of another network | lark-1.md | 24 forgeries, by gossip and RPC |
+| No header is trusted with too few, repeated or foreign signatures, or of another network | lark.md | 24 forgeries, by gossip and RPC |
 | A peer gets the named root's data or a refusal; expired and invented roots are refused | promise 5 | 10,076 and 16,286 answers |
 | After a restart it serves nobody until it holds a fresh root | promises.md | 10,067 |
 | A stalled disk does not freeze the network (100 ms; reported, not asserted) | a target | ping 1 ms, `/status` 2 ms, gossip 7 ms at most |
@@ -142,7 +142,7 @@ own. Nothing that it does to the nodes or demands of them has changed.
 ## After the store, the scheduler, the heal and header trust were replaced
 
 Someone who wrote none of those listed the promises again, from the README, promises.md, store.md, rpc.md,
-operating.md and lark-1.md. The 17 claims above still apply. These had no check from outside, and now do:
+operating.md and lark.md. The 17 claims above still apply. These had no check from outside, and now do:
 
 | claim | made in | how it is pressed |
 |---|---|---|
@@ -152,7 +152,7 @@ operating.md and lark-1.md. The 17 claims above still apply. These had no check 
 | A join ends with `--roll-forward always`, and with `never` and no blocks at all | README | 16 crashes in the download, with rot and a lost file; then crashes just after diffs arrive, also after a long absence. One peer in three lies |
 | Trust is renewed, kept in backups, and ends | promises.md | All four validators change every ten blocks, so **every** older story now crosses handovers. With a period of 45 s: crashes, a recent and an old backup, an empty disk, `network current`, and a header by long-retired keys |
 | Two histories stop a node, also after a power cut | promises.md | A header by the last set, after its handover |
-| A diff is of the root that was named, or refused | promise 5, lark-1.md | The clients ask every node for the diff of the top node |
+| A diff is of the root that was named, or refused | promise 5, lark.md | The clients ask every node for the diff of the top node |
 
 A power cut no longer waits for the process to end before the disk goes, so it can fall inside a sync.
 
@@ -279,7 +279,7 @@ Reviewed against `1eaf856`, up to `6c66e8c`, by someone who wrote neither versio
 
 | test | as strict? |
 |---|---|
-| `a_header_from_long_ago_or_from_the_future…` | **Looser, tightened.** It allowed 300 s for 20 ms. It now allows the half interval that lark-1.md names. |
+| `a_header_from_long_ago_or_from_the_future…` | **Looser, tightened.** It allowed 300 s for 20 ms. It now allows the half interval that lark.md names. |
 | `a_store_that_is_backed_up_again_and_again…` | **Its workload changed** together with a fix. It now runs both. |
 | `a_half_healed_node_is_never_synced…` | **Looser, restored:** one point of a heal, where there had been all. |
 | The tests of rolling forward | **Looser, restored:** nothing was left to say that `never` takes no blocks. |
@@ -463,7 +463,7 @@ Someone who wrote neither version compared this check with that of `6811c89`. Al
 With the three restored, `network`, `wrong-root`, `old-disk`, `spreading` and the nine stories of network files were run once, and every claim that they test held.
 
 On a stalled disk, all headers but the first now take about 550 ms to be passed on, where the target is 100 ms. That figure is only reported. It is the same under the old check,
-and for the program of `6811c89`. The disk is not the cause. The check sends a header without its block, and that [waits half a root interval](../docs/design/lark-1.md#headers) on a healthy disk too.
+and for the program of `6811c89`. The disk is not the cause. The check sends a header without its block, and that [waits half a root interval](../docs/design/lark.md#headers) on a healthy disk too.
 With its block it goes on at once, stalled disk or not: `a_header_goes_on_at_once_with_its_block…` in `traps/waste.rs`.
 
 ## Loosened tests, restored
@@ -510,7 +510,7 @@ Each new check was also made to fail, by the last column.
 | `passes on` | Each header that a peer hears is signed. Each block, handover and code is the chain's, and the one that was asked for. | forged events |
 | `memory`, `bounded` | Every process is weighed before it ends, against `--memory` itself. The folder is also measured during large blocks and heals. | `652b751`, which had 448 MiB of 256 |
 
-One defect came of it: a refusal of a packed range in the form that lark-1.md gives, with every string empty, was taken for a lie.
+One defect came of it: a refusal of a packed range in the form that lark.md gives, with every string empty, was taken for a lie.
 
 ### What had been looser
 

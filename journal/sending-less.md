@@ -5,7 +5,7 @@
 **Problem.** A join received 0.99 of `flat_bytes` at best, with its link full from start to end. Blocks, duplicates
 and healing came on top, so no scheduler could bring a long join under 1. Only fewer bytes could.
 
-**What is left out now.** [The format](../docs/design/lark-1.md#packed-ranges) has the details. The shares are calculated,
+**What is left out now.** [The format](../docs/design/lark.md#packed-ranges) has the details. The shares are calculated,
 for the state of `standard.toml`.
 
 | | saves | on other states |

@@ -1,6 +1,6 @@
 package main
 
-// The truth: a state and a signed chain, made from docs/design/lark-1.md with go-ethereum's trie. Every
+// The truth: a state and a signed chain, made from docs/design/lark.md with go-ethereum's trie. Every
 // root ever made stays readable, so any answer can be judged after the run.
 
 import (

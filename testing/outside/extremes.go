@@ -1,6 +1,6 @@
 package main
 
-// Valid blocks at the limits of docs/design/lark-1.md, in networks of their own. One of them grows a state
+// Valid blocks at the limits of docs/design/lark.md, in networks of their own. One of them grows a state
 // large enough for a join to write past the page cache, and for one block to rewrite more than fits in memory.
 
 import (

@@ -1,6 +1,6 @@
 package main
 
-// The leaves of lark/1's ranges, unpacked as "Packed ranges" in docs/design/lark-1.md says. Only the
+// The leaves of lark/1's ranges, unpacked as "Packed ranges" in docs/design/lark.md says. Only the
 // answers of honest servers are read here, so one that is malformed causes a panic.
 
 import (

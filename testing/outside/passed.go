@@ -121,7 +121,7 @@ func (h *history) passedOn(e event) {
 // signers are kept by signature, since the same few come again and again.
 var signers sync.Map
 
-// isSignedFor goes by the rules under "Headers" in docs/design/lark-1.md, but for the trust period.
+// isSignedFor goes by the rules under "Headers" in docs/design/lark.md, but for the trust period.
 func (s *signedHeader) isSignedFor(c *chain) bool {
 	digest, left := keccak([]byte("lark/1 header"), s.Header.hash().Bytes()), c.addresses(s.Header.Epoch)
 	for _, signature := range s.Signatures {

@@ -1,7 +1,7 @@
 //! The request by which a node asks another to try its TCP port and its UDP port, sent as a discv5 TALKREQ.
 //!
 //! We connect only to the IP address that the request came from, so it cannot be aimed at anyone
-//! else. docs/design/lark-1.md has the format.
+//! else. docs/design/lark.md has the format.
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,7 +1,7 @@
 //! The exchange of records over a peer's connection, for when UDP does not get through.
 //!
 //! A packet from a forged address looks like a newcomer's, so a flood of them crowds out discovery at
-//! either end. It cannot touch TCP. docs/design/lark-1.md has the format.
+//! either end. It cannot touch TCP. docs/design/lark.md has the format.
 
 use std::collections::HashMap;
 use std::sync::Arc;

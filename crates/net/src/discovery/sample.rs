@@ -1,5 +1,5 @@
 //! The requests for nodes by their places in the asker's [order of subnets](crate::order), sent as
-//! discv5's TALKREQ: one for servers, and one for fellow joiners. docs/design/lark-1.md has the format.
+//! discv5's TALKREQ: one for servers, and one for fellow joiners. docs/design/lark.md has the format.
 //!
 //! A FINDNODE leads only to nodes that know each other, and bad nodes list none but their own. These
 //! requests can be answered by any honest node, so the honest nodes that we know reveal those that we lack.

@@ -1,4 +1,4 @@
-//! Comparing a local subtree with a peer's in few bytes. `docs/design/lark-1.md` has the wire format.
+//! Comparing a local subtree with a peer's in few bytes. `docs/design/lark.md` has the wire format.
 //!
 //! A branch node has up to 16 hashes, of which a healing node usually lacks one or two. So it sends
 //! a [`Sketch`] of what it has under the node: one byte for each part. The peer answers with a

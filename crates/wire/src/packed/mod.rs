@@ -1,6 +1,6 @@
 //! The leaves of lark/1's ranges, without what the receiver can work out for itself.
 //!
-//! "Packed ranges" in `docs/design/lark-1.md` has the format. Nothing is carried from one reply to the next.
+//! "Packed ranges" in `docs/design/lark.md` has the format. Nothing is carried from one reply to the next.
 //! A reply can unpack to many times its length, so it states its unpacked size first. The receiver
 //! makes room for that, or refuses it unread, and unpacking stops as soon as it is exceeded.
 
