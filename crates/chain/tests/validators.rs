@@ -410,31 +410,31 @@ fn the_header_on_disk_renews_the_trust_only_if_it_is_vouched_for_and_not_from_th
 }
 
 /// Two headers of number zero, which are made at these times.
-fn rivals(times_ms: [u64; 2]) -> Equivocation {
+fn conflict(times_ms: [u64; 2]) -> Equivocation {
     let signed = header(Header::default(), 0, 1, None);
     let [first, second] = times_ms.map(|time_ms| on_disk(&dated(&signed, time_ms), 1));
     Equivocation { first, second }
 }
 
 #[test]
-fn two_fresh_headers_are_rivals_until_both_are_stale_also_over_a_restart() {
-    for pair in [rivals([100, 105]), rivals([105, 100])] {
+fn two_fresh_headers_conflict_until_both_are_stale_also_over_a_restart() {
+    for pair in [conflict([100, 105]), conflict([105, 100])] {
         let mut known = history(network(), &[]);
-        known.record_rivals(&pair, 105, DRIFT);
-        known.record_rivals(&rivals([98, 99]), 105, DRIFT);
+        known.record_conflict(&pair, 105, DRIFT);
+        known.record_conflict(&conflict([98, 99]), 105, DRIFT);
         for known in [restored(&known, network()), known] {
-            assert_eq!(known.fresh_rivals(113, DRIFT), Some(&pair));
-            assert_eq!(known.fresh_rivals(114, DRIFT), None);
+            assert_eq!(known.fresh_conflict(113, DRIFT), Some(&pair));
+            assert_eq!(known.fresh_conflict(114, DRIFT), None);
         }
     }
 }
 
 #[test]
-fn a_stale_header_is_no_rival() {
-    for pair in [rivals([50, 100]), rivals([100, 50])] {
+fn a_stale_header_is_no_conflict() {
+    for pair in [conflict([50, 100]), conflict([100, 50])] {
         let mut known = history(network(), &[]);
-        known.record_rivals(&pair, 100, DRIFT);
-        assert_eq!(known.fresh_rivals(100, DRIFT), None);
+        known.record_conflict(&pair, 100, DRIFT);
+        assert_eq!(known.fresh_conflict(100, DRIFT), None);
     }
 }
 

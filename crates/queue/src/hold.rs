@@ -178,11 +178,11 @@ impl Holds {
             let lesser = records.iter().filter(|it| it.last.share * DUE_DIVISOR <= last.share);
             let is_short = last.average.measured_for >= SETTLING_TIME
                 && last.average.rate < CLAIM_SHARE * last.share * self.total.rate;
-            let rivals = lesser.clone().filter(|it| {
+            let competitors = lesser.clone().filter(|it| {
                 let is_greedy = (is_short && it.is_full()) || self.is_held(it.last.peer);
                 is_greedy && it.rate() < SLOW_DIVISOR * last.average.rate
             });
-            if rivals.count() >= MIN_CROWD {
+            if competitors.count() >= MIN_CROWD {
                 claimants.push(*claimant);
                 crowd.extend(lesser.map(|it| it.last.peer));
             }

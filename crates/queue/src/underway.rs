@@ -1,6 +1,6 @@
 //! Whether the uplink as a whole has room for another piece.
 //!
-//! A crowd asks on every connection at once. If each were answered at once, a thin link would take many seconds
+//! A crowd asks on every connection at once. If each were answered at once, a slow link would take many seconds
 //! over each answer, and our own requests and headers would wait behind those. So only as many are under way as
 //! the link has lately delivered in half a second.
 //!

@@ -19,7 +19,7 @@
 //! | how leaves, nodes and proofs are read | `read` |
 //! | how a verified range becomes pages, off the writer's thread | `packed` |
 //! | how ranges, healed leaves, blocks and imports are written | `write` |
-//! | cleaning, collecting code, and snapshots of the index | `maintenance` |
+//! | compaction, collecting code, and snapshots of the index | `maintenance` |
 //! | reading every file, to find damage early | `scrub` |
 //! | opening after a crash, auditing and repairing | `recovery` |
 

@@ -27,7 +27,7 @@ pub struct Options {
     /// What the store may take on disk beyond 1.5 times its flat size.
     pub slack_bytes: u64,
     /// What a heal may write, and keep in memory to undo it, while the roots from before it stay
-    /// held. Nothing is cleaned meanwhile. One that needs more gives them up.
+    /// held. Nothing is compacted meanwhile. One that needs more gives them up.
     pub heal_bytes: usize,
     /// The memory that one write may take, for its pages and for undoing it. A change of a few
     /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.

@@ -206,7 +206,7 @@ impl Shared {
         all.iter().try_for_each(|live| self.read_unless_gone(live))
     }
 
-    /// Reads something that the index named a while ago. Its file may have been cleaned away since.
+    /// Reads something that the index named a while ago. Its file may have been compacted away since.
     fn read_unless_gone(&self, live: &Live) -> Result<()> {
         let (first, delta) = live.records();
         let read = match live {

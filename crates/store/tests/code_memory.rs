@@ -48,6 +48,6 @@ fn the_index_of_codes_grows_in_step_with_them() {
     let before = peak_bytes();
     (half..CODES).step_by(5_000).for_each(|first| add_codes(&mut store, first));
     let bytes = peak_bytes().saturating_sub(before) / half as usize;
-    // That includes its account, and the lists of cleaning, collections and snapshots.
+    // That includes its account, and the lists of compaction, collections and snapshots.
     assert!(bytes <= 130, "each code has taken {bytes} bytes");
 }

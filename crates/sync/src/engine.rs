@@ -416,8 +416,8 @@ impl Engine {
             (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
             // A fellow's answer is about pieces, and not about a root.
             _ if !pieces.is_empty() && !peer.holdings().has_root(pivot.number) => {}
-            // An answer is empty also if the first guess was of an account that has gone.
-            (_, Task::Guesses { .. }) => {}
+            // An answer is empty also if the first prefetch was of an account that has gone.
+            (_, Task::Prefetch { .. }) => {}
             (Verdict::Refusal, _) => {
                 let waited_ms = (self.clock.now() - reply.asked_at()).as_millis() as u64;
                 let asked_ms = self.clock.unix_ms().saturating_sub(waited_ms);
@@ -459,8 +459,8 @@ impl Engine {
                 self.chain.on_handovers(reply.peer(), *first, &answer);
                 self.on_offers_changed();
             }
-            (Verdict::Refusal, Task::Guesses { pass, places }) => {
-                syncer.accept_guessed(*pass, places, Vec::new(), reply.peer(), self.clock.now());
+            (Verdict::Refusal, Task::Prefetch { pass, places }) => {
+                syncer.accept_prefetched(*pass, places, Vec::new(), reply.peer(), self.clock.now());
                 syncer.reconsider_pivot();
             }
             // That a fellow lacks a code does not show the code to be large.
@@ -480,12 +480,12 @@ impl Engine {
                     self.on_lie(liar, &"the true nodes refute its diff");
                 }
             }
-            (Verdict::Guessed(nodes), Task::Guesses { pass, places }) => {
-                syncer.accept_guessed(*pass, places, nodes, reply.peer(), self.clock.now());
+            (Verdict::Prefetched(nodes), Task::Prefetch { pass, places }) => {
+                syncer.accept_prefetched(*pass, places, nodes, reply.peer(), self.clock.now());
                 self.recorder.on_healed(reply.bytes());
             }
             (
-                verdict @ (Verdict::Healed(_) | Verdict::Guessed(_) | Verdict::Handovers(_)),
+                verdict @ (Verdict::Healed(_) | Verdict::Prefetched(_) | Verdict::Handovers(_)),
                 task,
             ) => {
                 unreachable!("{verdict:?} was verified for {task:?}")
@@ -529,13 +529,13 @@ impl Engine {
     /// Takes the store as far as it can go without another reply.
     fn advance_store(&mut self) {
         let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
-        let guesses = syncer.take_guess_results();
+        let prefetches = syncer.take_prefetch_results();
         for (id, peer) in self.peers.iter_mut() {
-            if let Some(bytes) = guesses.used_bytes.get(&id) {
-                peer.on_guess_used(*bytes, now);
+            if let Some(bytes) = prefetches.used_bytes.get(&id) {
+                peer.on_prefetch_used(*bytes, now);
             }
-            if guesses.missed.contains(&id) {
-                peer.on_guess_missed(now);
+            if prefetches.missed.contains(&id) {
+                peer.on_prefetch_missed(now);
             }
         }
         self.peers.review_allowances(now);

@@ -104,7 +104,7 @@ pub(crate) enum Task {
     /// Nodes of one heal pass, and the salt of its fingerprints. Either all are disputed, or none.
     Heal { pass: u64, salt: u8, nodes: Vec<HealNode> },
     /// Trie nodes that a heal pass is likely to need, and whose hashes it does not know yet.
-    Guesses { pass: u64, places: Vec<Place> },
+    Prefetch { pass: u64, places: Vec<Place> },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
     /// Consecutive handovers, from the one that ended this epoch.
@@ -121,7 +121,7 @@ impl Task {
     pub(crate) fn needs_snap_1(&self) -> bool {
         match self {
             Self::Heal { nodes, .. } => nodes.len() > 1,
-            task => matches!(task, Self::Guesses { .. }),
+            task => matches!(task, Self::Prefetch { .. }),
         }
     }
 }
@@ -151,8 +151,8 @@ pub(crate) struct Capacity {
     pub sends_diffs: bool,
     /// Whether it is asked for a range in place of each node of a heal, because it speaks snap/2.
     pub heals_by_ranges: bool,
-    /// Whether it is among those to whom guesses are entrusted.
-    pub takes_guesses: bool,
+    /// Whether it is among those to whom prefetches are entrusted.
+    pub takes_prefetches: bool,
     /// What it has said that it can pass on.
     pub stock: Option<Arc<Stock>>,
     pub source: Source,
@@ -199,7 +199,7 @@ impl Capacity {
                 self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
             }
             Task::Handovers(first) => self.handovers_from >= Some(*first),
-            Task::Guesses { .. } if self.heals_by_ranges => false,
+            Task::Prefetch { .. } if self.heals_by_ranges => false,
             task if task.is_bulk() && self.crowd.is_some() && !self.takes_bulk => false,
             _ => {
                 pivot.is_some_and(|pivot| self.holds(pivot))
@@ -401,7 +401,7 @@ impl Assignment {
                     bytes,
                 }
             }
-            Task::Guesses { places, .. } => Request::GetTrieNodes {
+            Task::Prefetch { places, .. } => Request::GetTrieNodes {
                 root,
                 paths: places.iter().copied().map(Some).collect(),
                 bytes,

@@ -84,7 +84,7 @@ pub enum Reputation {
     Liar,
 }
 
-/// How long an address waits for another connection after its `lies`th lie. One lie can cost a thin
+/// How long an address waits for another connection after its `lies`th lie. One lie can cost a slow
 /// link a megabyte, so the first wait is half a minute. It doubles up to ten minutes.
 pub fn wait_after_lies(lies: u32) -> Duration {
     let doublings = 2u32.saturating_pow(lies.saturating_sub(1));

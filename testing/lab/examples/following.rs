@@ -39,7 +39,7 @@ struct Args {
     /// Multiplies the scenario's state.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// Give the copy files of its own, as a node that has joined has. Shared ones are not cleaned.
+    /// Give the copy files of its own, as a node that has joined has. Shared ones are not compacted.
     #[arg(long)]
     unshared: bool,
     /// How many blocks are applied as one run, as in a node that is behind.

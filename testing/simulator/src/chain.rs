@@ -274,14 +274,14 @@ impl Chain {
             return self.append(block, timestamp_ms);
         }
         let old = self.states[self.states.len() - 1].clone();
-        let is_rival = !calm && self.drop_head();
+        let is_conflicting = !calm && self.drop_head();
         let mut state = self.shape.next(&self.states, calm, &mut self.rng);
         if self.shape.tide_leaves > 0 && !calm {
             self.shape.flow(&mut self.tides, &mut state, &mut self.rng);
         }
         let block = state.since(&self.states[self.states.len() - 1], &mut self.rng);
         // The peers' stores are at the header that was dropped, if one was.
-        let step = if is_rival { state.since(&old, &mut self.rng) } else { block.clone() };
+        let step = if is_conflicting { state.since(&old, &mut self.rng) } else { block.clone() };
         let deleted = step.accounts.iter().filter(|change| change.state.is_none());
         self.departed.extend(deleted.map(|change| change.key));
         self.note_dropped_code(&step, &old, &state);
@@ -295,7 +295,7 @@ impl Chain {
         self.made_ms.insert(header.hash(), timestamp_ms);
         self.blocks.insert(header.hash(), self.head_block.clone());
         let honest = own(&mut self.honest);
-        if is_rival {
+        if is_conflicting {
             honest.replace_head(step.clone(), &header, self.head_block.clone())
         } else {
             honest.follow(vec![block], &header, false)
@@ -303,7 +303,7 @@ impl Chain {
         .expect("a block can be applied");
         self.tell_liars(&step, &header);
         self.current_file = file_after(&header, timestamp_ms, &self.current_file);
-        self.vouch(&header, calm, is_rival);
+        self.vouch(&header, calm, is_conflicting);
         self.peak_flat_bytes = self.peak_flat_bytes.map(|peak| peak.max(state.flat_bytes()));
         self.states.push(state);
         self.headers.push(header);
@@ -361,9 +361,9 @@ impl Chain {
 
     /// A source that reorganises now and then steps back, aside or ahead, to a block whose parent
     /// it has never named.
-    fn vouch(&mut self, real: &TrustedHeader, calm: bool, is_rival: bool) {
-        let number = self.vouched.number + u64::from(!is_rival);
-        let parent = if is_rival { self.vouched.parent } else { real.parent };
+    fn vouch(&mut self, real: &TrustedHeader, calm: bool, is_conflicting: bool) {
+        let number = self.vouched.number + u64::from(!is_conflicting);
+        let parent = if is_conflicting { self.vouched.parent } else { real.parent };
         let mut header = Header {
             number,
             parent,

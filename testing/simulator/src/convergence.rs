@@ -84,9 +84,9 @@ impl Convergence {
             if root.is_some() {
                 self.synced_at[index] = now;
             } else if *roots >= FOLLOWER_ROOTS
-                && let Some(rivals) = joiner.rivals(now, env.chain)
+                && let Some(conflict) = joiner.conflict(now, env.chain)
             {
-                let made = [rivals.first, rivals.second].map(|it| it.timestamp_ms);
+                let made = [conflict.first, conflict.second].map(|it| it.timestamp_ms);
                 let fresh = setup.root_interval * FRESH_ROOTS;
                 if must_refuse(made.map(Duration::from_millis), fresh, self.synced_at[index], now) {
                     // Its store must keep up all the same.
@@ -142,7 +142,7 @@ impl Convergence {
     }
 }
 
-/// Whether two rival headers of these times keep a node from answering reads `now`: both have been `fresh`
+/// Whether two conflicting headers of these times keep a node from answering reads `now`: both have been `fresh`
 /// since it was last synced, and one still is.
 fn must_refuse(made: [Duration; 2], fresh: Duration, synced_at: Duration, now: Duration) -> bool {
     let (older, newer) = (made[0].min(made[1]), made[0].max(made[1]));
@@ -154,7 +154,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rivals_excuse_a_refusal_only_if_it_began_while_both_were_fresh_and_until_neither_is() {
+    fn conflicting_headers_excuse_a_refusal_only_if_it_began_while_both_were_fresh_and_until_neither_is()
+     {
         let seconds = Duration::from_secs;
         for made in [[10, 12], [12, 10]] {
             let is_excused = |(synced_at, now)| {

@@ -23,7 +23,7 @@ const FIRST_STREAM: u64 = 100;
 /// Something that a simulated network may have. New ones go at the end, to keep the others' streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Feature {
-    /// The run lasts hundreds of roots, so that its stores are cleaned many times
+    /// The run lasts hundreds of roots, so that its stores are compacted many times
     Aged,
     /// Some trees grow and shrink to ever new sizes
     Tides,

@@ -277,7 +277,7 @@ fn opens_soon(supervisor: &mut Supervisor) -> bool {
 }
 
 #[test]
-fn files_that_become_its_own_while_a_node_waits_for_room_are_cleaned() {
+fn files_that_become_its_own_while_a_node_waits_for_room_are_compacted() {
     let disk = full_disk_with_backup();
     let mut supervisor = wait_for_room(&disk);
     assert!(!opens_soon(&mut supervisor));
@@ -286,7 +286,7 @@ fn files_that_become_its_own_while_a_node_waits_for_room_are_cleaned() {
 }
 
 #[test]
-fn damage_does_not_keep_a_full_disk_from_being_cleaned() {
+fn damage_does_not_keep_a_full_disk_from_being_compacted() {
     let disk = full_disk_with_backup();
     delete_backup(&disk);
     disk.set_capacity(Some(disk.used_bytes()));

@@ -43,7 +43,7 @@ pub(super) struct Known {
     /// The proof of two chains.
     pub equivocation: Option<Equivocation>,
     /// The latest two headers that contradict each other and were both fresh.
-    pub rivals: Option<Equivocation>,
+    pub conflict: Option<Equivocation>,
 }
 
 impl Known {
@@ -64,7 +64,7 @@ impl Known {
             seen_ms: 0,
             latest: None,
             equivocation: None,
-            rivals: None,
+            conflict: None,
         }
     }
 
@@ -117,7 +117,7 @@ impl Known {
             pair.first.epoch.min(pair.second.epoch) < network.epoch().number
         };
         self.equivocation.take_if(is_before_file);
-        self.rivals.take_if(is_before_file);
+        self.conflict.take_if(is_before_file);
     }
 
     pub(super) fn newest_epoch(&self) -> u64 {

@@ -111,26 +111,26 @@ impl ValidatorHistory {
         self.known.equivocation.as_ref()
     }
 
-    /// The rivals that [`Self::record_rivals`] has kept, for as long as either is fresh.
-    pub fn fresh_rivals(&self, now_ms: u64, drift: Duration) -> Option<&Equivocation> {
+    /// The conflicting headers that [`Self::record_conflict`] has kept, for as long as either is fresh.
+    pub fn fresh_conflict(&self, now_ms: u64, drift: Duration) -> Option<&Equivocation> {
         let is_fresh = |header: &Header| is_fresh(header, now_ms, drift);
-        self.rivals().filter(|rivals| is_fresh(&rivals.first) || is_fresh(&rivals.second))
+        self.conflict().filter(|conflict| is_fresh(&conflict.first) || is_fresh(&conflict.second))
     }
 
     /// The same, however old they are.
-    pub fn rivals(&self) -> Option<&Equivocation> {
-        self.known.rivals.as_ref()
+    pub fn conflict(&self) -> Option<&Equivocation> {
+        self.known.conflict.as_ref()
     }
 
     /// Takes in two headers for one number, or a header and one that names another parent. If both
-    /// are fresh they are rivals: nobody can tell yet which is the network's.
-    pub fn record_rivals(&mut self, pair: &Equivocation, now_ms: u64, drift: Duration) {
+    /// are fresh they are a conflict: nobody can tell yet which is the network's.
+    pub fn record_conflict(&mut self, pair: &Equivocation, now_ms: u64, drift: Duration) {
         let last_ms = |pair: &Equivocation| pair.first.timestamp_ms.max(pair.second.timestamp_ms);
         let are_fresh =
             is_fresh(&pair.first, now_ms, drift) && is_fresh(&pair.second, now_ms, drift);
-        let kept = self.fresh_rivals(now_ms, drift);
+        let kept = self.fresh_conflict(now_ms, drift);
         if are_fresh && kept.is_none_or(|kept| last_ms(kept) <= last_ms(pair)) {
-            self.known.rivals = Some(pair.clone());
+            self.known.conflict = Some(pair.clone());
         }
     }
 

@@ -173,11 +173,11 @@ impl OwnAddress {
     /// Which of the `tied` addresses comes after `current`. An interface's address needs no second opinion,
     /// and a neighbour that sees our private address does not contradict a node that sees the public one.
     fn take_turns(&mut self, now: Duration, current: IpAddr, tied: &[IpAddr]) -> IpAddr {
-        let rivals =
+        let competitors =
             tied.iter().filter(|&&ip| ip != current && Scope::of(ip) == Scope::of(current));
         let is_ours = self.interfaces.contains(&current)
             || self.mapped.is_some_and(|it| it.udp.ip() == current);
-        match rivals.min_by_key(|&&ip| (ip < current, ip)) {
+        match competitors.min_by_key(|&&ip| (ip < current, ip)) {
             Some(&next) if now >= self.next_turn && !is_ours => {
                 self.next_turn = now + TURN;
                 next

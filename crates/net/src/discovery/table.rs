@@ -83,13 +83,13 @@ impl Table {
     fn crowded_out_by(&self, newcomer: &Queryable, bucket: u64) -> Option<NodeId> {
         let others = self.entries.values().filter(|entry| entry.bucket == bucket);
         let others = others.map(|entry| &entry.node).filter(|node| node.id() != newcomer.id());
-        let rivals: Vec<_> = others.chain([newcomer]).collect();
-        let census = Census::count(rivals.iter().map(|node| node.host()));
+        let competitors: Vec<_> = others.chain([newcomer]).collect();
+        let census = Census::count(competitors.iter().map(|node| node.host()));
         // Of equals, this takes the last.
-        let loser = rivals.iter().max_by_key(|node| census.share(node.host()))?;
+        let loser = competitors.iter().max_by_key(|node| census.share(node.host()))?;
         let is_crowded = census.share(loser.host()).subnet > 1;
         let places = if is_crowded { RECORDS_PER_ANSWER } else { BUCKET_NODES };
-        (rivals.len() > places).then(|| loser.id())
+        (competitors.len() > places).then(|| loser.id())
     }
 
     /// The records at these distances from us, the nearest first. Those of one bucket come in a random

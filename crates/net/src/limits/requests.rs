@@ -22,7 +22,7 @@ const EARNED_PER_BYTE: u64 = 2;
 /// What a code's hash takes in a request.
 const HASH_BYTES: u64 = 33;
 
-/// So many connections have a [bonus](CodeBonus). A flood on many more would crowd our servers off a thin link.
+/// So many connections have a [bonus](CodeBonus). A flood on many more would crowd our servers off a slow link.
 const BONUS_PLACES: usize = 4;
 
 /// For how long a place is kept after its last use, also by a connection that has ended.

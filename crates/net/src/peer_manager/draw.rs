@@ -72,7 +72,7 @@ impl Draw {
     }
 
     /// Whether we dialled this peer when we knew far fewer servers, or it has delivered its quota.
-    pub(super) fn is_provisional(&self, connection: Connection) -> bool {
+    pub(super) fn may_be_redrawn(&self, connection: Connection) -> bool {
         let has_met_quota = self.quota_bytes.is_some_and(|it| connection.delivered_bytes >= it);
         connection.since < self.redrawn_at || has_met_quota
     }

@@ -59,7 +59,7 @@ impl Disk {
             ));
         }
         Some(format!(
-            "The store takes {}, and its size limit is {}. The node is cleaning it. If this \
+            "The store takes {}, and its size limit is {}. The node is compacting it. If this \
              lasts, `larkspur db stats` shows what takes the room.",
             units::size(store.bytes),
             units::size(store.limit_bytes),

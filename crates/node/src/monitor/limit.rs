@@ -21,7 +21,7 @@ const SATURATED: f64 = 0.85;
 const DISK_BOUND: f64 = 0.25;
 
 /// The link is the limit if the total rate changes by less than this share of the changes in single
-/// peers' rates. Measured: mostly 0.1 to 0.2 behind a full link, and 0.35 to 0.9 with thin peers.
+/// peers' rates. Measured: mostly 0.1 to 0.2 behind a full link, and 0.35 to 0.9 with slow peers.
 const SHOWS_THROUGH: f64 = 0.3;
 
 /// That share is noisy, so the median of this many is taken.

@@ -64,7 +64,7 @@ impl Folder {
         !taken.is_err_and(|error| Error::from(error) == Error::Full)
     }
 
-    /// Cleans the store, which must be closed, as far as it can be.
+    /// Compacts the store, which must be closed, as far as it can be.
     pub(super) fn reclaim(&self) -> Result<()> {
         Store::open_on(self.fs.clone(), &self.path, self.options.clone())?.recover_room()
     }

@@ -1,7 +1,7 @@
-//! When the store is opened, cleaned, repaired, checked and closed, and who may read it meanwhile.
+//! When the store is opened, compacted, repaired, checked and closed, and who may read it meanwhile.
 //!
 //! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the
-//! last checkpoint. On a full disk the store is cleaned, and reopened when there is room. Damage
+//! last checkpoint. On a full disk the store is compacted, and reopened when there is room. Damage
 //! that a read has met is mended without closing the files. Any other takes a repair, which reads
 //! them all.
 //!
@@ -39,9 +39,9 @@ pub use self::trust::{Trust, read as read_validators};
 /// How often a disk that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(500);
 
-/// While it waits for room, the store is cleaned again after this many tries, which is half a minute.
-/// Files become its own when a backup is deleted, and each cleaning costs an opening.
-const TRIES_BETWEEN_CLEANINGS: u32 = 60;
+/// While it waits for room, the store is compacted again after this many tries, which is half a minute.
+/// Files become its own when a backup is deleted, and each compaction costs an opening.
+const TRIES_BETWEEN_COMPACTIONS: u32 = 60;
 
 /// The owner of a node's store, from one opening to the next.
 pub struct Supervisor {
@@ -60,7 +60,7 @@ pub struct Supervisor {
 struct Remedy {
     /// The failure for lack of room, until there is some.
     no_room: Option<Error>,
-    tries_until_cleaning: u32,
+    tries_until_compaction: u32,
     /// The store that met damage, and whether its files had been checked by then.
     mend: Option<(Store, bool)>,
     repair: bool,
@@ -118,7 +118,7 @@ impl Supervisor {
         if let Some(written) = self.with_store(|store| write.run(store)) {
             self.access.tell(Event::Written(written));
             if self.store().is_some_and(Store::must_reopen) {
-                warn!("a block is being taken back; the store will be reopened as it was before");
+                warn!("a block is being rolled back; the store will be reopened as it was before");
                 self.access.end(None);
             }
         }
@@ -186,7 +186,7 @@ impl Supervisor {
         Ok(Some(Opened { resume, ready }))
     }
 
-    /// After the disk was full, cleans the store now and then. Returns whether there is room to go on.
+    /// After the disk was full, compacts the store now and then. Returns whether there is room to go on.
     fn make_room(&mut self, go_on: impl Fn() -> bool) -> Result<bool> {
         let Some(no_room) = self.remedy.no_room.clone() else { return Ok(true) };
         let wanted_bytes = match no_room {
@@ -195,21 +195,21 @@ impl Supervisor {
         };
         if self.folder.has_room(wanted_bytes) {
             self.remedy.no_room = None;
-            self.remedy.tries_until_cleaning = 0;
+            self.remedy.tries_until_compaction = 0;
             return Ok(true);
         }
-        if self.remedy.tries_until_cleaning > 0 {
-            self.remedy.tries_until_cleaning -= 1;
+        if self.remedy.tries_until_compaction > 0 {
+            self.remedy.tries_until_compaction -= 1;
             return Ok(false);
         }
-        self.remedy.tries_until_cleaning = TRIES_BETWEEN_CLEANINGS;
-        // Damage keeps a store from being cleaned, and the reserve has room for a repair.
+        self.remedy.tries_until_compaction = TRIES_BETWEEN_COMPACTIONS;
+        // Damage keeps a store from being compacted, and the reserve has room for a repair.
         let is_repaired = self.repair(go_on)?;
         match self.folder.reclaim() {
-            Err(Error::Locked) => self.remedy.tries_until_cleaning = 0,
+            Err(Error::Locked) => self.remedy.tries_until_compaction = 0,
             Err(error @ Error::Damaged(_)) => {
                 if !is_repaired {
-                    self.remedy.tries_until_cleaning = 0;
+                    self.remedy.tries_until_compaction = 0;
                 }
                 return Err(error);
             }

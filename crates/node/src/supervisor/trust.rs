@@ -31,7 +31,7 @@ const READ_ATTEMPTS: u32 = 8;
 /// A disk that takes longer than this to save a proof is stalled.
 const PROOF_SAVE_TIME: Duration = Duration::from_secs(1);
 
-/// One save can add six headers: a handover, the latest header, a proof and two rivals.
+/// One save can add six headers: a handover, the latest header, a proof and two conflicting headers.
 const SPARE_HEADERS: usize = 8;
 
 /// The most that a saved header takes, by itself and for each validator who signs or is appointed.
@@ -63,7 +63,7 @@ struct Saved {
     deadline: Option<Instant>,
 }
 
-/// The hashes of the headers that prove two chains, and of the rivals.
+/// The hashes of the headers that prove two chains, and of the conflicting ones.
 type Proofs = [Option<[B256; 2]>; 2];
 
 impl Trust {
@@ -259,5 +259,5 @@ fn read_once(
 
 fn proofs(history: &ValidatorHistory) -> Proofs {
     let hashes = |pair: &Equivocation| [pair.first.hash(), pair.second.hash()];
-    [history.equivocation().map(hashes), history.rivals().map(hashes)]
+    [history.equivocation().map(hashes), history.conflict().map(hashes)]
 }

@@ -76,7 +76,7 @@ fn no_command_goes_by_an_earlier_block_when_damage_has_cost_a_confirmed_one() {
 }
 
 #[test]
-fn block_signs_no_number_again_on_a_follower_that_damage_has_taken_back() {
+fn block_signs_no_number_again_on_a_follower_that_damage_has_set_back() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();

@@ -54,7 +54,7 @@ impl Floor {
     }
 
     /// The declared header, if `base` has at least its number and yet does not go on from it. A network can
-    /// be restarted at a lower number, and damage can then take a store back to the chain that it had left.
+    /// be restarted at a lower number, and damage can then set a store back to the chain that it had left.
     pub(crate) fn apart_from(&self, base: &Header) -> Option<&TrustedHeader> {
         self.declared.as_ref().filter(|it| {
             let has_heirs = base.number > it.number

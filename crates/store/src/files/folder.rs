@@ -30,7 +30,7 @@ pub(crate) enum Name {
     BaseSnapshot,
     /// Its mark, while the store goes back to it.
     BaseMark,
-    /// Room that is kept for cleaning a full disk.
+    /// Room that is kept for compacting a full disk.
     Reserve,
     /// A part of the block log. Numbers start at one.
     BlockLog(u32),
@@ -44,7 +44,7 @@ pub(crate) enum Name {
     SubmittedDraft,
     /// In format 10, one of the last blocks that were applied.
     Applied(u8),
-    /// What is to be left of a file of the log whose last writes are taken back.
+    /// What is to be left of a file of the log whose last writes are rolled back.
     LogDraft,
     /// There for a moment, to find out whether the device works, or has room.
     Probe,

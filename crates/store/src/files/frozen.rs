@@ -66,7 +66,7 @@ impl Frozen {
             let mut present = BTreeMap::new();
             for number in folder.log_numbers()?.into_iter().filter(|number| *number <= end.file) {
                 let file = match logs.remove(&number) {
-                    // The number of a file whose writes were taken back is used again.
+                    // The number of a file whose writes were rolled back is used again.
                     Some(file) if file.links()? > 0 => Some(file),
                     _ => folder.open(Name::Log(number))?,
                 };

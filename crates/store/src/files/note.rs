@@ -19,7 +19,7 @@ const PLACE: Position = Position { file: 0, offset: 0 };
 pub(crate) struct Note {
     /// Its width is fixed, so that a full disk has room for the next note.
     final_end: [u8; 8],
-    /// Whether the writes after that end are to be taken back.
+    /// Whether the writes after that end are to be rolled back.
     pub is_returning: bool,
     /// The base at that end.
     pub base: Option<TrustedHeader>,

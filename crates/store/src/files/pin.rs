@@ -1,7 +1,7 @@
-//! A pinned base: the store as it was at one position of its log, kept while a heal goes on and is cleaned.
+//! A pinned base: the store as it was at one position of its log, kept while a heal goes on and is compacted.
 //!
 //! Such a store is the log up to that position, and the snapshot that it had then. So none of those files
-//! is cleaned, and the snapshot gets a second name, `base.index`, which is empty if there was none.
+//! is compacted, and the snapshot gets a second name, `base.index`, which is empty if there was none.
 //! Without that file there is no pin, unless the log is whole and its last commit has one.
 //!
 //! Going back to it begins with `base.mark`, a mark at that position. From then on every opening finishes

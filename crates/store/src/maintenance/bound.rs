@@ -8,7 +8,7 @@ use crate::Options;
 use crate::meta::Meta;
 
 /// The largest flat size is remembered for one or two periods of this many roots. That is longer
-/// than a destroyed tree is held, and leaves half of the 1,000 roots for cleaning it away.
+/// than a destroyed tree is held, and leaves half of the 1,000 roots for compacting it away.
 const PERIOD_ROOTS: u64 = 250;
 
 /// How much of its bound a store uses.
@@ -58,19 +58,19 @@ impl RecentFlat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pressure {
     None,
-    /// Files with little garbage are cleaned too.
+    /// Files with little garbage are compacted too.
     High,
-    /// Besides, the next write waits for the cleaning.
+    /// Besides, the next write waits for the compaction.
     Critical,
 }
 
-/// What a store will take before cleaning can give anything back.
+/// What a store will take before compaction can give anything back.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Needs {
     /// The largest of the recent writes.
     pub write_bytes: u64,
-    /// The live records of the files that are being cleaned, or of the largest file.
-    pub cleaning_bytes: u64,
+    /// The live records of the files that are being compacted, or of the largest file.
+    pub compaction_bytes: u64,
     /// The rest of the next snapshot.
     pub snapshot_bytes: u64,
 }
@@ -79,16 +79,16 @@ impl Needs {
     /// All of it.
     pub(super) fn bytes(&self, options: &Options) -> u64 {
         let write_bytes = (2 * self.write_bytes).max(options.usual_write_bytes());
-        write_bytes + self.cleaning_bytes + self.snapshot_bytes
+        write_bytes + self.compaction_bytes + self.snapshot_bytes
     }
 
-    /// For a store that can still grow by `room_bytes`. Cleaning starts well before that is only what
+    /// For a store that can still grow by `room_bytes`. Compaction starts well before that is only what
     /// it needs, so that no write need wait for it.
     pub(super) fn pressure(&self, room_bytes: u64, options: &Options) -> Pressure {
         let needed_bytes = self.bytes(options);
         if room_bytes < needed_bytes {
             Pressure::Critical
-        } else if room_bytes < needed_bytes + self.cleaning_bytes / 4 + options.slack_bytes / 16 {
+        } else if room_bytes < needed_bytes + self.compaction_bytes / 4 + options.slack_bytes / 16 {
             Pressure::High
         } else {
             Pressure::None

@@ -1,4 +1,4 @@
-//! Which files are cleaned next.
+//! Which files are compacted next.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use alloy_rlp::Encodable;
 
 use crate::write::{FileUse, Writer};
 
-/// Routine cleaning starts when garbage is a quarter of the live records, unless the bound is
+/// Routine compaction starts when garbage is a quarter of the live records, unless the bound is
 /// reached first. Starting at a seventh would write a fifth more.
 const GARBAGE_DIVISOR: u64 = 4;
 
@@ -14,7 +14,7 @@ const GARBAGE_DIVISOR: u64 = 4;
 pub(super) const ROUTINE_COST: u64 = 14;
 
 /// The same when room is short. A store whose live records alone fill its room then writes at most
-/// this many times what it otherwise would, and does not clean for ever.
+/// this many times what it otherwise would, and does not compact for ever.
 pub(super) const URGENT_COST: u64 = 32;
 
 /// About what a commit record takes besides its `Meta`.
@@ -35,9 +35,9 @@ pub(super) fn step_bytes(writer: &Writer) -> u64 {
     writer.options().file_bytes.max(COMMITS_PER_STEP * commit_bytes(writer))
 }
 
-/// How hard files are cleaned.
+/// How hard files are compacted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CleaningMode {
+pub(super) enum CompactionMode {
     /// There is room. A file that a clone shares is left alone, as moving its records would only
     /// take more of the disk.
     Routine,
@@ -49,14 +49,14 @@ pub(super) enum CleaningMode {
 
 /// The files before `tail` to empty next: those with the most garbage for their size, up to a
 /// 64th of all live records.
-pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BTreeSet<u32> {
+pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> BTreeSet<u32> {
     let space = writer.space();
     let options = writer.options();
     let own = space.files().filter(|(_, file)| !file.is_shared);
     let own_garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
     let is_routine_due = own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
     // Each step of moving a file ends in a commit, which is garbage at once. Without counting those,
-    // cleaning could go round and round among the files that it has written itself.
+    // compaction could go round and round among the files that it has written itself.
     let commit_bytes = commit_bytes(writer);
     let step_bytes = step_bytes(writer);
     let freed_bytes = |file: &FileUse| {
@@ -64,11 +64,11 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     };
     let frees_enough = |file: &FileUse, cost| freed_bytes(file) > file.bytes / cost;
     let is_worth_it = |file: &FileUse| match mode {
-        CleaningMode::Routine => {
+        CompactionMode::Routine => {
             !file.is_shared && is_routine_due && frees_enough(file, ROUTINE_COST)
         }
-        CleaningMode::NearBound => frees_enough(file, URGENT_COST),
-        CleaningMode::DiskShort { free_bytes } => {
+        CompactionMode::NearBound => frees_enough(file, URGENT_COST),
+        CompactionMode::DiskShort { free_bytes } => {
             // A file that cannot be moved whole would use up the room and free none.
             let fits = file.live_bytes + file.live_bytes / ROUTINE_COST <= free_bytes;
             !file.is_shared && fits && frees_enough(file, URGENT_COST)
@@ -78,8 +78,8 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
     files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 
-    let mut most_bytes = space.cleaned_together_bytes(options).max(step_bytes);
-    if let CleaningMode::DiskShort { free_bytes } = mode {
+    let mut most_bytes = space.compacted_together_bytes(options).max(step_bytes);
+    if let CompactionMode::DiskShort { free_bytes } = mode {
         most_bytes = most_bytes.min(free_bytes / 2);
     }
     let mut chosen = BTreeSet::new();

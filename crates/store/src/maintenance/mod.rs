@@ -5,8 +5,8 @@
 
 mod bound;
 mod choice;
-mod clean;
 mod collect;
+mod compact;
 mod repack;
 mod reserve;
 mod schedule;

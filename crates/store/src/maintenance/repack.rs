@@ -1,10 +1,10 @@
 //! Repacking: writing pages again whose records are much larger than their leaves need.
 //!
-//! Deleted leaves under a delta, the delta itself and the heading of a tiny page are live, so cleaning
+//! Deleted leaves under a delta, the delta itself and the heading of a tiny page are live, so compaction
 //! frees none of them. They matter only if the live records come near the size limit. That shows in
 //! the files and the flat size, so a crash forgets nothing, and the next opening begins another pass.
 //!
-//! A pass goes file by file, so that what it replaces can soon be cleaned.
+//! A pass goes file by file, so that what it replaces can soon be compacted.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,10 +19,10 @@ use crate::write::{Batch, Durability, StorageRoots, Writer, plan_repacking};
 use crate::{Error, Result};
 
 /// A page is written again if its delta and its deleted leaves are a 32nd of it. That is the most
-/// that cleaning pays to free a byte.
+/// that compaction pays to free a byte.
 const WASTE_DIVISOR: u64 = 32;
 
-/// A file is cleaned for its pages' deltas if those are an eighth of it. Usual deltas seldom are.
+/// A file is compacted for its pages' deltas if those are an eighth of it. Usual deltas seldom are.
 const DELTAS_DIVISOR: u64 = 8;
 
 /// One pass over the store.
@@ -126,7 +126,7 @@ pub(crate) fn join_branches(writer: &mut Writer, branches: &mut &[(Tree, Path)])
 }
 
 /// The file before `tail` whose pages have the most in deltas, if moving them is worth it and fits in
-/// `free_bytes`. Cleaning it merges those deltas, which is all the repacking that an incomplete store can have.
+/// `free_bytes`. Compacting it merges those deltas, which is all the repacking that an incomplete store can have.
 pub(super) fn file_with_most_deltas(writer: &Writer, tail: u32, free_bytes: u64) -> Option<u32> {
     let mut delta_bytes = BTreeMap::<u32, u64>::new();
     Walk::all().advance(&writer.shared().index.read(), |page| {

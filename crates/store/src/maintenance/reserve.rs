@@ -1,4 +1,4 @@
-//! The reserve: an empty file that holds the room in which a full disk can still be cleaned.
+//! The reserve: an empty file that holds the room in which a full disk can still be compacted.
 
 use super::snapshot::next_snapshot_bytes;
 use super::snapshot_schedule::SnapshotSchedule;
@@ -55,7 +55,7 @@ impl Reserve {
             folder.sync()
         };
         match allocate() {
-            // What little room there is goes to the next write, or to the cleaning after it.
+            // What little room there is goes to the next write, or to the compaction after it.
             Err(Error::Full) => self.release(folder),
             allocated => allocated.map(|()| self.bytes = bytes),
         }

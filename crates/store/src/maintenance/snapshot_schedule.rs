@@ -1,7 +1,7 @@
 //! When the next snapshot of the index is written.
 //!
 //! The log after the last snapshot is its *tail*. An opening replays the tail, and so none of its
-//! files can be cleaned. A new snapshot shortens it, at the cost of writing the whole index.
+//! files can be compacted. A new snapshot shortens it, at the cost of writing the whole index.
 
 use super::bound::Pressure;
 use super::choice::MAX_STEP_FILES;
@@ -44,7 +44,7 @@ impl SnapshotSchedule {
         self.last.position.file
     }
 
-    /// The first file that cleaning leaves alone.
+    /// The first file that compaction leaves alone.
     pub(super) fn first_kept_file(&self) -> u32 {
         Snapshot::spare_file(self.last.position)
     }
@@ -79,7 +79,7 @@ impl SnapshotSchedule {
         let tail_snapshots = if is_bulk { BULK_TAIL_SNAPSHOTS } else { TAIL_SNAPSHOTS };
         // After a giant tree has gone, the snapshot may be the largest thing in the folder.
         let has_shrunk = self.expected_bytes > 2 * next_snapshot_bytes(writer) + file_bytes;
-        // An older format has cleaned its deletions away, and a snapshot puts them back in the log.
+        // An older format has compacted its deletions away, and a snapshot puts them back in the log.
         let is_older = self.last.format < FORMAT;
         self.draft.is_some()
             || is_older
@@ -94,7 +94,7 @@ impl SnapshotSchedule {
             || self.tail_bytes(writer) > 2 * self.last.bytes + writer.options().file_bytes
     }
 
-    /// Whether a new one would let cleaning free more room than it takes.
+    /// Whether a new one would let compaction free more room than it takes.
     pub(super) fn would_free_room(&self, writer: &Writer) -> bool {
         let garbage_bytes: u64 = self.tail(writer).map(FileUse::garbage_bytes).sum();
         garbage_bytes > self.last.bytes + writer.options().file_bytes

@@ -1,6 +1,6 @@
 //! Holes: the empty children of a branch of the index, as a page or a delta names them.
 //!
-//! Cleaning removes a clear record with its file, while the page that it hid may stay in an older one. So the
+//! Compaction removes a clear record with its file, while the page that it hid may stay in an older one. So the
 //! newest record under each branch names that branch's holes (`write/holes.rs`). The root needs that record anyway,
 //! so a store whose live pages are sound can always tell them from the dead ones.
 //!

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //!            ┌─ a write ─▶ Moving ─ no room, or damage ─▶ Partial
-//! Complete ──┤               │ take back
-//!            └─ take back ─▶ Returning ─ the next opening ─▶ Complete
+//! Complete ──┤               │ roll back
+//!            └─ roll back ─▶ Returning ─ the next opening ─▶ Complete
 //! ```
 //!
 //! A `Moving` store that runs short of room becomes `Pinned`, and goes on from there in the same ways.
@@ -24,9 +24,9 @@ pub enum Position {
     Complete(TrustedHeader),
     /// It is on its way to a later root. Its writes are provisional, and all of this base is on the disk under them.
     Moving(TrustedHeader, Progress),
-    /// The same, but the next opening takes those writes back.
+    /// The same, but the next opening rolls those writes back.
     Returning(TrustedHeader),
-    /// It is on its way to a later root by final writes, which can be cleaned. The files of this base are not,
+    /// It is on its way to a later root by final writes, which can be compacted. The files of this base are not,
     /// up to this place in the log.
     Pinned(TrustedHeader, Progress, u64),
     /// It has no complete root on the disk.
@@ -78,8 +78,8 @@ pub(crate) enum Step {
     /// The base is [pinned](crate::files::BaseMark) at this place in the log, and the writes since become final.
     Pin(files::Position),
     /// The writes since the base, and any that follow, are not to outlast this opening.
-    TakeBack,
-    /// Those writes become final, so that what they have replaced can be cleaned.
+    RollBack,
+    /// Those writes become final, so that what they have replaced can be compacted.
     GiveUpBase,
     /// Records are dropped, or a commit that made writes final cannot be read.
     Damage { has_lost_records: bool },
@@ -118,16 +118,16 @@ impl Position {
             }
             (
                 Self::Complete(base) | Self::Moving(base, _) | Self::Pinned(base, ..),
-                Step::TakeBack,
+                Step::RollBack,
             )
-            | (Self::Returning(base), Step::TakeBack | Step::Write { keeps_base: true, .. }) => {
+            | (Self::Returning(base), Step::RollBack | Step::Write { keeps_base: true, .. }) => {
                 Self::Returning(base.clone())
             }
             (_, step @ Step::Pin(_))
             | (Self::Returning(_), step @ (Step::Write { .. } | Step::GiveUpBase))
             | (
                 Self::Partial { .. },
-                step @ (Step::Write { keeps_base: true, .. } | Step::TakeBack),
+                step @ (Step::Write { keeps_base: true, .. } | Step::RollBack),
             ) => {
                 panic!("{step:?} is no way on from {self:?}")
             }
@@ -168,7 +168,7 @@ impl Position {
         matches!(self, Self::Partial { has_lost_records: true, .. })
     }
 
-    /// How far the writes since the base have gone, unless they are to be taken back.
+    /// How far the writes since the base have gone, unless they are to be rolled back.
     pub fn progress(&self) -> Progress {
         match self {
             Self::Moving(_, progress)
@@ -237,13 +237,13 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "no way on")]
-    fn writes_that_are_to_be_taken_back_cannot_become_final() {
-        Position::Complete(header(3)).after(Step::TakeBack).after(Step::GiveUpBase);
+    fn writes_that_are_to_be_rolled_back_cannot_become_final() {
+        Position::Complete(header(3)).after(Step::RollBack).after(Step::GiveUpBase);
     }
 
     #[test]
     #[should_panic(expected = "no way on")]
     fn a_store_cannot_return_to_a_base_that_it_has_given_up() {
-        Position::Complete(header(3)).after(write(false, 4)).after(Step::TakeBack);
+        Position::Complete(header(3)).after(write(false, 4)).after(Step::RollBack);
     }
 }

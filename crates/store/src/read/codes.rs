@@ -19,7 +19,7 @@ impl Shared {
         loop {
             let Some(location) = locate() else { return Ok(None) };
             match self.read_code(hash, location) {
-                // The cleaner has moved it, and removed its file, since it was looked up.
+                // Compaction has moved it, and removed its file, since it was looked up.
                 Err(Error::Damaged(_)) if locate() != Some(location) => {}
                 read => return read.map(Some),
             }

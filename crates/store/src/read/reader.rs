@@ -54,11 +54,11 @@ pub struct Sizes {
     pub deltas: u64,
     /// Code.
     pub code: u64,
-    /// Records that later ones have replaced, and that cleaning will free.
+    /// Records that later ones have replaced, and that compaction will free.
     pub garbage: u64,
     /// The snapshot of the index.
     pub index: u64,
-    /// Room that is kept for cleaning a full disk.
+    /// Room that is kept for compacting a full disk.
     pub reserve: u64,
 }
 

@@ -1,4 +1,4 @@
-//! Which records a replay without a snapshot passes over, though what deleted them has been cleaned away.
+//! Which records a replay without a snapshot passes over, though what deleted them has been compacted away.
 
 use super::inventory::Inventory;
 use crate::files::{Position, RecordKind};

@@ -1,6 +1,6 @@
 //! Finding the deleted pages in an index that was made from the log alone, in a folder of format 10 that has lost its inventories.
 //!
-//! Its records name no holes, and cleaning has removed those that deleted pages. Only the hashes
+//! Its records name no holes, and compaction has removed those that deleted pages. Only the hashes
 //! tell then: the last commit has that of the accounts, and each account that of its storage. Pages are
 //! dropped only if the rest of their tree has that hash, so this can fail, but cannot be wrong.
 

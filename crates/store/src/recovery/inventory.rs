@@ -1,7 +1,7 @@
 //! The inventory, which only format 10 writes: a record that lists the live records before it.
 //!
 //! Each snapshot of that format has two in the log. The first, the *spare* one, is of the pages alone. They stand in
-//! for the deletions that such a folder has cleaned away, until it has a snapshot of the present format.
+//! for the deletions that such a folder has compacted away, until it has a snapshot of the present format.
 
 use std::collections::BTreeMap;
 

@@ -96,7 +96,7 @@ pub(crate) fn repair(
     let may_differ = replayed.has_other_codes || replayed.doubtful_before.is_some();
     let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
         replayed;
-    unfinished.take_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
+    unfinished.roll_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
     // The pages that only earlier roots read have not been checked.
     UndoLog::remove_from(folder)?;
     renew_mark(&shared.log, &options)?;
@@ -142,7 +142,7 @@ pub(crate) fn repair(
         meta.position.base().is_some_and(|base| base.root == root) && debts.is_empty();
     meta = meta.after(Step::Damage { has_lost_records: !is_complete });
     if is_complete {
-        // The store is complete without these trees, so no heal will come that could take them back.
+        // The store is complete without these trees, so no heal will come that could use them again.
         let mut changes = Changes::default();
         writer.drop_orphans(&mut meta, &mut changes)?;
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;
@@ -163,7 +163,7 @@ fn drop_damage(
     }
     let Replayed { shared, damage, torn, unreadable, meta, .. } = &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
-    // The heal is about to be taken back, as any is in a repair.
+    // The heal is about to be rolled back, as any is in a repair.
     if meta.position.pinned_end().is_some() {
         return Ok((replayed, repair));
     }

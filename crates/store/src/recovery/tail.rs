@@ -78,7 +78,7 @@ impl LogFiles {
         let others = others.map(|header| header.position).max().unwrap_or_default();
         let mut marked = mark.newest().map(|header| header.position).unwrap_or_default();
         let note = mark.note().filter(|_| mark.are_enough() && marked >= others);
-        // A full disk can keep the mark from moving back until the files of a trial are gone.
+        // A full disk can keep the mark from moving back until the files that were rolled back are gone.
         if let Some(note) = &note
             && note.is_returning
             && files.range(marked.file..).next().is_none()

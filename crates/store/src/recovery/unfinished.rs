@@ -43,7 +43,7 @@ pub(crate) struct Unfinished {
     pub(super) pending: Pending,
     /// Where the last write before them ends.
     pub(crate) start: Position,
-    /// Whether they are to be taken back.
+    /// Whether they are to be rolled back.
     pub(super) is_unwanted: bool,
 }
 
@@ -58,14 +58,14 @@ impl Unfinished {
     }
 
     /// Cuts them off `log`, which was opened short of them, if they are unwanted.
-    pub(super) fn take_back_if_unwanted(&mut self, log: &Log, on_damage: OnDamage) -> Result<()> {
+    pub(super) fn roll_back_if_unwanted(&mut self, log: &Log, on_damage: OnDamage) -> Result<()> {
         if self.is_unwanted {
             let is_in_last_file = self.pending.first_file == Some(self.start.file);
             // A file gives up its room only when it is no longer open.
             self.pending = Pending::default();
             let is_damaged = on_damage == OnDamage::GoOn;
             match log.cut(is_in_last_file, is_damaged) {
-                // Until they are gone the store can be neither opened nor cleaned.
+                // Until they are gone the store can be neither opened nor compacted.
                 Err(Error::Full) => {
                     log.folder().remove(Name::Reserve)?;
                     log.cut(is_in_last_file, is_damaged)?;

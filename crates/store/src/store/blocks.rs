@@ -5,7 +5,7 @@
 //! | is complete | one write, or pieces; then the header is declared | nothing is written |
 //! | is in a heal | pieces; then the header is declared | the blocks [wait](super::unchecked) for later ones |
 //!
-//! Over a heal, a right root may be the work of the heal. So a validator's block has the heal taken back
+//! Over a heal, a right root may be the work of the heal. So a validator's block has the heal rolled back
 //! first, and is never confirmed if the base is gone.
 
 use alloy_primitives::{B256, Bytes};
@@ -39,7 +39,7 @@ pub enum Sender {
     /// The network has gone on with them. So their pieces outlast a crash, and may take the place of the
     /// base on a disk that cannot hold both.
     Peer,
-    /// They are all or nothing. Whatever fails between their pieces, the next opening takes those back.
+    /// They are all or nothing. Whatever fails between their pieces, the next opening rolls those back.
     Validator,
 }
 
@@ -56,7 +56,7 @@ pub enum Applied {
     WrongRoot,
     /// A validator's do not fit beside the base. Nothing has changed.
     NoRoom,
-    /// A validator's have met a heal. Open the store again, which takes that back, and apply them then.
+    /// A validator's have met a heal. Open the store again, which rolls that back, and apply them then.
     MustReopen,
 }
 
@@ -69,7 +69,7 @@ impl Store {
                 if sender == Sender::Peer { self.waiting_before(&blocks[0].0) } else { &[] };
             self.apply_to_base(&[waiting, blocks].concat(), sender)
         } else if sender == Sender::Validator && self.has_base() {
-            self.take_back()?;
+            self.roll_back()?;
             Ok(Applied::MustReopen)
         } else {
             self.apply_over_heal(blocks, sender)
@@ -109,9 +109,9 @@ impl Store {
         if sender == Sender::Validator && !self.make_room_to_keep(&blocks, bytes)? {
             return Ok(Applied::NoRoom);
         }
-        // Cleaning makes a plan void, so room is made first for as much as the last blocks took.
+        // Compaction makes a plan void, so room is made first for as much as the last blocks took.
         let last = self.last_blocks;
-        self.clean_for(last.planned_bytes.min(last.ratio() * bytes) as u64)?;
+        self.compact_for(last.planned_bytes.min(last.ratio() * bytes) as u64)?;
         let prepared = self.prepare_with_room(&blocks);
         let is_planned = prepared.is_ok();
         if let Ok(prepared) = &prepared {
@@ -135,7 +135,7 @@ impl Store {
             if !has_room {
                 return Ok(Applied::NoRoom);
             }
-            self.take_back()?;
+            self.roll_back()?;
         }
         let written = self.write_to_root(&blocks, Goal::Checked(header))?;
         Ok(match sender {
@@ -244,18 +244,18 @@ impl Store {
         }
     }
 
-    /// Has the next opening take back all writes since the base, and any that follow, unless a header is
+    /// Has the next opening roll back all writes since the base, and any that follow, unless a header is
     /// declared first. The store must [have its base](Self::has_base).
-    pub fn take_back(&mut self) -> Result<()> {
+    pub fn roll_back(&mut self) -> Result<()> {
         self.forget_unchecked()?;
         // Whole files can be removed even from a full disk.
         self.writer.start_file()?;
         self.provisional = self.provisional();
-        let meta = self.writer.meta().clone().after(Step::TakeBack);
+        let meta = self.writer.meta().clone().after(Step::RollBack);
         self.writer.apply(Changes::default(), meta, Durability::Now).map(drop)
     }
 
-    /// Whether it has writes that only an opening can take back.
+    /// Whether it has writes that only an opening can roll back.
     pub fn must_reopen(&self) -> bool {
         self.position().is_returning()
     }

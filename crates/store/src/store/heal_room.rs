@@ -1,6 +1,6 @@
 //! Room for a heal beside the last complete root, which outranks the size limit.
 //!
-//! The store cleans before the heal. A large heal writes only deltas, and once room is short the base is pinned,
+//! The store compacts before the heal. A large heal writes only deltas, and once room is short the base is pinned,
 //! so that the heal's own garbage can go. If that is too little, the heal takes the room that the disk has. If the
 //! disk is too small as well, the root is given up, unless it has blocks that this node has confirmed:
 //! there may be no other copy of those. The heal then waits, for room or for the operator.
@@ -13,7 +13,7 @@ use crate::write::{Changes, Durability, Layout};
 use crate::{Error, Result, RoomNeeded};
 
 impl Store {
-    /// Cleans until a heal from the head to block `number` is likely to fit, under the size limit and on
+    /// Compacts until a heal from the head to block `number` is likely to fit, under the size limit and on
     /// the disk. Once it has begun, the garbage in the head's files has to stay with them.
     pub fn make_room_to_heal_to(&mut self, number: u64) -> Result<()> {
         let Some(head) = self.head() else { return Ok(()) };
@@ -22,11 +22,11 @@ impl Store {
         if bytes > self.writer.options().usual_write_bytes() {
             self.drop_roots_without_room(bytes);
         }
-        self.maintenance.clean_before_heal(&mut self.writer, bytes)
+        self.maintenance.compact_before_heal(&mut self.writer, bytes)
     }
 
     /// A full disk does not make a small heal give up the base. So if the store's own garbage has taken
-    /// the room for one, it is cleaned away first.
+    /// the room for one, it is compacted away first.
     pub(super) fn make_room_to_heal(&mut self) -> Result<()> {
         if !self.maintenance.is_crowded_by_garbage(&self.writer)? {
             return Ok(());
@@ -51,9 +51,9 @@ impl Store {
         self.position().pinned_end().unwrap_or(self.provisional.start)
     }
 
-    /// Cleans a large heal's own garbage, if room is short for its next write of `bytes`. Returns whether
+    /// Compacts a large heal's own garbage, if room is short for its next write of `bytes`. Returns whether
     /// that has made the plan void.
-    pub(super) fn clean_beside_base(&mut self, bytes: u64) -> Result<bool> {
+    pub(super) fn compact_beside_base(&mut self, bytes: u64) -> Result<bool> {
         if !self.is_in_large_heal() || self.maintenance.can_wait_for(&self.writer, bytes) {
             return Ok(false);
         }
@@ -64,14 +64,14 @@ impl Store {
             // The step after each write sees to the size limit.
             return Ok(false);
         }
-        self.maintenance.clean_for(&mut self.writer, bytes)?;
+        self.maintenance.compact_for(&mut self.writer, bytes)?;
         if bytes > self.maintenance.room_bytes(&self.writer) {
             self.ensure_base_may_go(bytes)?;
         }
         Ok(self.writer.version() != version)
     }
 
-    /// Lets all that the writes since the base have replaced be cleaned.
+    /// Lets all that the writes since the base have replaced be compacted.
     pub(super) fn give_up_base(&mut self) -> Result<()> {
         self.reader.drop_held_roots();
         let meta = self.writer.meta().clone().after(Step::GiveUpBase);

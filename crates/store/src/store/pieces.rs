@@ -1,7 +1,7 @@
 //! Writes that are too large for the memory, or for the room on the disk, and so are made in pieces.
 //!
-//! Pieces of blocks are provisional, so nothing that they replace is cleaned until the last. If the disk
-//! cannot hold both, they take the place of a base that [may go](super::heal_room), and the store cleans between
+//! Pieces of blocks are provisional, so nothing that they replace is compacted until the last. If the disk
+//! cannot hold both, they take the place of a base that [may go](super::heal_room), and the store compacts between
 //! them. A validator's never do that.
 
 use std::collections::BTreeSet;
@@ -111,7 +111,7 @@ impl Store {
         loop {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
-            if !is_large && self.clean_beside_base(bytes)? {
+            if !is_large && self.compact_beside_base(bytes)? {
                 continue;
             }
             if !self.fits(bytes) && !self.must_reopen() {
@@ -121,7 +121,7 @@ impl Store {
                     self.maintain()?;
                     continue;
                 }
-                // Cleaning moves pages, and the plan is then void.
+                // Compaction moves pages, and the plan is then void.
                 let version = self.writer.version();
                 self.maintenance.make_room(&mut self.writer, bytes)?;
                 if self.writer.version() != version || (!self.fits(bytes) && piece.shrink()) {

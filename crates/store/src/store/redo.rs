@@ -23,7 +23,7 @@ impl Store {
         for header in [self.lost_base(), self.base()].into_iter().flatten() {
             if self.has_lost_records() {
                 match self.redo_up_to(&header) {
-                    // A full disk must still open, to be cleaned.
+                    // A full disk must still open, to be compacted.
                     Ok(()) | Err(Error::Full) => {}
                     Err(error) => return Err(error),
                 }

@@ -1,7 +1,7 @@
 //! Making room for blocks before they are written, under the size limit and on the disk.
 //!
 //! A block is all or nothing, so the pages that it replaces outlast it. If it would take the folder past
-//! its limit, the store cleans. If that is too little, the block gets a [sparing](Layout::Sparing) layout.
+//! its limit, the store compacts. If that is too little, the block gets a [sparing](Layout::Sparing) layout.
 
 use std::collections::BTreeSet;
 
@@ -31,13 +31,13 @@ impl Store {
         if !self.may_pass_limit(bytes) {
             return Ok(prepared);
         }
-        // Cleaning moves pages, and the plan is then void.
+        // Compaction moves pages, and the plan is then void.
         drop(prepared);
         self.fit_under_limit(blocks, bytes)?;
         self.prepare(blocks)
     }
 
-    /// Whether the disk has room for the pieces of these blocks beside the base, after cleaning if need be.
+    /// Whether the disk has room for the pieces of these blocks beside the base, after compaction if need be.
     /// They then keep the folder within its size limit too. That changes nothing of the state.
     pub(super) fn make_room_to_try(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
         self.layout = Layout::Usual;
@@ -57,7 +57,7 @@ impl Store {
         Ok(self.fits(bytes))
     }
 
-    /// Whether submitted `blocks`, of `bytes`, can be kept beside the leaves that they bring, after cleaning if
+    /// Whether submitted `blocks`, of `bytes`, can be kept beside the leaves that they bring, after compaction if
     /// need be. The usual slack always has room for the largest. A smaller one may not.
     pub(super) fn make_room_to_keep(
         &mut self,
@@ -74,15 +74,15 @@ impl Store {
         let gained_bytes =
             next_limit_bytes.saturating_sub(self.maintenance.disk_use(&self.writer).limit_bytes);
         let bytes = (cost.bytes + bytes as u64).saturating_sub(gained_bytes);
-        self.clean_for(bytes)?;
+        self.compact_for(bytes)?;
         let disk_use = self.maintenance.disk_use(&self.writer);
         Ok(disk_use.bytes + bytes <= disk_use.limit_bytes)
     }
 
-    /// Cleans, and chooses the layout for `blocks`, which write `usual_bytes` in the usual one.
+    /// Compacts, and chooses the layout for `blocks`, which write `usual_bytes` in the usual one.
     /// Returns about what they write then.
     fn fit_under_limit(&mut self, blocks: &[impl BlockChanges], usual_bytes: u64) -> Result<u64> {
-        self.clean_for(usual_bytes)?;
+        self.compact_for(usual_bytes)?;
         if !self.may_pass_limit(usual_bytes) {
             return Ok(usual_bytes);
         }
@@ -91,11 +91,11 @@ impl Store {
         if self.may_pass_limit(cost.bytes) && !cost.merged.is_empty() {
             self.join_ahead(cost.merged)?;
             cost = self.cost_of(blocks)?;
-            self.clean_for(cost.bytes)?;
+            self.compact_for(cost.bytes)?;
         }
         // Each new delta repeats the one before it, so this shortens the write as well.
         while self.may_pass_limit(cost.bytes) && self.repack(with_margin(cost.bytes))? {
-            self.clean_for(cost.bytes)?;
+            self.compact_for(cost.bytes)?;
         }
         Ok(cost.bytes)
     }
@@ -104,7 +104,7 @@ impl Store {
         self.maintenance.would_pass_limit(&self.writer, with_margin(planned_bytes))
     }
 
-    pub(super) fn clean_for(&mut self, planned_bytes: u64) -> Result<()> {
+    pub(super) fn compact_for(&mut self, planned_bytes: u64) -> Result<()> {
         self.maintenance.make_room_under_limit(&mut self.writer, with_margin(planned_bytes))
     }
 
@@ -129,7 +129,7 @@ impl Store {
     }
 
     /// No layout can leave a branch with a lone page. So a block that empties the others has that page
-    /// written again, unless the branch has become one page before. That is done here, with cleaning in between.
+    /// written again, unless the branch has become one page before. That is done here, with compaction in between.
     fn join_ahead(&mut self, branches: BTreeSet<(Tree, Path)>) -> Result<()> {
         let branches = Vec::from_iter(branches);
         let mut rest = &branches[..];

@@ -101,14 +101,14 @@ impl Store {
         Ok(Some(Submitted { header, block: block.unwrap_or_default() }))
     }
 
-    /// The highest header that it has declared, if damage has taken it back behind that.
+    /// The highest header that it has declared, if damage has set it back behind that.
     pub fn lost_base(&self) -> Option<TrustedHeader> {
         let base = self.base().map(|base| base.number);
         self.block_log().floor().declared.filter(|declared| Some(declared.number) > base)
     }
 
     /// The headers that it has declared under other validators than the base's, and which the base is not known
-    /// to go on from. Damage may have taken it back to a chain that it had left.
+    /// to go on from. Damage may have set it back to a chain that it had left.
     pub fn lost_chains(&self) -> Vec<TrustedHeader> {
         let floor = self.block_log().floor();
         let apart = self.position().base().and_then(|base| floor.apart_from(base)).cloned();
@@ -121,7 +121,7 @@ impl Store {
         let Some((last, base)) = self.block_log().floor().confirmed.zip(self.base()) else {
             return Ok(None);
         };
-        // Without the dates, damage that took a store back to a chain which it had left would go unnoticed.
+        // Without the dates, damage that set a store back to a chain which it had left would go unnoticed.
         let is_missed = last.number > base.number
             && (last.timestamp_ms > base.timestamp_ms || self.may_follow_base(&last)?);
         Ok(is_missed.then_some(last.number))
@@ -163,8 +163,8 @@ impl Store {
         let is_replaced =
             |base: &TrustedHeader| header.number <= base.number && header.hash() != base.hash();
         let Some(base) = self.base().filter(is_replaced) else { return Ok(()) };
-        let is_rival = header.is_signed() && header.parent == base.parent;
-        let confirmed = match self.block_log().floor().confirmed.filter(|_| is_rival) {
+        let is_conflicting = header.is_signed() && header.parent == base.parent;
+        let confirmed = match self.block_log().floor().confirmed.filter(|_| is_conflicting) {
             Some(confirmed) if confirmed.number < header.number => Some(confirmed),
             Some(confirmed) if confirmed.number == header.number => Some(header.clone()),
             _ => None,

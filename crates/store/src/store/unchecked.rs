@@ -113,7 +113,7 @@ impl Store {
         Ok(written)
     }
 
-    /// Forgets the unchecked blocks of a store that has declared a header, or takes back the heal that they wait for.
+    /// Forgets the unchecked blocks of a store that has declared a header, or rolls back the heal that they wait for.
     pub(super) fn forget_unchecked(&mut self) -> Result<()> {
         if self.unchecked.blocks.is_empty() { Ok(()) } else { self.set_unchecked(Vec::new()) }
     }

@@ -2,7 +2,7 @@
 //!
 //! While roots are held, each write appends one record, which only a clean stop syncs. A record names the state before
 //! and after its write by a *fingerprint*. An opening follows those back from the state that it has found, as far as they
-//! lead. So a record that is lost, damaged, left from a write that was taken back, or another store's costs only the
+//! lead. So a record that is lost, damaged, left from a write that was rolled back, or another store's costs only the
 //! roots before it, and no failure here is an error of the store.
 //!
 //! The files lie in room that is kept free for other writes, and make way before any of those needs it.

@@ -82,7 +82,7 @@ struct Restoring<'a> {
     rewind: Rewind<'a>,
     /// The fingerprint of the oldest version so far.
     state: u64,
-    /// Where cleaning has since put each held page, by where its base and its delta were.
+    /// Where compaction has since put each held page, by where its base and its delta were.
     copies: BTreeMap<(Location, Option<Location>), Stored>,
     /// Newest first.
     roots: Vec<(TrustedHeader, Version)>,
@@ -94,7 +94,7 @@ struct Restoring<'a> {
 }
 
 impl Restoring<'_> {
-    /// Undoes the writes in `file` that lead to the oldest version. Any others were lost or taken back.
+    /// Undoes the writes in `file` that lead to the oldest version. Any others were lost or rolled back.
     fn read_file(&mut self, file: &UndoFile) -> Result<ControlFlow<()>> {
         for body in self.log.folder().read_until_sure(|| self.bodies_of(file))?.into_iter().rev() {
             let record = Record::new(&body)?;
@@ -143,7 +143,7 @@ impl Restoring<'_> {
         Ok(())
     }
 
-    /// Where a page that was replaced is now, unless it has been cleaned away.
+    /// Where a page that was replaced is now, unless it has been compacted away.
     fn locate(&self, page: IndexedPage) -> Option<Stored> {
         let copy = self.copies.get(&(page.stored.base(), page.stored.delta())).copied();
         let stored = copy.unwrap_or(page.stored);

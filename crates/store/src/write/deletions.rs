@@ -1,6 +1,6 @@
 //! The deletions record, which says where each file of the log has its last live record.
 //!
-//! Only the header of the next file says that a crash has torn a write, and cleaning may remove that file. So this
+//! Only the header of the next file says that a crash has torn a write, and compaction may remove that file. So this
 //! record is written before any file can go. It speaks only of the log before a position, so a copy is true wherever
 //! it lies, and hides nothing that was written later.
 
@@ -14,7 +14,7 @@ use crate::files::{Position, RecordKind, Records};
 use crate::index::{Index, fold_pages};
 
 /// A write carries a copy once the log has grown by this many times its size. That is far less garbage than
-/// cleaning ever takes a file for, so it cannot keep cleaning from ending.
+/// compaction ever takes a file for, so it cannot keep compaction from ending.
 const COPY_DIVISOR: usize = 256;
 
 /// The newest record of deletions, which writes repeat.
@@ -91,7 +91,7 @@ impl Deletions {
     }
 
     /// Where the last record of a file starts that was live. This is what keeps out a write that a crash
-    /// has torn, once the next file's header has been cleaned away.
+    /// has torn, once the next file's header has been compacted away.
     pub(crate) fn last_in(&self, file: u32) -> Option<Position> {
         Some(Position { file, offset: *self.last_live.get(&file)? })
     }

@@ -30,7 +30,7 @@ const CHANGE_BYTES: u64 = 128;
 const DELTA_DIVISOR: u64 = 3;
 
 /// A page that loses more than a sixteenth of its base gets a new one. Under a delta the deleted leaves
-/// would stay on disk, where no cleaning counts them as garbage.
+/// would stay on disk, where no compaction counts them as garbage.
 const LOST_DIVISOR: usize = 16;
 
 /// What was in a draft's cell.
@@ -235,7 +235,7 @@ fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool 
         // A new base would be less than twice as large as a delta that is refused here.
         return delta_bytes <= base_bytes && page_bytes <= 2 * planner.options.largest_page_bytes();
     }
-    // Cleaning folds a delta into its base, and does not split that.
+    // Compaction folds a delta into its base, and does not split that.
     let most_bytes = 2 * planner.options.page_limit(page.path.depth());
     let limit_bytes = delta_limit(planner.log, &page.stored);
     if base_bytes as usize > most_bytes {

@@ -16,7 +16,7 @@ const FILES: u64 = 64;
 /// Writes in bulk fill files of a 16th of the store, and of at least 16 times the least size.
 const BULK_FILES: u64 = 16;
 
-/// No file is meant to be larger, since cleaning needs room for one and a clone copies one.
+/// No file is meant to be larger, since compaction needs room for one and a clone copies one.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
 /// One file of the log.
@@ -134,9 +134,9 @@ impl Space {
         (self.live_bytes / FILES).min(MAX_FILE_BYTES).max(options.file_bytes)
     }
 
-    /// The live records that cleaning looks for in one walk through the index. Were that one file's, which
-    /// stop growing, each byte cleaned would cost more the larger the store is.
-    pub(crate) fn cleaned_together_bytes(&self, options: &Options) -> u64 {
+    /// The live records that compaction looks for in one walk through the index. Were that one file's, which
+    /// stop growing, each byte compacted would cost more the larger the store is.
+    pub(crate) fn compacted_together_bytes(&self, options: &Options) -> u64 {
         (self.live_bytes / FILES).max(options.file_bytes)
     }
 

@@ -293,7 +293,7 @@ impl Writer {
         changes.branches.sort_by_key(|branch| branch.page);
         let was_pinned = self.meta.position.pinned_end().is_some();
         self.adopt(&changes, start, commit);
-        // If damage takes this commit, no repair may go back to a base that has been left, and cleaned since.
+        // If damage takes this commit, no repair may go back to a base that has been left, and compacted since.
         let position = &self.meta.position;
         if was_pinned && position.pinned_end().is_none() && !position.is_returning() {
             self.shared.log.sync()?;

@@ -178,7 +178,7 @@ fn record(script: &Script, disk: &SimFs, allowed: &Allowed, most: usize) -> (Run
 }
 
 #[test]
-fn the_script_cleans_files_writes_snapshots_and_collects_code() {
+fn the_script_compacts_files_writes_snapshots_and_collects_code() {
     let (script, disk) = (Script::new(0), SimFs::default());
     let (_, moments) = record(&script, &disk, &empty(), usize::MAX);
     let ever_had = |name| moments.iter().any(|disk| disk.files().contains(&Path::new(name).into()));
@@ -327,8 +327,8 @@ fn the_failure_of_any_call_of_the_opening_after_a_kill_loses_nothing_that_was_du
 }
 
 #[test]
-fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_cleaned_if_it_has_a_reserve() {
-    // With seed 29 there is a file to clean whose live records do not fit in the reserve.
+fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_compacted_if_it_has_a_reserve() {
+    // With seed 29 there is a file to compact whose live records do not fit in the reserve.
     for seed in sweep_seeds().chain([29]) {
         let (script, empty) = (Script::new(seed), empty());
         let (whole, _) = record(&script, &SimFs::default(), &empty, usize::MAX);

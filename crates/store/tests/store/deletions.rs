@@ -1,4 +1,4 @@
-//! What was deleted stays so without the snapshot, though the record that deleted it has been cleaned away.
+//! What was deleted stays so without the snapshot, though the record that deleted it has been compacted away.
 
 use std::path::{Path, PathBuf};
 
@@ -8,7 +8,7 @@ use larkspur_simfs::{Record, SimFs, StoreFile};
 use larkspur_store::{Options, Store};
 
 use crate::crashes::is_log;
-use crate::layout::{self, change, commit, commit_block, follow_until_cleaned, key, with_code};
+use crate::layout::{self, change, commit, commit_block, follow_until_compacted, key, with_code};
 use crate::recovery::flip_in;
 use crate::snapshots::rebuilt;
 use crate::world::Summary;
@@ -18,7 +18,7 @@ pub(crate) const CLEAR: u8 = 3;
 const DELETIONS: u8 = 32;
 const CONTRACT: B256 = B256::ZERO;
 
-/// A store whose first file has a tree of 16 pages, and so much else that it is never cleaned.
+/// A store whose first file has a tree of 16 pages, and so much else that it is never compacted.
 fn with_old_tree() -> SimFs {
     let disk = SimFs::default();
     let changes = [(CONTRACT, 800), (key(1), 20_000)];
@@ -35,9 +35,9 @@ fn delete(account: B256) -> AccountChange {
     AccountChange { key: account, ..AccountChange::default() }
 }
 
-/// Has the second file cleaned away, and then loses the snapshot.
+/// Has the second file compacted away, and then loses the snapshot.
 fn assert_log_is_enough(disk: &SimFs, mut store: Store) -> Store {
-    follow_until_cleaned(&mut store, disk, "/state/00000002.log");
+    follow_until_compacted(&mut store, disk, "/state/00000002.log");
     assert!(disk.files().contains(&FIRST.into()), "nothing is left that could come back");
     let rebuilt = rebuilt(disk, &layout::options());
     assert_eq!(Summary::of(&rebuilt), Summary::of(&store));
@@ -73,7 +73,7 @@ fn a_tree_that_is_made_again_has_none_of_its_old_pages_under_its_empty_paths() {
     let disk = with_old_tree();
     let mut store = open(&disk);
     commit(&mut store, [delete(CONTRACT)]);
-    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    follow_until_compacted(&mut store, &disk, "/state/00000002.log");
     store.close().unwrap();
     let mut store = open(&disk);
     commit(&mut store, [change(CONTRACT, (0..2_000).map(key).filter(|it| it[0] < 128), &[9; 32])]);
@@ -110,7 +110,7 @@ fn code_that_was_collected_does_not_come_back() {
 }
 
 #[test]
-fn a_page_that_a_repair_took_back_to_its_base_gets_none_of_its_earlier_deltas() {
+fn a_page_that_a_repair_set_back_to_its_base_gets_none_of_its_earlier_deltas() {
     let disk = with_old_tree();
     let mut store = open(&disk);
     commit(&mut store, [change(CONTRACT, [key(0)], &[0xaa; 32])]);
@@ -162,6 +162,6 @@ fn the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion() {
         assert!(disk.files().contains(&FIRST.into()), "nothing is left that could come back");
         assert_pages_are_enough(&store);
     }
-    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    follow_until_compacted(&mut store, &disk, "/state/00000002.log");
     assert_pages_are_enough(&store);
 }

@@ -96,7 +96,7 @@ fn a_clone_takes_no_file_of_a_store_that_has_replaced_the_one_that_was_opened() 
 }
 
 #[test]
-fn a_view_reads_the_same_on_another_thread_while_its_files_are_cleaned_away() {
+fn a_view_reads_the_same_on_another_thread_while_its_files_are_compacted_away() {
     let (mut world, dir) = (World::new(1), tempfile::tempdir().unwrap());
     let mut store = world.import_into(Store::open(dir.path(), options()).unwrap());
     let (reader, is_done) = (store.reader(), AtomicBool::new(false));

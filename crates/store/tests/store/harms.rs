@@ -121,7 +121,7 @@ impl Victim {
         Self { world, source, disk: without_unsynced(disk), summary, leaves }
     }
 
-    /// One that has followed until files were cleaned away, and was restarted on the way.
+    /// One that has followed until files were compacted away, and was restarted on the way.
     fn following(seed: u64) -> Self {
         let (mut world, disk) = (World::sized(seed, 60, 100), SimFs::default());
         let mut store = world.import(&disk, options());
@@ -300,7 +300,7 @@ fn no_harm_to_a_joining_store_costs_more_than_the_harmed_records_held() {
 }
 
 #[test]
-fn the_loss_of_the_snapshot_costs_no_leaf_however_many_files_have_been_cleaned_away() {
+fn the_loss_of_the_snapshot_costs_no_leaf_however_many_files_have_been_compacted_away() {
     sweep_seeds().flat_map(|seed| seed * 4..seed * 4 + 4).par_bridge().for_each(|seed| {
         let (mut world, disk) = (World::sized(seed, 100, 200), SimFs::default());
         let (mut store, index) = (world.import(&disk, options()), Path::new("/state/index"));

@@ -157,7 +157,7 @@ impl Case {
     }
 }
 
-/// A tree whose pages have just been split, and so are 2 kB each. Clean, it takes 1.29 times its flat size.
+/// A tree whose pages have just been split, and so are 2 kB each. Compacted, it takes 1.29 times its flat size.
 const SMALL_PAGES: Case =
     Case { slots: 235_000, value_bytes: 2, churns: false, by_diffs: true, passes: 1 };
 

@@ -88,7 +88,7 @@ fn a_disk_that_something_else_fills_during_a_heal_costs_neither_the_heal_nor_the
 }
 
 #[test]
-fn a_heal_that_fills_a_quota_by_itself_does_not_keep_the_store_from_being_cleaned() {
+fn a_heal_that_fills_a_quota_by_itself_does_not_keep_the_store_from_being_compacted() {
     let (disk, _, _, writes) = before_a_heal();
     let options = Options { slack_bytes: 100_000, heal_bytes: usize::MAX / 2, ..options() };
     let mut store = disk.open_store(options.clone()).unwrap();
@@ -159,7 +159,7 @@ fn a_heal_that_follows_another_at_once_begins_within_the_size_limit() {
 }
 
 #[test]
-fn a_store_cleans_before_a_heal_over_many_blocks_and_not_before_one_over_few() {
+fn a_store_compacts_before_a_heal_over_many_blocks_and_not_before_one_over_few() {
     let (disk, mut world, ..) = before_a_heal();
     let mut store = disk.open_store(Options { slack_bytes: 400_000, ..options() }).unwrap();
     let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
@@ -287,9 +287,9 @@ fn code_that_a_long_heal_leaves_unnamed_goes_from_the_memory_and_the_last_root_k
         drop(store);
         store = disk.open_store(options.clone()).unwrap();
     }
-    let taken_back = disk.copy();
-    taken_back.open_store(options.clone()).unwrap().take_back().unwrap();
-    taken_back.open_store(options).unwrap().audit(|_| {}).unwrap();
+    let rolled_back = disk.copy();
+    rolled_back.open_store(options.clone()).unwrap().roll_back().unwrap();
+    rolled_back.open_store(options).unwrap().audit(|_| {}).unwrap();
     store.declare(after.header()).unwrap();
     assert_commands_see(&disk, &after);
 }

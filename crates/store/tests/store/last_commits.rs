@@ -70,7 +70,7 @@ fn a_flipped_bit_in_the_last_commit_of_a_heal_does_not_cost_the_root_below_it() 
 }
 
 #[test]
-fn a_repair_that_is_interrupted_while_it_takes_back_a_heal_of_several_files_keeps_the_root() {
+fn a_repair_that_is_interrupted_while_it_rolls_back_a_heal_of_several_files_keeps_the_root() {
     let (mut world, sound) = (World::sized(0, 30, 0), SimFs::default());
     let mut store = world.import(&sound, options());
     let base = world.header();
@@ -135,7 +135,7 @@ fn the_loss_of_any_commit_does_not_cost_the_root_under_a_heal_or_a_trial() {
         let (sound, mut later) = (followed.copy(), world.clone());
         let mut healing = sound.open_store(options.clone()).unwrap();
         if block % 2 == 0 {
-            healing.take_back().unwrap();
+            healing.roll_back().unwrap();
         }
         healing.roll_forward(&[later.block()], Default::default()).unwrap();
         drop(healing);

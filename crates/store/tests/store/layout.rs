@@ -51,15 +51,15 @@ pub(crate) fn commit(store: &mut Store, accounts: impl IntoIterator<Item = Accou
     commit_block(store, Block { accounts: Vec::from_iter(accounts), codes: Vec::new() });
 }
 
-/// Commits blocks that change an unrelated account, until `file` has been cleaned away.
-pub(crate) fn follow_until_cleaned(store: &mut Store, disk: &SimFs, file: &str) {
+/// Commits blocks that change an unrelated account, until `file` has been compacted away.
+pub(crate) fn follow_until_compacted(store: &mut Store, disk: &SimFs, file: &str) {
     for round in 1..=255 {
         if !disk.files().contains(&file.into()) {
             return;
         }
         commit(store, [change(B256::repeat_byte(0xff), (0..1000).map(key), &[round; 32])]);
     }
-    panic!("{file} was not cleaned");
+    panic!("{file} was not compacted");
 }
 
 /// Pages of the usual size, in small files.
@@ -67,7 +67,7 @@ pub(crate) fn options() -> Options {
     Options { retained_roots: 2, file_bytes: 256 << 10, ..Options::default() }
 }
 
-/// Cleaning can make a branch that small, by folding deltas in. Larger pages do it whatever the rules for
+/// Compaction can make a branch that small, by folding deltas in. Larger pages do it whatever the rules for
 /// deltas are.
 #[test]
 fn the_last_sibling_of_a_branch_that_is_small_enough_to_merge_can_be_deleted() {
@@ -83,7 +83,7 @@ fn the_last_sibling_of_a_branch_that_is_small_enough_to_merge_can_be_deleted() {
     store.audit(|_| {}).unwrap();
 }
 
-/// Cleaning writes a page and its delta as one, so nothing else would ever split such a page. It
+/// Compaction writes a page and its delta as one, so nothing else would ever split such a page. It
 /// could be grown until the index cannot hold its length.
 #[test]
 fn slots_that_lie_beside_their_accounts_do_not_make_a_page_grow_past_its_limit() {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use crate::world::{self, World, options};
 
 #[test]
-fn every_held_root_reads_as_the_model_does_while_files_are_cleaned_and_the_store_reopens() {
+fn every_held_root_reads_as_the_model_does_while_files_are_compacted_and_the_store_reopens() {
     for seed in 0..6 {
         let (mut world, disk) = (World::new(seed), SimFs::default());
         let mut store = world.import(&disk, options());

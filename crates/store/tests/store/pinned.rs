@@ -1,4 +1,4 @@
-//! A heal that is cleaned while its base is pinned. No crash, failure or damage to the heal costs the base.
+//! A heal that is compacted while its base is pinned. No crash, failure or damage to the heal costs the base.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -28,12 +28,12 @@ fn finish(disk: &SimFs, writes: &[Proven], after: &World) -> Result<()> {
     heal(disk, writes)?.declare(after.header())
 }
 
-fn take_back(disk: &SimFs) -> Result<Store> {
-    disk.open_store(tight())?.take_back()?;
+fn roll_back(disk: &SimFs) -> Result<Store> {
+    disk.open_store(tight())?.roll_back()?;
     disk.open_store(tight())
 }
 
-/// The store of [`before_a_heal`], once most of the heal is written and some of its files have been cleaned away.
+/// The store of [`before_a_heal`], once most of the heal is written and some of its files have been compacted away.
 fn half_healed() -> (SimFs, World, World, Vec<Proven>) {
     let (disk, before, after, writes) = before_a_heal();
     let last_of_base = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
@@ -80,10 +80,10 @@ fn a_power_cut_costs_such_a_heal_nothing_that_a_checkpoint_has_covered() {
 }
 
 #[test]
-fn it_can_be_taken_back_whenever_that_crashes_and_whichever_call_fails() {
+fn it_can_be_rolled_back_whenever_that_crashes_and_whichever_call_fails() {
     let (sound, before, after, writes) = half_healed();
     let counted = sound.copy();
-    let (_, moments) = counted.record(|| take_back(&counted).unwrap());
+    let (_, moments) = counted.record(|| roll_back(&counted).unwrap());
     let mut disks = Vec::new();
     for (at, moment) in moments.iter().enumerate() {
         disks.extend((0..CRASHES.len()).map(|way| crashed(moment, way, at)));
@@ -91,7 +91,7 @@ fn it_can_be_taken_back_whenever_that_crashes_and_whichever_call_fails() {
     disks.par_extend((0..counted.calls()).into_par_iter().map(|call| {
         let disk = sound.copy();
         disk.fail_after(call, Errno::IO);
-        take_back(&disk).ok();
+        roll_back(&disk).ok();
         disk.copy()
     }));
     let base = before.header();
@@ -99,7 +99,7 @@ fn it_can_be_taken_back_whenever_that_crashes_and_whichever_call_fails() {
         in_case(at, || {
             let read = disk.copy().open_store(Options { read_only: true, ..tight() }).unwrap();
             assert_eq!(read.head().as_ref(), Some(&base));
-            assert_eq!(take_back(disk).unwrap().audit(|_| {}).unwrap().header, base);
+            assert_eq!(roll_back(disk).unwrap().audit(|_| {}).unwrap().header, base);
         })
     });
     finish(&counted, &writes, &after).unwrap();
@@ -107,9 +107,9 @@ fn it_can_be_taken_back_whenever_that_crashes_and_whichever_call_fails() {
 }
 
 #[test]
-fn it_can_be_taken_back_though_the_disk_fills_meanwhile() {
+fn it_can_be_rolled_back_though_the_disk_fills_meanwhile() {
     let (disk, before, ..) = half_healed();
-    disk.open_store(tight()).unwrap().take_back().unwrap();
+    disk.open_store(tight()).unwrap().roll_back().unwrap();
     disk.set_capacity(Some(disk.used_bytes()));
     assert_eq!(disk.open_store(tight()).unwrap().head(), Some(before.header()));
 }

@@ -9,7 +9,7 @@ use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
 
 use crate::crashes::is_log;
-use crate::layout::{self, change, commit, commit_block, follow_until_cleaned, key, with_code};
+use crate::layout::{self, change, commit, commit_block, follow_until_compacted, key, with_code};
 use crate::world::{self, World, options};
 
 #[test]
@@ -27,7 +27,7 @@ fn a_power_cut_at_any_change_leaves_the_last_block_or_the_one_under_way() {
         });
         let done = done.count() as u64;
         if !disk.is_dead() {
-            assert!(!disk.files().contains(&"/state/00000001.log".into()), "nothing was cleaned");
+            assert!(!disk.files().contains(&"/state/00000001.log".into()), "nothing was compacted");
             return;
         }
         drop(store);
@@ -117,7 +117,7 @@ fn a_lost_page_of_accounts_does_not_cost_the_large_storage_of_its_accounts() {
 fn with_orphan(code: &Bytes) -> SimFs {
     let disk = SimFs::default();
     let mut store = disk.open_store(layout::options()).unwrap();
-    // The tree is written into a file that stays, and destroyed in one that is cleaned away.
+    // The tree is written into a file that stays, and destroyed in one that is compacted away.
     let accounts = vec![
         change(DESTROYED, (0..200).map(key), &[7; 32]),
         with_code(key(2), code),
@@ -126,7 +126,7 @@ fn with_orphan(code: &Bytes) -> SimFs {
     commit_block(&mut store, Block { accounts, codes: vec![code.clone()] });
     commit(&mut store, [AccountChange { key: DESTROYED, ..AccountChange::default() }]);
     for path in disk.files().into_iter().filter(|path| is_log(path)).skip(1) {
-        follow_until_cleaned(&mut store, &disk, path.to_str().unwrap());
+        follow_until_compacted(&mut store, &disk, path.to_str().unwrap());
     }
     drop(store);
     let source = disk.copy().open_store(layout::options()).unwrap();

@@ -337,9 +337,9 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
 }
 
 #[test]
-fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_cleaned_away() {
+fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_compacted_away() {
     let disk = Released::unpack().disk("aged");
-    // A backup keeps the file with the deleted pages from being cleaned.
+    // A backup keeps the file with the deleted pages from being compacted.
     disk.link(Path::new("/state/00000001.log"), Path::new("/backup")).unwrap();
     let mut store = open("aged", &disk);
     let (_, moments) = disk.record(|| while store.maintain().unwrap() {});

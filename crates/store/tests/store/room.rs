@@ -59,7 +59,7 @@ fn advised_bytes(store: &Store) -> u64 {
 }
 
 #[test]
-fn a_block_that_writes_more_than_the_advised_disk_has_free_is_applied_with_cleaning_between_its_pieces()
+fn a_block_that_writes_more_than_the_advised_disk_has_free_is_applied_with_compaction_between_its_pieces()
  {
     for write_bytes in [usize::MAX, 200_000, 20_000] {
         let (disk, store) = before();
@@ -91,7 +91,7 @@ fn after_a_crash_while_pieces_replace_the_base_the_block_can_be_applied_again() 
 }
 
 #[test]
-fn a_block_that_fits_once_the_store_is_cleaned_costs_no_held_root() {
+fn a_block_that_fits_once_the_store_is_compacted_costs_no_held_root() {
     let (disk, mut store) = before();
     let (blocks, header) = large_block(&store, 8);
     store.roll_forward(&blocks, Default::default()).unwrap();
@@ -378,7 +378,7 @@ fn garbage_that_has_all_but_filled_a_quota_neither_stops_a_small_heal_nor_costs_
             drop(store);
             disk.open_store(options()).unwrap().recover_room().unwrap();
             store = disk.open_store(options()).unwrap();
-            store.write_all(&healed).expect("the store waits for room that cleaning would give");
+            store.write_all(&healed).expect("the store waits for room that compaction would give");
         }
         assert!(store.has_base());
     }
@@ -386,7 +386,7 @@ fn garbage_that_has_all_but_filled_a_quota_neither_stops_a_small_heal_nor_costs_
 }
 
 #[test]
-fn a_store_cleans_before_a_block_that_would_take_it_past_its_size_limit() {
+fn a_store_compacts_before_a_block_that_would_take_it_past_its_size_limit() {
     for write_bytes in [usize::MAX, 50_000] {
         let (disk, mut store) = before();
         let limit_bytes = options().disk_limit_bytes(store.stored_bytes());

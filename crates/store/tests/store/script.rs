@@ -59,7 +59,7 @@ impl Step {
 }
 
 /// A join under a moving chain, a heal, following, a second heal while roots are held, the
-/// collection of code, cleaning, snapshots, two clones, and a heal that blocks finish.
+/// collection of code, compaction, snapshots, two clones, and a heal that blocks finish.
 pub(crate) struct Script {
     pub steps: Vec<Step>,
     /// The state after the last step.

@@ -57,7 +57,7 @@ fn assert_no_sector_costs_a_sound_root(sound: &SimFs, options: &Options, base: &
 #[test]
 fn no_bad_sector_costs_a_root_whose_pages_are_sound() {
     for seed in sweep_seeds() {
-        // With the smaller files it has a snapshot, and has been cleaned.
+        // With the smaller files it has a snapshot, and has been compacted.
         for file_bytes in [30_000, 1 << 20] {
             let options = Options { page_bytes: 4_096, file_bytes, heal_bytes: 0, ..options() };
             let (mut world, disk) = (World::sized(seed, 60, 400), SimFs::default());

@@ -62,7 +62,7 @@ fn the_loss_of_the_mark_or_of_a_header_does_not_cost_the_root_under_a_heal() {
 
 /// That write may have declared a later root, from which a node must not go back.
 #[test]
-fn a_heal_is_not_taken_back_if_a_later_write_is_lost() {
+fn a_heal_is_not_rolled_back_if_a_later_write_is_lost() {
     let (disk, _) = stopped_in_a_heal(drop);
     let mut store = disk.open_store(large_files()).unwrap();
     store.declare(next_header(&store, store.root())).unwrap();
@@ -77,7 +77,7 @@ fn a_heal_is_not_taken_back_if_a_later_write_is_lost() {
 }
 
 #[test]
-fn a_heal_is_taken_back_in_the_room_of_the_reserve() {
+fn a_heal_is_rolled_back_in_the_room_of_the_reserve() {
     let (disk, before) = stopped_in_a_heal(drop);
     let last = last_file(&disk);
     let records = StoreFile::read(&disk, &last).records;
@@ -201,7 +201,7 @@ fn a_block_that_a_full_disk_has_served_after_a_kill_is_not_held_back_after_a_pow
 
 /// Its files have to go before the mark can be moved back from them.
 #[test]
-fn a_trial_that_is_taken_back_on_a_full_disk_that_copies_on_write_leaves_no_damage() {
+fn a_trial_that_is_rolled_back_on_a_full_disk_that_copies_on_write_leaves_no_damage() {
     let (before, disk) = (World::sized(0, 5, 0), SimFs::default());
     let mut store = before.import(&disk, large_files());
     store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
@@ -308,7 +308,7 @@ fn a_flipped_bit_in_a_record_that_cleared_pages_does_not_cost_the_root() {
 }
 
 #[test]
-fn a_snapshot_that_is_lost_under_an_open_store_is_replaced_though_no_file_has_been_cleaned() {
+fn a_snapshot_that_is_lost_under_an_open_store_is_replaced_though_no_file_has_been_compacted() {
     let (world, disk) = (World::sized(0, 20, 0), SimFs::default());
     drop(world.import(&disk, options()));
     disk.repair_store(options()).unwrap();

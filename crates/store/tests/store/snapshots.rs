@@ -28,7 +28,7 @@ pub(crate) fn rebuilt(disk: &SimFs, options: &Options) -> Store {
 
 /// Its blocks wipe trees, and empty pages of trees that live on.
 #[test]
-fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_away() {
+fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_compacted_away() {
     sweep_seeds().flat_map(|seed| seed * 4..seed * 4 + 4).par_bridge().for_each(|seed| {
         let (mut world, disk) = (World::sized(seed, 100, 200), SimFs::default());
         let mut store = world.import(&disk, options());
@@ -120,7 +120,7 @@ fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_bring_back_a_tree_that
     let options =
         Options { page_bytes: 4_000, file_bytes: 100_000, retained_roots: 1, ..options() };
     let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
-    // This keeps the file with the tree's pages from being cleaned.
+    // This keeps the file with the tree's pages from being compacted.
     world.codes.push(vec![9; 90_000].into());
     let state =
         AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(&world.codes[4]) };
@@ -145,7 +145,7 @@ fn the_loss_of_the_snapshot_and_of_all_deletions_does_not_bring_back_a_tree_that
 /// A store that has lost its snapshot and the copies that `choose` picks, in which a block has emptied `deleted`
 /// pages of a tree whose 256 pages have not changed otherwise. Returns whether a repair finds its root.
 fn finds_deleted_among_old_pages(deleted: u8, choose: impl Fn(usize, &[&Path]) -> bool) -> bool {
-    // The delta that names the holes can keep the clear records' file from being cleaned.
+    // The delta that names the holes can keep the clear records' file from being compacted.
     finds_deleted_after(deleted, |disk| {
         without_deletions(&without_records(disk, &[CLEAR]), &choose)
     })
@@ -220,7 +220,7 @@ fn a_search_finds_two_deleted_pages_among_hundreds_where_no_record_names_holes()
 fn a_search_for_deleted_pages_gives_up_no_later_in_a_deep_tree() {
     let options = Options { file_bytes: 100_000, retained_roots: 1, ..options() };
     let (mut world, sound) = (World::sized(0, 0, 0), SimFs::default());
-    // This keeps the file with the tree's pages from being cleaned.
+    // This keeps the file with the tree's pages from being compacted.
     world.codes.push(vec![9; 500_000].into());
     let code_hash = keccak256(&world.codes[4]);
     let state = AccountState { nonce: 1, balance: U256::MAX, code_hash };

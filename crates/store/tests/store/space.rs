@@ -40,7 +40,7 @@ fn a_store_that_has_followed_for_long_is_not_much_larger_than_a_fresh_one() {
 }
 
 #[test]
-fn cleaning_after_large_blocks_leaves_none_of_the_log_unsynced() {
+fn compaction_after_large_blocks_leaves_none_of_the_log_unsynced() {
     let (mut world, disk) = (World::new(2), SimFs::default());
     world.large_block(20_000, 0, 0);
     let mut store = world.import(&disk, Options { file_bytes: 2_000, ..options() });
@@ -142,7 +142,7 @@ fn a_destroyed_tree_stays_readable_at_held_roots_and_then_gives_its_room_back() 
 }
 
 #[test]
-fn pages_that_were_split_or_destroyed_stay_readable_and_keep_no_file_from_being_cleaned() {
+fn pages_that_were_split_or_destroyed_stay_readable_and_keep_no_file_from_being_compacted() {
     let (mut world, disk) = (World::new(2), SimFs::default());
     world.large_block(3_000, 0, 0);
     let mut store = world.import(&disk, options());
@@ -163,7 +163,7 @@ fn pages_that_were_split_or_destroyed_stay_readable_and_keep_no_file_from_being_
 }
 
 #[test]
-fn cleaning_leaves_alone_the_files_that_a_clone_shares() {
+fn compaction_leaves_alone_the_files_that_a_clone_shares() {
     let (mut world, disk) = (World::new(0), SimFs::default());
     let giant = world.large_block(30_000, 0, 0).accounts[0].key;
     let mut store = world.import(&disk, options());
@@ -282,7 +282,7 @@ fn tiny_codes_that_no_account_names_are_collected_before_their_records_break_the
 }
 
 #[test]
-fn a_download_whose_commits_are_larger_than_its_files_is_still_cleaned() {
+fn a_download_whose_commits_are_larger_than_its_files_is_still_compacted() {
     let (world, disk) = (World::sized(0, 3_000, 0), SimFs::default());
     let source = world.import(&SimFs::default(), options());
     let options = Options { file_bytes: 1_000, ..tight_options() };
@@ -334,7 +334,7 @@ fn pages_that_lose_most_of_their_leaves_merge_before_they_alone_break_the_bound(
 }
 
 #[test]
-fn a_store_cleans_harder_when_its_disk_is_smaller_than_it_would_otherwise_grow() {
+fn a_store_compacts_harder_when_its_disk_is_smaller_than_it_would_otherwise_grow() {
     let peak_bytes = |capacity| {
         let disk = SimFs::default();
         let (mut world, mut store) = joined_store(&disk, tight_options());
@@ -351,7 +351,7 @@ fn a_store_cleans_harder_when_its_disk_is_smaller_than_it_would_otherwise_grow()
 }
 
 #[test]
-fn a_disk_without_a_free_byte_can_still_be_cleaned() {
+fn a_disk_without_a_free_byte_can_still_be_compacted() {
     let (mut world, disk) = (World::new(2), SimFs::default());
     let options = Options { page_bytes: 8_000, file_bytes: 32_000, ..options() };
     let giant = world.large_block(30_000, 0, 0).accounts[0].key;

@@ -52,7 +52,7 @@ fn no_file_is_removed_before_the_write_that_emptied_it_is_durable() {
 }
 
 #[test]
-fn no_step_of_a_long_cleaning_leaves_anything_unsynced() {
+fn no_step_of_a_long_compaction_leaves_anything_unsynced() {
     let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
     world.large_block(8_000, 0, 0);
     let mut store = world.import(&disk, Options { retained_roots: 1, ..options() });
@@ -61,7 +61,7 @@ fn no_step_of_a_long_cleaning_leaves_anything_unsynced() {
     while store.maintain().unwrap() {
         assert!(disk.files().iter().all(|path| !is_log(path) || disk.is_synced(path)));
     }
-    assert!(!disk.files().contains(&"/state/00000001.log".into()), "nothing was cleaned");
+    assert!(!disk.files().contains(&"/state/00000001.log".into()), "nothing was compacted");
 }
 
 /// The repair moves the page that is left up to the root of its tree. From then on the index names

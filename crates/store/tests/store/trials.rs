@@ -1,4 +1,4 @@
-//! Provisional writes that are taken back: the pieces of a validator's block, and a heal in its way.
+//! Provisional writes that are rolled back: the pieces of a validator's block, and a heal in its way.
 
 use larkspur_chain::{Block, Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
@@ -27,7 +27,7 @@ fn assert_is_at(store: &Store, world: &World) {
     store.audit(|_| {}).unwrap();
 }
 
-/// Writes a provisional block, as a heal would, then pieces that are to be taken back, and then opens the store again.
+/// Writes a provisional block, as a heal would, then pieces that are to be rolled back, and then opens the store again.
 fn fail_a_trial(disk: &SimFs, blocks: &[Block], after: &World) -> Result<Store> {
     let mut store = disk.open_store(small_writes())?;
     store.roll_forward(&[Block::default()], Default::default())?;
@@ -82,7 +82,7 @@ fn a_crash_at_any_call_of_a_trial_leaves_all_of_the_block_or_none() {
 }
 
 #[test]
-fn a_crash_while_writes_are_taken_back_leaves_the_root_under_them() {
+fn a_crash_while_writes_are_rolled_back_leaves_the_root_under_them() {
     let (sound, before, after, blocks) = before_large_block();
     let (store, disks) = sound.record(|| fail_a_trial(&sound, &blocks, &after).unwrap());
     assert_is_at(&store, &before);
@@ -98,7 +98,7 @@ fn a_crash_while_writes_are_taken_back_leaves_the_root_under_them() {
 }
 
 #[test]
-fn the_failure_of_any_call_while_pieces_are_taken_back_loses_nothing() {
+fn the_failure_of_any_call_while_pieces_are_rolled_back_loses_nothing() {
     let (sound, before) = with_pieces();
     let counted = sound.copy();
     counted.open_store(little_memory()).unwrap();
@@ -120,7 +120,7 @@ fn pieces_give_their_room_back_on_a_disk_that_they_have_filled() {
 }
 
 #[test]
-fn pieces_are_taken_back_without_a_repair_on_a_disk_that_stays_full_whenever_it_crashes() {
+fn pieces_are_rolled_back_without_a_repair_on_a_disk_that_stays_full_whenever_it_crashes() {
     let (full, before) = with_pieces();
     full.set_capacity(Some(0));
     let (store, disks) = full.record(|| full.open_store(little_memory()));

@@ -11,7 +11,7 @@ use larkspur_trie::Tree;
 
 use crate::crashes::is_log;
 use crate::harms::leaves;
-use crate::layout::{self, change, commit, commit_block, follow_until_cleaned, key, with_code};
+use crate::layout::{self, change, commit, commit_block, follow_until_compacted, key, with_code};
 use crate::world;
 
 fn options() -> Options {
@@ -140,7 +140,7 @@ fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_m
 
     let mut store = open();
     commit(&mut store, [AccountChange { key: key(3), ..AccountChange::default() }]);
-    follow_until_cleaned(&mut store, &disk, path.to_str().unwrap());
+    follow_until_compacted(&mut store, &disk, path.to_str().unwrap());
     drop(store);
     open().audit(|_| {}).unwrap();
 }

@@ -178,7 +178,7 @@ fn a_disk_that_something_else_has_filled_does_not_make_a_wrong_block_final() {
     let store = story.with_wrong_block(&disk).unwrap();
     disk.set_full(true);
     story.finish(store).unwrap_err();
-    // A node cleans again and again while it waits for room.
+    // A node compacts again and again while it waits for room.
     disk.set_full(false);
     disk.open_store(options()).unwrap().recover_room().unwrap();
     story.assert_can_end(&disk);
@@ -247,7 +247,7 @@ fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
     assert!(percent <= 100, "{percent}%");
 }
 
-/// One of them has about the whole state written again before any of that is cleaned.
+/// One of them has about the whole state written again before any of that is compacted.
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {

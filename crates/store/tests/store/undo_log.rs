@@ -54,7 +54,7 @@ pub(crate) fn undo_files(disk: &SimFs) -> Vec<PathBuf> {
 }
 
 #[test]
-fn every_held_root_outlasts_any_number_of_stops_and_kills_while_its_pages_are_cleaned() {
+fn every_held_root_outlasts_any_number_of_stops_and_kills_while_its_pages_are_compacted() {
     let (mut story, mut store) = Story::new(5, options());
     for number in 6..40 {
         story.follow(&mut store, 1).unwrap();
@@ -139,14 +139,14 @@ fn the_undo_log_of_a_copy_with_the_same_roots_and_other_pages_is_not_used() {
 }
 
 #[test]
-fn held_roots_outlast_a_stop_in_a_heal_whether_that_is_finished_or_taken_back() {
-    for is_taken_back in [false, true] {
+fn held_roots_outlast_a_stop_in_a_heal_whether_that_is_finished_or_rolled_back() {
+    for is_rolled_back in [false, true] {
         let (mut story, mut store) = Story::new(4, options());
         let mut next = story.worlds[4].clone();
         let block = [next.block()];
         store.roll_forward(&block, Default::default()).unwrap();
-        if is_taken_back {
-            store.take_back().unwrap();
+        if is_rolled_back {
+            store.roll_back().unwrap();
         }
         drop(store);
         let mut store = story.disk.open_store(options()).unwrap();

@@ -429,7 +429,7 @@ pub(crate) fn confirm(
 
 /// Leaves `store` as a failure does that comes after the last piece of a validator's blocks.
 pub(crate) fn write_pieces(store: &mut Store, blocks: &[Block]) -> larkspur_store::Result<()> {
-    store.take_back()?;
+    store.roll_back()?;
     store.roll_forward(blocks, Default::default()).map(drop)
 }
 

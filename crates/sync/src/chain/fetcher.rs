@@ -17,7 +17,7 @@ use crate::task::{Assignment, Capacity, Pivot, Task};
 /// A guess at a block whose header is not known, until one has arrived: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
 
-/// A peer is given as long to send a block as this rate needs, in bytes a second: that of a thin
+/// A peer is given as long to send a block as this rate needs, in bytes a second: that of a slow
 /// uplink which many share. All nodes want a block at once, so asking again for one that is late
 /// only makes it later.
 pub(crate) const CROWDED_RATE: f64 = 100_000.0;

@@ -113,7 +113,7 @@ impl Listener {
         raw
     }
 
-    /// Whether it speaks only lark/1, and has yet to hear of our newest block. On a thin uplink such a peer
+    /// Whether it speaks only lark/1, and has yet to hear of our newest block. On a slow uplink such a peer
     /// keeps the next one back until then.
     fn awaits_our_block(&self, ours: &Offer) -> bool {
         self.their_chunks.is_none()

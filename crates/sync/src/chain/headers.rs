@@ -68,7 +68,11 @@ impl Headers {
     }
 
     /// Whether `header` is another with the number and root of `ours`, and no child is known to name it.
-    pub(crate) fn is_mere_twin(&self, header: &TrustedHeader, ours: &TrustedHeader) -> bool {
+    pub(crate) fn is_harmless_conflict(
+        &self,
+        header: &TrustedHeader,
+        ours: &TrustedHeader,
+    ) -> bool {
         let child = header.number.checked_add(1).and_then(|number| self.get(number));
         (header.number, header.root) == (ours.number, ours.root)
             && header.hash() != ours.hash()
@@ -153,11 +157,12 @@ impl Headers {
     /// Has a signed `header` count as the first for its number, if another is known. That one
     /// comes back if the chain goes on from it.
     pub(super) fn put_first(&mut self, header: &TrustedHeader, unix_ms: u64) {
-        let is_rival = |known: &&TrustedHeader| known.is_signed() && known.hash() != header.hash();
-        if let Some(rival) = self.get(header.number).filter(is_rival).cloned() {
+        let is_conflicting =
+            |known: &&TrustedHeader| known.is_signed() && known.hash() != header.hash();
+        if let Some(conflicting) = self.get(header.number).filter(is_conflicting).cloned() {
             self.insert(header.clone());
-            self.displaced.insert(rival.number, rival.clone());
-            self.insert_signed(rival, unix_ms);
+            self.displaced.insert(conflicting.number, conflicting.clone());
+            self.insert_signed(conflicting, unix_ms);
         }
     }
 

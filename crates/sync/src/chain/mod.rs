@@ -195,7 +195,7 @@ impl Chain {
         let standing = &mut self.known.standing;
         standing.base_since_ms = standing.base_since_ms.min(self.known.unix_ms);
         self.reader.publish_time(self.known.unix_ms);
-        self.count_saved_rivals();
+        self.count_saved_conflict();
     }
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {

@@ -95,7 +95,7 @@ impl Chain {
             return;
         }
         self.known.standing.confirmed = header.number;
-        // Heals go to known headers, so a rival that was only heard of first must not keep its place.
+        // Heals go to known headers, so a conflicting header that was only heard of first must not keep its place.
         if self.vouched_base().is_some_and(|base| base.hash() == header.hash()) {
             self.known.headers.put_first(&header, self.known.unix_ms);
             self.reader.publish(self.known.clone());

@@ -11,8 +11,8 @@ impl Chain {
     /// The proofs that keep this node from answering reads.
     pub(crate) fn proofs(&self) -> impl Iterator<Item = &Equivocation> {
         let validators = &self.known.validators;
-        let rivals = validators.fresh_rivals(self.known.unix_ms, self.freshness.0);
-        validators.equivocation().into_iter().chain(rivals)
+        let conflict = validators.fresh_conflict(self.known.unix_ms, self.freshness.0);
+        validators.equivocation().into_iter().chain(conflict)
     }
 
     pub(crate) fn take_equivocations(&mut self) -> Vec<Equivocation> {
@@ -21,7 +21,7 @@ impl Chain {
 
     pub(super) fn on_equivocation(&mut self, equivocation: Equivocation) {
         if self.known.equivocations.add(&equivocation) {
-            self.known.validators.record_rivals(
+            self.known.validators.record_conflict(
                 &equivocation,
                 self.known.unix_ms,
                 self.freshness.0,
@@ -30,10 +30,10 @@ impl Chain {
         }
     }
 
-    /// Counts the rivals that an earlier run has saved, if they are still fresh.
-    pub(super) fn count_saved_rivals(&mut self) {
-        let rivals = self.known.validators.fresh_rivals(self.known.unix_ms, self.freshness.0);
-        if rivals.is_some_and(|rivals| self.known.equivocations.add(rivals)) {
+    /// Counts the conflicting headers that an earlier run has saved, if they are still fresh.
+    pub(super) fn count_saved_conflict(&mut self) {
+        let conflict = self.known.validators.fresh_conflict(self.known.unix_ms, self.freshness.0);
+        if conflict.is_some_and(|conflict| self.known.equivocations.add(conflict)) {
             self.reader.publish(self.known.clone());
         }
     }

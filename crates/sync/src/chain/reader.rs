@@ -164,7 +164,7 @@ impl ChainReader {
     /// What keeps the node from trusting any root at `unix_ms`, if anything does.
     pub fn distrust(&self, unix_ms: u64) -> Option<Distrust> {
         let snapshot = self.snapshot.read();
-        let live = || snapshot.validators.fresh_rivals(unix_ms, self.freshness.0).cloned();
+        let live = || snapshot.validators.fresh_conflict(unix_ms, self.freshness.0).cloned();
         snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Equivocated))
     }
 

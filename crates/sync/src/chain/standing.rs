@@ -18,7 +18,7 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// Since when that has been known to be the base, in Unix time. It is never later than the clock.
     pub base_since_ms: u64,
-    /// The headers that it had declared until damage took it back, and what the network file says of each.
+    /// The headers that it had declared until damage set it back, and what the network file says of each.
     pub lost: Vec<(TrustedHeader, Verdict)>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,

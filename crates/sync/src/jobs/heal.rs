@@ -18,8 +18,11 @@ pub(super) const MAX_NODE_BYTES: usize = 532;
 /// checked, so a peer must not earn more by padding it.
 const MAX_RANGE_BYTES: usize = HEAL_RANGE_BYTES + 16 * MAX_NODE_BYTES;
 
-/// The nodes that answer `asked` guesses, each with its hash.
-pub(super) fn hash_guesses(asked: usize, items: &[Bytes]) -> Result<Vec<(B256, Bytes)>, Forgery> {
+/// The nodes that answer `asked` prefetches, each with its hash.
+pub(super) fn hash_prefetched(
+    asked: usize,
+    items: &[Bytes],
+) -> Result<Vec<(B256, Bytes)>, Forgery> {
     let nodes: Vec<_> = items.iter().filter(|item| !item.is_empty()).collect();
     if nodes.len() > asked || nodes.iter().any(|node| node.len() > MAX_NODE_BYTES) {
         return Err(Forgery::Surplus);

@@ -17,7 +17,7 @@ use larkspur_trie::{
 use larkspur_wire::{Inline, Raw, Response};
 
 use super::headers::{verify_access_lists, verify_blocks, verify_handovers};
-use super::heal::{HealReply, MAX_NODE_BYTES, hash_guesses};
+use super::heal::{HealReply, MAX_NODE_BYTES, hash_prefetched};
 use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
 use crate::task::{Asked, Assignment, HealNode, Task, storage_span};
@@ -58,7 +58,7 @@ pub(crate) enum Verdict {
     Proven(Packed),
     Healed(HealReply),
     /// Trie nodes that nothing has named yet, each with its hash. They prove nothing so far.
-    Guessed(Vec<(B256, Bytes)>),
+    Prefetched(Vec<(B256, Bytes)>),
     Blocks(Vec<(TrustedHeader, Bytes)>),
     AccessLists(Vec<(TrustedHeader, Bytes)>),
     Handovers(Handovers),
@@ -204,8 +204,8 @@ impl Verify {
                 let reply = HealReply::of_nodes(nodes, &items)?;
                 Ok(if reply.len() == 0 { Verdict::Refusal } else { Verdict::Healed(reply) })
             }
-            (Task::Guesses { places, .. }, Response::TrieNodes(items)) => {
-                hash_guesses(places.len(), &items).map(Verdict::Guessed)
+            (Task::Prefetch { places, .. }, Response::TrieNodes(items)) => {
+                hash_prefetched(places.len(), &items).map(Verdict::Prefetched)
             }
             (Task::Blocks(_), Response::AccessLists(lists)) => {
                 verify_access_lists(&self.assignment.lists, &lists).map(Verdict::AccessLists)
@@ -255,7 +255,7 @@ impl Verdict {
     /// The size of what it proves.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Lie(_) | Self::OwnFault | Self::Refusal | Self::Guessed(_) => 0,
+            Self::Lie(_) | Self::OwnFault | Self::Refusal | Self::Prefetched(_) => 0,
             Self::Proven(proven) => proven.bytes(),
             Self::Healed(reply) => reply.bytes,
             Self::Blocks(blocks) | Self::AccessLists(blocks) => {
@@ -280,8 +280,8 @@ impl Verdict {
             }
             (Self::Proven(proven), Task::ByteCodes(asked)) => proven.codes().len() == asked.len(),
             (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
-            // Whatever has come of guesses, they are not made again.
-            (_, Task::Guesses { .. }) => true,
+            // Whatever has come of prefetches, they are not made again.
+            (_, Task::Prefetch { .. }) => true,
             (Self::Blocks(blocks) | Self::AccessLists(blocks), Task::Blocks(asked)) => {
                 blocks.iter().filter(|(_, block)| !block.is_empty()).count()
                     == asked.clone().count()

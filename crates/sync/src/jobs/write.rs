@@ -45,7 +45,7 @@ pub(crate) enum Change {
     Submitted {
         block: Bytes,
         header: TrustedHeader,
-        /// Whether no later one has been confirmed. Damage may have taken the store back behind that.
+        /// Whether no later one has been confirmed. Damage may have set the store back behind that.
         is_newest: bool,
     },
     /// A validator's block that the store has already checked. It is only saved.

@@ -7,7 +7,7 @@ use larkspur_wire::ChunkSet;
 
 use super::EarlierRoots;
 
-/// A peer on a thin uplink offers only the blocks that it knows us to have, and one more in our turn. It hears
+/// A peer on a slow uplink offers only the blocks that it knows us to have, and one more in our turn. It hears
 /// of ours late, so its offer may end this far before the block that we need.
 const TRAILING_BLOCKS: u64 = 4;
 

@@ -18,7 +18,7 @@ use crate::task::Capacity;
 /// That many are fresh by default.
 const MAX_AWAITED_ROOTS: u64 = 8;
 
-/// Our wrong guesses may take this share of a peer's allowance. The rest is for its own mishaps.
+/// Our unused prefetches may take this share of a peer's allowance. The rest is for its own mishaps.
 const SPARE_ALLOWANCE_SHARE: f64 = 0.75;
 
 /// What is known of a peer as soon as it has connected.
@@ -69,8 +69,8 @@ pub(crate) struct Peer {
     was_prompt: bool,
     /// Whether its last answer was the refusal of a root that it should soon have.
     awaits_root: bool,
-    /// When it was last found to have left out a node that was rightly guessed, or was late with guesses.
-    missed_guesses_at: Option<Duration>,
+    /// When it was last found to have left out a prefetched node that was needed, or was late with prefetches.
+    missed_prefetches_at: Option<Duration>,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
@@ -103,7 +103,7 @@ impl Peer {
             is_punctual: false,
             was_prompt: false,
             awaits_root: false,
-            missed_guesses_at: None,
+            missed_prefetches_at: None,
             reputation: Reputation::Unknown,
         }
     }
@@ -261,18 +261,18 @@ impl Peer {
         self.on_answer(bytes, 0, now);
     }
 
-    /// Books `bytes` of its answers to guesses, which were charged as waste, and have now verified.
-    pub(crate) fn on_guess_used(&mut self, bytes: usize, now: Duration) {
+    /// Books `bytes` of its answers to prefetches, which were charged as waste, and have now verified.
+    pub(crate) fn on_prefetch_used(&mut self, bytes: usize, now: Duration) {
         self.allowance.grant(bytes as f64, Floor::LEAST, now);
         self.on_answer(bytes, 0, now);
     }
 
-    pub(crate) fn on_guess_missed(&mut self, now: Duration) {
-        self.missed_guesses_at = Some(now);
+    pub(crate) fn on_prefetch_missed(&mut self, now: Duration) {
+        self.missed_prefetches_at = Some(now);
     }
 
-    pub(crate) fn missed_guesses_at(&self) -> Option<Duration> {
-        self.missed_guesses_at
+    pub(crate) fn missed_prefetches_at(&self) -> Option<Duration> {
+        self.missed_prefetches_at
     }
 
     /// Notes an answer that verified, and whether it `is_complete`.
@@ -380,7 +380,7 @@ impl Peer {
             spare_bytes: self.spare_bytes(now),
             sends_diffs: false,
             heals_by_ranges: self.speaks_snap_2,
-            takes_guesses: false,
+            takes_prefetches: false,
             stock: self.stock.clone().filter(|_| !self.is_suspended),
             source: self.source(),
             crowd: None,

@@ -229,7 +229,7 @@ fn sends_block(peer: &Peer, number: u64) -> bool {
         || (holdings.may_offer_block(number) && holdings.newest_root() < Some(number))
 }
 
-/// Whether `peer` has block `number`. A lark/1 peer on a thin uplink announces it only in our turn.
+/// Whether `peer` has block `number`. A lark/1 peer on a slow uplink announces it only in our turn.
 fn offers_block(peer: &Peer, number: u64) -> bool {
     let holdings = peer.holdings();
     holdings.has_block(number) || (holdings.may_offer_block(number) && holdings.has_root(number))

@@ -65,7 +65,7 @@ pub(super) struct PivotSelector {
     /// Whether anything that the choice rests on has changed.
     needs_review: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
-    provisional: bool,
+    is_fallback: bool,
     /// The last [`PivotInputs::rolled_to`], and since when that has been known, in Unix time.
     rolled_to: Option<(u64, u64)>,
     waits: Waits,
@@ -119,7 +119,7 @@ impl PivotSelector {
             window: network.root_interval * network.retained_roots,
             old_head_since: None,
             needs_review: true,
-            provisional: false,
+            is_fallback: false,
             rolled_to: None,
             waits: Waits::default(),
             grid: Grid::new(network, seed),
@@ -199,7 +199,7 @@ impl PivotSelector {
         {
             return Some(newer);
         }
-        self.provisional &= inputs.shared.is_none();
+        self.is_fallback &= inputs.shared.is_none();
         let half_fresh = Freshness(self.freshness.0 / 2);
         let is_behind = inputs.healed_from.is_some_and(|it| !half_fresh.admits(it, inputs.unix_ms));
         let chosen = self.choose(inputs.pivot, inputs.passes_lost, is_behind, &candidates);
@@ -314,11 +314,11 @@ impl PivotSelector {
             // Each lost pass halves the quorum, so a majority cannot restart healing for ever.
             let quorum = QUORUM_TO_STAY * 0.5f64.powi(passes_lost.min(32) as i32);
             let is_held = candidates[at].votes > quorum * most_votes(candidates[at..].iter());
-            if is_held && !(self.provisional && any_young) {
+            if is_held && !(self.is_fallback && any_young) {
                 return current;
             }
         }
-        self.provisional = !any_young;
+        self.is_fallback = !any_young;
         let newest = candidates.last()?.pivot.number;
         let oldest = if is_behind { newest.saturating_sub(USUAL_LAG_ROOTS) } else { 0 };
         let mut eligible =

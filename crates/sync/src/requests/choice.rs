@@ -60,7 +60,7 @@ pub(super) fn draw(
 
 /// How many peers are asked at once for a task that so many have failed at.
 ///
-/// Blocks cannot be cut, and all the copies of one may come together. On a thin link each would then be
+/// Blocks cannot be cut, and all the copies of one may come together. On a slow link each would then be
 /// late, and the next round wider still. That link is at least as fast as the fastest peer.
 pub(super) fn round_width(assignment: &Assignment, failures: usize, peers: &Peers) -> usize {
     if failures == 0 || !matches!(assignment.task, Task::Blocks(_)) {

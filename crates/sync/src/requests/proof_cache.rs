@@ -1,6 +1,6 @@
 //! The nodes of recent range proofs, which a lark/1 peer need not send again.
 //!
-//! Neighbouring ranges share the upper nodes of their proofs, and on a thin link those are a good
+//! Neighbouring ranges share the upper nodes of their proofs, and on a slow link those are a good
 //! part of each reply. Nodes are found by hash, from the trusted root down, so a node of another
 //! root, or one that a liar slipped in, is never taken for one of this tree.
 

@@ -26,7 +26,7 @@ struct OneTask {
 
 impl TaskSource for OneTask {
     fn is_hurried(&self) -> bool {
-        matches!((self.task)(), Task::Guesses { .. })
+        matches!((self.task)(), Task::Prefetch { .. })
     }
 
     fn is_sharing(&self) -> bool {
@@ -34,7 +34,7 @@ impl TaskSource for OneTask {
     }
 
     fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        if self.is_hurried() && !peer.takes_guesses {
+        if self.is_hurried() && !peer.takes_prefetches {
             return None;
         }
         let task = (self.task)();
@@ -259,9 +259,9 @@ fn a_reply_waits_unverified_while_the_backlog_has_no_room_for_it() {
 }
 
 #[test]
-fn a_peer_that_was_late_with_guesses_does_not_get_the_next_ones_by_being_quick_with_all_else() {
+fn a_peer_that_was_late_with_prefetches_does_not_get_the_next_ones_by_being_quick_with_all_else() {
     let mut bench = Bench::with_peers(2);
-    bench.work.task = || Task::Guesses { pass: 1, places: Vec::new() };
+    bench.work.task = || Task::Prefetch { pass: 1, places: Vec::new() };
     for (peer, rate) in [(0, 1e6), (1, 1e5)] {
         bench.measure(peer, rate);
         bench.peers[peer].on_answer(CODE_BYTES, 0, bench.now);

@@ -33,7 +33,7 @@ const SERVERS_EXTRA_BYTES: usize = 64 << 10;
 const MAX_WIDENING: usize = 4;
 
 /// Far fellows are left alone while the servers deliver this many times what all of them could. Their uplinks are then
-/// thin, and their own requests would wait behind our pieces.
+/// slow, and their own requests would wait behind our pieces.
 const NEGLIGIBLE_DIVISOR: f64 = 4.0;
 
 /// A window goes by the best rate of about this long. One that went by the present rate would shrink whenever

@@ -18,9 +18,9 @@ use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
 use super::frontier::{Frontier, ROOT};
-use super::guesses::{GuessResults, Guesses};
 use super::known::KnownNodes;
 use super::picker::{Picker, without};
+use super::prefetch::{PrefetchResults, Prefetcher};
 use super::ranges::Ranges;
 use crate::crowd::{Item, Piece};
 use crate::ewma::Ewma;
@@ -66,7 +66,7 @@ pub(crate) struct Heal {
     last_id: u64,
     wide_passes: u64,
     known: KnownNodes,
-    guesses: Guesses,
+    prefetcher: Prefetcher,
     node_bytes: Ewma,
     /// The last pivot at which a pass over what is held has finished.
     compared: Option<Pivot>,
@@ -168,7 +168,7 @@ impl Heal {
             Some(empty) => pass.add_healed([empty]),
             None => {
                 pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into()));
-                self.guesses.make();
+                self.prefetcher.make();
             }
         }
     }
@@ -217,7 +217,7 @@ impl Heal {
     pub(super) fn stop(&mut self, debts: &mut DebtQueue) -> Option<Healed> {
         let mut pass = self.pass.take()?;
         debts.stop_healing(false);
-        self.guesses.end_pass(pass.scope == Scope::Everything && pass.frontier.len() == 0);
+        self.prefetcher.end_pass(pass.scope == Scope::Everything && pass.frontier.len() == 0);
         pass.take_healed()
     }
 
@@ -257,7 +257,7 @@ impl Heal {
         };
         for (account, root) in trees {
             pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
-            self.guesses.on_opened((Tree::Storage(account), Path::ROOT));
+            self.prefetcher.on_opened((Tree::Storage(account), Path::ROOT));
         }
         let is_idle = pass.frontier.len() == 0 && pass.unwritten.is_empty();
         if is_idle && written.is_some_and(|written| written.is_finished) {
@@ -300,7 +300,7 @@ impl Heal {
                 Scope::Held => answer_from(verified, &target),
                 _ => self.known.recall(&target),
             };
-            if let Some(diff) = known.or_else(|| self.guesses.answer(&target)) {
+            if let Some(diff) = known.or_else(|| self.prefetcher.answer(&target)) {
                 answers.push((place, diff));
             }
             pass.frontier.on_sketched(target);
@@ -308,8 +308,8 @@ impl Heal {
         answers
     }
 
-    /// Keeps the `nodes` that came for the guesses at `places`, and answers the open nodes among them.
-    pub(super) fn on_guessed(
+    /// Keeps the `nodes` that came for the prefetches at `places`, and answers the open nodes among them.
+    pub(super) fn on_prefetched(
         &mut self,
         pass: u64,
         places: &[Place],
@@ -320,13 +320,13 @@ impl Heal {
             return Vec::new();
         };
         if nodes.is_empty() && pass.frontier.sketched(&ROOT).is_some() {
-            self.guesses.on_too_early(places);
+            self.prefetcher.on_too_early(places);
         }
-        self.guesses.insert(places, nodes, from);
+        self.prefetcher.insert(places, nodes, from);
         let mut answers = Vec::new();
         for place in places {
             if let Some(target) = pass.frontier.sketched(place)
-                && let Some(diff) = self.guesses.answer(target)
+                && let Some(diff) = self.prefetcher.answer(target)
             {
                 answers.push((*place, diff));
             }
@@ -350,9 +350,13 @@ impl Heal {
         let piece = if is_hurried { peer.hurried_bytes } else { size };
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let (count, each) = fit(&self.node_bytes, peer, piece);
-        let mut nodes = pass.frontier.take(count, |place| !self.guesses.asked().contains(place));
+        let mut nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
         if nodes.is_empty() {
-            return if may_waste && peer.takes_guesses { self.take_guesses(peer) } else { None };
+            return if may_waste && peer.takes_prefetches {
+                self.take_prefetches(peer)
+            } else {
+                None
+            };
         }
         if may_waste {
             hurry(&mut nodes);
@@ -384,26 +388,26 @@ impl Heal {
         Some(Assignment::new(task, pivot, expected, size).for_pieces(pieces))
     }
 
-    fn take_guesses(&mut self, peer: &Capacity) -> Option<Assignment> {
+    fn take_prefetches(&mut self, peer: &Capacity) -> Option<Assignment> {
         // They must not get to a peer before the root does, which is still being sketched.
         let pass = self.pass.as_ref().filter(|pass| !pass.frontier.is_starting())?;
         let size = peer.hurried_bytes.min(peer.spare_bytes);
-        let places = self.guesses.take(size.div_ceil(NODE_BYTES as usize));
+        let places = self.prefetcher.take(size.div_ceil(NODE_BYTES as usize));
         if places.is_empty() {
             return None;
         }
         let expected = places.len() * NODE_BYTES as usize;
-        let task = Task::Guesses { pass: self.last_id, places };
+        let task = Task::Prefetch { pass: self.last_id, places };
         Some(Assignment::new(task, pass.pivot, expected, peer.urgent_bytes))
     }
 
-    pub(super) fn take_guess_results(&mut self) -> GuessResults {
-        self.guesses.take_results()
+    pub(super) fn take_prefetch_results(&mut self) -> PrefetchResults {
+        self.prefetcher.take_results()
     }
 
-    pub(super) fn release_guesses(&mut self, pass: u64, places: &[Place]) {
+    pub(super) fn release_prefetches(&mut self, pass: u64, places: &[Place]) {
         if pass == self.last_id {
-            self.guesses.release(places);
+            self.prefetcher.release(places);
         }
     }
 
@@ -432,7 +436,7 @@ impl Heal {
             return self.known.insert(diff.known);
         };
         if place == ROOT {
-            self.guesses.on_root_served();
+            self.prefetcher.on_root_served();
         }
         if let Some((peer, disputed)) = node.disputed_diff()
             && node.target.refutes(&disputed, pass.salt, &diff)
@@ -469,7 +473,7 @@ impl Heal {
         pass.add_healed(diff.healed.into_iter().filter(|healed| in_scope(healed.place().1)));
         for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
             pass.frontier.open((tree, path, node));
-            self.guesses.on_opened((tree, path));
+            self.prefetcher.on_opened((tree, path));
         }
     }
 

@@ -10,11 +10,11 @@ mod debt_limit;
 mod debts;
 mod doubt;
 mod frontier;
-mod guesses;
 mod heal;
 mod known;
 mod pardons;
 mod picker;
+mod prefetch;
 mod ranges;
 mod roll_forward;
 mod sharing;
@@ -30,9 +30,9 @@ use larkspur_wire::PeerId;
 use self::debt_limit::DebtLimit;
 use self::debts::DebtQueue;
 use self::doubt::Doubt;
-pub(crate) use self::guesses::GuessResults;
 use self::heal::{Findings, Heal, Healed, Scope};
 pub(crate) use self::pardons::Pardons;
+pub(crate) use self::prefetch::PrefetchResults;
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, RollInputs, Roller};
 use self::sharing::Sharing;
@@ -42,7 +42,7 @@ use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
 use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 
 /// What has been downloaded under older pivots is healed once this share of the download is left.
-/// A heal by diffs sends a third as much as it receives, so a thin uplink can make it as long as
+/// A heal by diffs sends a third as much as it receives, so a slow uplink can make it as long as
 /// that, and the download leaves the uplink idle. Starting sooner would heal hot leaves more often.
 const EARLY_HEAL_SHARE: f64 = 0.1;
 
@@ -263,7 +263,7 @@ impl SnapSync {
             Task::ByteCodes(_) => {
                 self.debts.accept_codes(proven.codes().iter().map(|(hash, _)| hash))
             }
-            Task::Heal { .. } | Task::Guesses { .. } | Task::Blocks(_) | Task::Handovers(_) => {
+            Task::Heal { .. } | Task::Prefetch { .. } | Task::Blocks(_) | Task::Handovers(_) => {
                 false
             }
         };
@@ -306,15 +306,15 @@ impl SnapSync {
         self.accept_diffs(pass, reply.proven)
     }
 
-    /// Takes in the `nodes` that came for the guesses at `places`, each with its hash.
-    pub(crate) fn accept_guessed(
+    /// Takes in the `nodes` that came for the prefetches at `places`, each with its hash.
+    pub(crate) fn accept_prefetched(
         &mut self,
         pass: u64,
         places: &[Place],
         nodes: Vec<(B256, Bytes)>,
         from: PeerId,
     ) {
-        let answers = self.heal.on_guessed(pass, places, nodes, from);
+        let answers = self.heal.on_prefetched(pass, places, nodes, from);
         self.accept_diffs(pass, answers);
     }
 
@@ -332,9 +332,9 @@ impl SnapSync {
         findings.liars
     }
 
-    /// What has come of the answers to guesses since the last call.
-    pub(crate) fn take_guess_results(&mut self) -> GuessResults {
-        self.heal.take_guess_results()
+    /// What has come of the answers to prefetches since the last call.
+    pub(crate) fn take_prefetch_results(&mut self) -> PrefetchResults {
+        self.heal.take_prefetch_results()
     }
 
     /// The next job that reads the store for the heal pass, if there is one.
@@ -557,7 +557,7 @@ impl SnapSync {
         };
         if let Some(assignment) = assignment {
             self.is_heals_turn =
-                !matches!(assignment.task, Task::Heal { .. } | Task::Guesses { .. });
+                !matches!(assignment.task, Task::Heal { .. } | Task::Prefetch { .. });
             return Some(assignment);
         }
         if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
@@ -583,7 +583,7 @@ impl SnapSync {
             }
             Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
             Task::Heal { pass, nodes, .. } => self.heal.release(*pass, nodes),
-            Task::Guesses { pass, places } => self.heal.release_guesses(*pass, places),
+            Task::Prefetch { pass, places } => self.heal.release_prefetches(*pass, places),
             Task::Blocks(_) | Task::Handovers(_) => {}
         }
     }

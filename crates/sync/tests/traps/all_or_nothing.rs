@@ -43,7 +43,7 @@ fn assert_is_at(joiner: &Joiner, header: &TrustedHeader) {
 }
 
 #[test]
-fn a_block_in_pieces_with_a_wrong_root_is_taken_back_and_the_right_one_is_then_taken() {
+fn a_block_in_pieces_with_a_wrong_root_is_rolled_back_and_the_right_one_is_then_taken() {
     let (mut joiner, chain) = with_little_memory();
     joiner.connect_quietly(5);
     let wrong = with_wrong_root(&chain, 1);
@@ -147,7 +147,7 @@ fn get_wrong_block(joiner: &mut Joiner, chain: &mut Chain) {
 }
 
 #[test]
-fn a_peers_block_in_pieces_with_a_wrong_root_is_taken_back_once() {
+fn a_peers_block_in_pieces_with_a_wrong_root_is_rolled_back_once() {
     let (mut joiner, mut chain) = with_little_memory();
     get_wrong_block(&mut joiner, &mut chain);
     assert_is_at(&joiner, &chain.headers[0]);

@@ -366,11 +366,12 @@ fn a_node_that_has_lost_records_heals_from_a_lagging_peer_once_the_chain_has_gon
 }
 
 #[test]
-fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_rival_that_was_heard_of_first() {
-    let (mut joiner, mut chain, rival) = beside_a_loser(2);
+fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_conflicting_header_that_was_heard_of_first()
+ {
+    let (mut joiner, mut chain, conflicting) = beside_a_loser(2);
     chain.blocks[2] = Block::default().encode();
-    chain.headers[2] = chain.sign(rival.child(2_000, rival.root, &chain.blocks[2]));
-    let confirmed = std::mem::replace(&mut chain.headers[1], rival);
+    chain.headers[2] = chain.sign(conflicting.child(2_000, conflicting.root, &chain.blocks[2]));
+    let confirmed = std::mem::replace(&mut chain.headers[1], conflicting);
     joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
     joiner.disconnect(5);
     meet_peer_at(&mut joiner, &mut chain, 1);
@@ -422,7 +423,7 @@ fn a_restarted_node_answers_once_a_peer_has_sent_its_header_back_and_not_before(
 }
 
 /// A node that stopped at block 0 and starts five root intervals later. Its first peer has done the same.
-fn restarted_beside_its_twin(chain: &Chain) -> Joiner {
+fn restarted_beside_a_conflicting_header(chain: &Chain) -> Joiner {
     let mut joiner = Joiner::synced(chain, Encoding::Packed);
     [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
     joiner.crash();
@@ -435,7 +436,7 @@ fn restarted_beside_its_twin(chain: &Chain) -> Joiner {
 #[test]
 fn nodes_that_restart_together_do_not_take_each_others_old_root_for_the_networks() {
     let mut chain = Chain::new();
-    let mut joiner = restarted_beside_its_twin(&chain);
+    let mut joiner = restarted_beside_a_conflicting_header(&chain);
     joiner.run_for(&chain, Duration::from_secs(1), |_| true);
     assert_eq!(joiner.synced_at(), None);
 
@@ -451,7 +452,7 @@ fn nodes_that_restart_together_do_not_take_each_others_old_root_for_the_networks
 #[test]
 fn nodes_that_restart_together_answer_at_their_old_root_if_nobody_has_a_newer_one() {
     let chain = Chain::new();
-    let mut joiner = restarted_beside_its_twin(&chain);
+    let mut joiner = restarted_beside_a_conflicting_header(&chain);
     joiner.run_for(&chain, Duration::from_secs(3), |_| true);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }

@@ -218,7 +218,7 @@ fn a_set_that_dates_its_handover_in_the_future_is_followed_and_is_not_trusted_fo
 }
 
 #[test]
-fn a_store_of_a_history_that_the_network_file_rules_out_is_no_rival_whenever_it_is_opened() {
+fn a_store_of_a_history_that_the_network_file_rules_out_is_no_conflict_whenever_it_is_opened() {
     let chain = Chain::new();
     let joiner = synced(&chain);
     let chosen = Header { root: hashed(1), ..**chain.head() };

@@ -199,7 +199,7 @@ impl Joiner {
         }
     }
 
-    /// Cleans the store as the supervisor does, and then finds room.
+    /// Compacts the store as the supervisor does, and then finds room.
     fn on_full_disk(&mut self) {
         self.store = None;
         self.disk.open_store(self.options.clone()).and_then(|mut store| store.recover_room()).ok();

@@ -79,7 +79,7 @@ fn a_server_that_is_backed_up_while_the_state_grows_and_shrinks_keeps_its_disk_w
     assert!(number(&report["peak_disk_ratio"]) <= 1.5, "{}", report["peak_disk_ratio"]);
     let backups = report["faults"][0]["strikes"].as_array().unwrap();
     assert!(backups.iter().any(|backup| backup["effect"] == "verified"), "{backups:?}");
-    // Had it cleaned nothing, it would have been over the bound.
+    // Had it compacted nothing, it would have been over the bound.
     let bound = f64::from(128 << 20) + 2.0 * number(&report["flat_bytes"]);
     assert!(number(&report["peers"][0]["disk"]["written_bytes"]) > bound, "{}", report["peers"][0]);
 }

@@ -59,7 +59,7 @@ pub(super) struct Overdraft {
 }
 
 impl Overdraft {
-    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to clean.
+    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to compact.
     pub(super) fn observe(&mut self, store: &Store, rests: bool) {
         let kept_root = store.reader().disk_use().and_then(|it| it.kept_root);
         if kept_root.is_some() || rests {

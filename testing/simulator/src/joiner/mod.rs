@@ -132,10 +132,10 @@ impl Joiner {
     }
 
     /// The two headers for which it refuses reads, if it does and they are a reason to.
-    pub(crate) fn rivals(&self, now: Duration, chain: &Chain) -> Option<Equivocation> {
+    pub(crate) fn conflict(&self, now: Duration, chain: &Chain) -> Option<Equivocation> {
         let known = self.process.as_ref()?.engine().chain();
         match known.distrust(self.active_faults.clock_ms(now))? {
-            Distrust::Equivocated(pair) if operator::are_rivals(&pair, chain) => Some(pair),
+            Distrust::Equivocated(pair) if operator::are_conflicting(&pair, chain) => Some(pair),
             _ => None,
         }
     }
@@ -263,7 +263,7 @@ impl Joiner {
         Ok(())
     }
 
-    /// What it does by the clock: it starts, opens its store, reads its files, and cleans.
+    /// What it does by the clock: it starts, opens its store, reads its files, and compacts.
     fn tend(&mut self, env: &mut Env<'_>) -> Verdict {
         let now = env.time.now();
         self.disk.set_full(self.active_faults.is_full(now));
@@ -416,8 +416,8 @@ impl Joiner {
     /// Ends the process if the power has gone, and closes a store that has failed. A fault must account
     /// for that.
     fn after_disk_work(&mut self, env: &mut Env<'_>) -> Verdict {
-        if let Some(process) = self.process.as_mut().filter(|process| process.is_taking_back()) {
-            env.time.count("writes taken back", 1);
+        if let Some(process) = self.process.as_mut().filter(|process| process.is_rolling_back()) {
+            env.time.count("writes rolled back", 1);
             process.close(env.time.now());
             self.active_faults.on_store_closed(env.time.now());
             self.refetch.on_store_closed(env.time.now());

@@ -45,7 +45,7 @@ impl Operator {
         let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
         if let Distrust::Equivocated(pair @ Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
-            promise(4, are_rivals(pair, env.chain), || {
+            promise(4, are_conflicting(pair, env.chain), || {
                 format!("it halts on {} and {}", name(first), name(second))
             })?;
             // Two handovers are two histories, and a person has to choose.
@@ -70,7 +70,10 @@ impl Operator {
 }
 
 /// Whether two headers are a reason to halt. Two of the chain's own never are.
-pub(super) fn are_rivals(Equivocation { first, second }: &Equivocation, chain: &Chain) -> bool {
+pub(super) fn are_conflicting(
+    Equivocation { first, second }: &Equivocation,
+    chain: &Chain,
+) -> bool {
     let are_made = chain.has_made(first) && chain.has_made(second);
     let is_in_chain = |it: &TrustedHeader| chain.state_of(it).is_some() && !chain.is_replaced(it);
     let may_end_twice =

@@ -168,7 +168,7 @@ impl Process {
     }
 
     /// Whether the store is to be opened again without a failure.
-    pub(crate) fn is_taking_back(&self) -> bool {
+    pub(crate) fn is_rolling_back(&self) -> bool {
         self.access.failure().is_none() && self.supervisor.store().is_some_and(Store::must_reopen)
     }
 

@@ -166,7 +166,11 @@ impl<'a> PeerSlots<'a> {
                 before.add(host, 1);
                 (!slot.is(Reputation::Useless), Reverse(before.share(host)), self.draw.ticket(peer))
             });
-            let extra = if pool == Pool::Servers && self.is_trial() { EXTRA_SERVERS } else { 0 };
+            let extra = if pool == Pool::Servers && self.is_probation_running() {
+                EXTRA_SERVERS
+            } else {
+                0
+            };
             may_go.truncate(self.count(pool).saturating_sub(self.demand.size(pool).most + extra));
             surplus.extend(may_go.iter().map(|slot| slot.connection.peer));
         }
@@ -239,7 +243,7 @@ impl<'a> PeerSlots<'a> {
 
     /// Whether a node that no longer needs peers still keeps its extra servers. One reply must not win the newest
     /// a slot from a peer that may be hard to find again, so that has time to deliver, and twice that if it does.
-    fn is_trial(&self) -> bool {
+    fn is_probation_running(&self) -> bool {
         let Some(newest) = self.members(Pool::Servers).last() else { return false };
         let Connection { peer, since, .. } = newest.connection;
         let mut older = self.members(Pool::Servers).filter(|slot| slot.connection.peer != peer);
@@ -249,7 +253,8 @@ impl<'a> PeerSlots<'a> {
     }
 
     fn kept(&self, pool: Pool) -> usize {
-        let needs_peers = self.demand.needs_peers || (pool == Pool::Servers && self.is_trial());
+        let needs_peers =
+            self.demand.needs_peers || (pool == Pool::Servers && self.is_probation_running());
         Demand { needs_peers, ..self.demand }.size(pool).kept
     }
 

@@ -31,8 +31,9 @@ impl<'a> PeerSlots<'a> {
 
     fn replace_server(&self, newcomer: Newcomer) -> Option<Room> {
         let (pool, node) = (Pool::Servers, newcomer.node);
-        let is_on_trial = self.count(pool) > self.demand.size(pool).most && self.is_trial();
-        if is_on_trial || !(node.holds_state() || self.starving) {
+        let is_on_probation =
+            self.count(pool) > self.demand.size(pool).most && self.is_probation_running();
+        if is_on_probation || !(node.holds_state() || self.starving) {
             return None;
         }
         // Coming back restores what was lost and no more, so a gang gains no slot by leaving.
@@ -67,7 +68,7 @@ impl<'a> PeerSlots<'a> {
         let may_go = self.members(pool).filter(|slot| {
             let has_overtaken = overtaken.is_some() && slot.connection.dialled_at > overtaken;
             let is_redrawn =
-                self.draw.is_provisional(slot.connection) && self.share_of(slot).subnet == 1;
+                self.draw.may_be_redrawn(slot.connection) && self.share_of(slot).subnet == 1;
             let is_time = has_overtaken || ((is_due || self.starving) && self.has_stayed(slot));
             ((is_time && !slot.is_proven) || (is_redraw_due && is_redrawn))
                 && (is_welcome || slot.is(Reputation::Useless))

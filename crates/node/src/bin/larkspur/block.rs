@@ -136,7 +136,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
 fn ensure_has_not_gone_back(store: &Store) -> Result<()> {
     let Some(lost) = store.lost_base() else { return Ok(()) };
     anyhow::bail!(
-        "damage has taken this node back from block {}, so the validators have signed the next \
+        "damage has set this node back from block {}, so the validators have signed the next \
          number already. Start it and let it catch up, or restart the network",
         lost.number
     )

@@ -41,9 +41,9 @@ fn sizes(sizes: Sizes) -> Vec<(&'static str, String)> {
         ("pages", pages, "accounts and storage slots, packed, with some hashes"),
         ("deltas", deltas, "changes to pages that have not been rewritten yet"),
         ("code", code, "each contract's, once"),
-        ("garbage", garbage, "replaced records, until they are cleaned"),
+        ("garbage", garbage, "replaced records, until they are compacted"),
         ("index", index, "where the pages and code are"),
-        ("reserve", reserve, "kept free for cleaning when the disk is full"),
+        ("reserve", reserve, "kept free for compaction when the disk is full"),
         (
             "total",
             pages + deltas + code + garbage + index + reserve,

@@ -65,7 +65,7 @@ impl Life {
         is_faulty
     }
 
-    /// Ends all faults. A disk that was full is cleaned first, and one that has died loses its cache.
+    /// Ends all faults. A disk that was full is compacted first, and one that has died loses its cache.
     pub(super) fn stop(&mut self, was_full: bool) {
         if was_full && let Ok(mut store) = self.disk.open_store(self.features.options.clone()) {
             store.reclaim().ok();

@@ -95,7 +95,7 @@ pub(super) struct Features {
     pub restart: Chance,
     /// Harm to the files while the store is open. Only [`Features::draw_with_rot`] has it.
     pub rot: Option<Chance>,
-    /// Blocks on trial, and heals that are taken back. Only [`Features::draw_with_trials`] has them.
+    /// Blocks on trial, and heals that are rolled back. Only [`Features::draw_with_trials`] has them.
     pub trial: Option<Chance>,
     /// Blocks over a base that a heal has replaced. Only [`Features::draw_with_unchecked_blocks`] has them.
     pub unchecked: Option<Chance>,
@@ -197,7 +197,7 @@ impl Features {
     }
 
     /// The same as the first, for a store in which branches that are small enough to merge lose all their
-    /// siblings. Otherwise only cleaning makes such a branch, and seldom.
+    /// siblings. Otherwise only compaction makes such a branch, and seldom.
     pub(super) fn draw_with_pruning(seed: u64) -> Self {
         let mut features = Self::draw(seed);
         features.workload.prune = Some(Chance(0.3));

@@ -72,7 +72,7 @@ pub(super) fn live(seed: u64, features: Features) {
     life.features.skip_scrub = Default::default();
     let mut store = life.open(found_damage);
     Session::new(&mut life, &mut store).finish().unwrap();
-    // With only one root held, cleaning can take every record that deleted anything.
+    // With only one root held, compaction can take every record that deleted anything.
     drop(store);
     let options = Options { retained_roots: 1, ..life.features.options.clone() };
     let mut store = life.disk.open_store(options).unwrap();
@@ -111,11 +111,11 @@ impl Life {
         if may_have_lost {
             self.is_replayable = false;
         } else {
-            // A repair takes back blocks that were replayed provisionally, for the complete root under them.
-            let is_taken_back = is_repaired
+            // A repair rolls back blocks that were replayed provisionally, for the complete root under them.
+            let is_rolled_back = is_repaired
                 && (store.head().is_some() || self.features.unchecked.is_some() && tip >= base);
             // Blocks that only wait are fetched again if they rot, and that is not reported.
-            let is_kept = tip >= self.confirmed || is_taken_back || self.is_block_log_harmed;
+            let is_kept = tip >= self.confirmed || is_rolled_back || self.is_block_log_harmed;
             assert!(is_kept, "it is back at {tip:?} from {:?}", self.confirmed);
             assert!(base >= self.declared, "its base is back at {base:?} from {:?}", self.declared);
             let held = store.reader().latest().map(|(header, _)| header.number);
@@ -199,7 +199,7 @@ impl Life {
         while errors.is_empty() && store.must_reopen() && self.rng.random_ratio(3, 4) {
             self.declared = store.base().map(|base| base.number);
             let frozen = (!self.has_bad_sector()).then(|| self.freeze(&store));
-            store = match self.take_back(store) {
+            store = match self.roll_back(store) {
                 Ok(store) => store,
                 Err(error) => return self.end(&[error], is_faulty),
             };

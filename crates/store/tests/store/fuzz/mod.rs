@@ -48,7 +48,7 @@ fn whatever_rots_while_the_store_is_open_every_held_root_reads_as_the_model_does
 }
 
 #[test]
-fn whatever_is_tried_and_taken_back_every_held_root_reads_as_the_model_does() {
+fn whatever_is_tried_and_rolled_back_every_held_root_reads_as_the_model_does() {
     run_seeds(Features::draw_with_trials);
 }
 
@@ -58,7 +58,7 @@ fn whatever_is_pruned_from_pages_of_any_size_every_held_root_reads_as_the_model_
 }
 
 #[test]
-fn whatever_is_replayed_unchecked_and_taken_back_every_held_root_reads_as_the_model_does() {
+fn whatever_is_replayed_unchecked_and_rolled_back_every_held_root_reads_as_the_model_does() {
     run_seeds(Features::draw_with_unchecked_blocks);
 }
 

@@ -1,4 +1,4 @@
-//! Validators' blocks and heals that are taken back, beside another process that reads the files.
+//! Validators' blocks and heals that are rolled back, beside another process that reads the files.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -16,13 +16,13 @@ use crate::world::{submit, write_pieces};
 const BACKUP: &str = "/backup-of-a-reader";
 
 impl Life {
-    /// Takes back a store's heal, or hands it right or wrong blocks of a validator.
+    /// Rolls back a store's heal, or hands it right or wrong blocks of a validator.
     pub(super) fn submit(&mut self, store: &mut Store) -> Result<()> {
         let base = store.base().unwrap().number;
         // The blocks that wait for the heal go with it.
         self.confirmed = Some(base);
         if self.rng.random_ratio(1, 5) {
-            return store.take_back();
+            return store.roll_back();
         }
         let last = base + self.rng.random_range(1..4);
         while self.chain.tip() < last {
@@ -55,7 +55,7 @@ impl Life {
     }
 
     /// Opens the store again on the same disk, which must bring it back to its base.
-    pub(super) fn take_back(&mut self, store: Store) -> Result<Store> {
+    pub(super) fn roll_back(&mut self, store: Store) -> Result<Store> {
         let base = store.base();
         self.held = store.reader().latest().map(|(header, _)| header.number);
         if self.rng.random() {

@@ -22,7 +22,7 @@ const NEAR_TIME: Duration = Duration::from_millis(100);
 const MIN_PIECE_BYTES: usize = 24 << 10;
 
 /// A fellow that is slower than usual rests for this many times the difference, up to the longest. It has a few dozen
-/// askers, of which only one or two may be waiting if its own requests are to get through a thin uplink.
+/// askers, of which only one or two may be waiting if its own requests are to get through a slow uplink.
 const REST_FACTOR: u32 = 10;
 const MAX_REST: Duration = Duration::from_secs(8);
 

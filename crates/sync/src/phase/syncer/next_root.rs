@@ -62,7 +62,7 @@ impl Syncer {
             },
             None => match reached {
                 Some(header) => self.declare(header, context),
-                None => self.sync(lowest.max(self.past_rival(chain)), complete, context),
+                None => self.sync(lowest.max(self.past_conflict(chain)), complete, context),
             },
         }
     }
@@ -89,13 +89,13 @@ impl Syncer {
     }
 
     /// The number after the base's, if the store can still go on from there and the header that is known for that
-    /// number has another root. Otherwise zero. An unfinished heal is no reason to change to that rival.
-    fn past_rival(&self, chain: &Chain) -> u64 {
+    /// number has another root. Otherwise zero. An unfinished heal is no reason to change to that header.
+    fn past_conflict(&self, chain: &Chain) -> u64 {
         let is_base =
             |tip: &&TrustedHeader| self.held.position.has_base() && self.base() == Some(tip);
         let Some(base) = self.follower.tip().filter(is_base) else { return 0 };
-        let has_rival = chain.headers().get(base.number).is_some_and(|it| it.root != base.root);
-        if has_rival { base.number.saturating_add(1) } else { 0 }
+        let has_conflict = chain.headers().get(base.number).is_some_and(|it| it.root != base.root);
+        if has_conflict { base.number.saturating_add(1) } else { 0 }
     }
 
     /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
@@ -109,8 +109,9 @@ impl Syncer {
         // The block of a later tip has not been checked, and may only claim the root that a heal has brought.
         let tip = base.filter(|base| self.follower.tip() == Some(base));
         let known = chain.headers().with_root(root);
-        let known = known
-            .map(|it| base.filter(|base| chain.headers().is_mere_twin(it, base)).unwrap_or(it));
+        let known = known.map(|it| {
+            base.filter(|base| chain.headers().is_harmless_conflict(it, base)).unwrap_or(it)
+        });
         let mut headers = known.into_iter().chain(tip).chain(self.expired_pivot(chain));
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)

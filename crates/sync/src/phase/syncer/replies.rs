@@ -12,7 +12,7 @@ use larkspur_wire::PeerId;
 use super::{Mode, Syncer};
 use crate::Subnet;
 use crate::jobs::{HealReply, ReadSketches, Sketches};
-use crate::snap::GuessResults;
+use crate::snap::PrefetchResults;
 use crate::task::{Assignment, Capacity, Pivot, Place, Task, TaskSource};
 
 impl Syncer {
@@ -87,8 +87,8 @@ impl Syncer {
         self.snap.accept_healed(pass, reply, from)
     }
 
-    /// Takes in the `nodes` that came for the guesses at `places`, each with its hash.
-    pub(crate) fn accept_guessed(
+    /// Takes in the `nodes` that came for the prefetches at `places`, each with its hash.
+    pub(crate) fn accept_prefetched(
         &mut self,
         pass: u64,
         places: &[Place],
@@ -99,12 +99,12 @@ impl Syncer {
         if self.snap.unwritten_bytes() == 0 {
             self.healed_since = Some(now);
         }
-        self.snap.accept_guessed(pass, places, nodes, from);
+        self.snap.accept_prefetched(pass, places, nodes, from);
     }
 
-    /// What has come of the answers to guesses since the last call.
-    pub(crate) fn take_guess_results(&mut self) -> GuessResults {
-        self.snap.take_guess_results()
+    /// What has come of the answers to prefetches since the last call.
+    pub(crate) fn take_prefetch_results(&mut self) -> PrefetchResults {
+        self.snap.take_prefetch_results()
     }
 
     /// The next job that reads the store for the heal pass, if there is one.

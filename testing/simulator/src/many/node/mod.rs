@@ -67,7 +67,7 @@ pub(super) struct Running {
     /// What its threads are doing, each by its number.
     tasks: Vec<(u64, Kind, Outcome)>,
     /// Whether the store may have work of its own.
-    may_clean: bool,
+    may_compact: bool,
     /// The dials that are under way.
     dials: BTreeSet<PeerId>,
     poll_alarm: Alarm,
@@ -143,7 +143,7 @@ impl Node {
             unread: Vec::new(),
             unpaid: Work::default(),
             tasks: Vec::new(),
-            may_clean: false,
+            may_compact: false,
             dials: BTreeSet::new(),
             poll_alarm: Alarm::default(),
             discover_at: Duration::ZERO,
@@ -194,13 +194,13 @@ impl Running {
         if let Some(failure) = process.access().failure() {
             env.judge(self.place, Err(failure.into()));
         }
-        if !is_in_use && process.is_taking_back() {
+        if !is_in_use && process.is_rolling_back() {
             process.close(now);
             self.refetch.on_store_closed(now);
         }
         if process.open(now, Duration::ZERO) {
             process.read_files(now);
-            self.may_clean = true;
+            self.may_compact = true;
         }
     }
 

@@ -99,8 +99,8 @@ impl Running {
     }
 
     fn begin_job(&mut self, thread: Thread) -> Option<(Work, Outcome)> {
-        let is_cleaning = thread == Thread::Writer && self.may_clean;
-        let bytes = self.process.next_job_bytes(thread).or(is_cleaning.then_some(0))? as u64;
+        let is_compacting = thread == Thread::Writer && self.may_compact;
+        let bytes = self.process.next_job_bytes(thread).or(is_compacting.then_some(0))? as u64;
         let (had_writes, before) = (self.process.has_writes(), self.disk.traffic());
         let (has_more, events) = self.process.run_oldest(thread);
         let after = self.disk.traffic();
@@ -110,7 +110,7 @@ impl Running {
             ..Work::job()
         };
         if thread == Thread::Writer {
-            self.may_clean = has_more || had_writes;
+            self.may_compact = has_more || had_writes;
             work.block_bytes = bytes;
         } else {
             work.verified_bytes = bytes;

@@ -1,6 +1,6 @@
-//! Cleaning: moving the live records out of files that are mostly garbage, so that those can go.
+//! Compaction: moving the live records out of files that are mostly garbage, so that those can go.
 //!
-//! A page whose base is moved is merged with its delta on the way, so cleaning also does the
+//! A page whose base is moved is merged with its delta on the way, so compaction also does the
 //! rewriting that the page would soon have needed. Pages that only held roots read are moved as
 //! they are, so no root keeps a file from going.
 
@@ -20,7 +20,7 @@ use crate::{Options, Result};
 
 /// The emptying of some files.
 #[derive(Debug)]
-pub(super) struct Cleaning {
+pub(super) struct Compaction {
     files: BTreeSet<u32>,
     /// What was in them when it began, last first. Some of it has been written again since.
     pages: Vec<(Location, (Tree, Path))>,
@@ -29,7 +29,7 @@ pub(super) struct Cleaning {
     held: Option<Vec<(Location, HeldPage)>>,
 }
 
-impl Cleaning {
+impl Compaction {
     /// Asks the index what is in `files`. Their garbage is never read, so rot in it is harmless.
     pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Self {
         let index = writer.shared().index.read();

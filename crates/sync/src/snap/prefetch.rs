@@ -3,7 +3,7 @@
 //! A heal learns one level of the trie in a round trip. But the top of the trie, and the way to a busy
 //! account or slot, differ under every root. So a pass that is in a hurry asks at its start for the
 //! places at which the last passes found a difference. What comes back is kept by its hash, and is used
-//! only when a verified parent names that hash. A wrong guess or a false answer costs only its bytes,
+//! only when a verified parent names that hash. An unused node or a false answer costs only its bytes,
 //! which come out of the peer's allowance for answers that prove nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,23 +15,23 @@ use larkspur_wire::PeerId;
 
 use crate::task::Place;
 
-/// The most guesses in a pass: the top three levels of the account tree and some long paths, in 170 kB.
-const MAX_GUESSES: usize = 320;
+/// The most prefetches in a pass: the top three levels of the account tree and some long paths, in 170 kB.
+const MAX_PREFETCHES: usize = 320;
 
 /// The most places whose past is remembered.
 const MAX_PLACES: usize = 2048;
 
-/// A place is guessed once it has differed in this many passes in a row. Once may be chance.
+/// A place is prefetched once it has differed in this many passes in a row. Once may be chance.
 const PASSES_IN_A_ROW: u8 = 2;
 
-/// Where the recent passes have found differences, and what the current one has guessed from that.
+/// Where the recent passes have found differences, and what the current one prefetches for that reason.
 #[derive(Debug, Default)]
-pub(super) struct Guesses {
+pub(super) struct Prefetcher {
     /// In how many of the earlier passes in a row each place has differed.
     streaks: BTreeMap<Place, u8>,
     /// The places that have differed in the current pass.
     differing: BTreeSet<Place>,
-    /// The guesses that have not been asked for, parents first.
+    /// The prefetches that have not been asked for, parents first.
     waiting: VecDeque<Place>,
     /// Those that were refused before anyone had served the pass's root.
     too_early: Vec<Place>,
@@ -41,19 +41,19 @@ pub(super) struct Guesses {
     nodes: B256Map<(Bytes, PeerId)>,
     /// Who has answered for each place that has not been needed yet.
     answered: BTreeMap<Place, PeerId>,
-    results: GuessResults,
+    results: PrefetchResults,
 }
 
 /// What has come of the peers' answers, and has yet to be booked to them.
 #[derive(Debug, Default)]
-pub(crate) struct GuessResults {
+pub(crate) struct PrefetchResults {
     /// The bytes of each that have verified.
     pub used_bytes: BTreeMap<PeerId, usize>,
-    /// Those that did not send a node which was rightly guessed.
+    /// Those that did not send a prefetched node which was then needed.
     pub missed: BTreeSet<PeerId>,
 }
 
-impl Guesses {
+impl Prefetcher {
     /// Notes that the pass has found the node at `place` to differ.
     pub(super) fn on_opened(&mut self, place: Place) {
         if self.differing.len() < MAX_PLACES {
@@ -61,12 +61,12 @@ impl Guesses {
         }
     }
 
-    /// Makes the guesses for a pass that is starting.
+    /// Makes the prefetches for a pass that is starting.
     pub(super) fn make(&mut self) {
         let likely = self.streaks.iter().filter(|(_, streak)| **streak >= PASSES_IN_A_ROW);
         let mut places: Vec<Place> = likely.map(|(place, _)| *place).collect();
         places.sort_by_key(|(_, path)| path.depth());
-        places.truncate(MAX_GUESSES);
+        places.truncate(MAX_PREFETCHES);
         self.waiting = places.into();
     }
 
@@ -84,7 +84,7 @@ impl Guesses {
         self.results = results;
     }
 
-    /// Takes up to `most` guesses for one request, leaving out places that the pass has reached.
+    /// Takes up to `most` prefetches for one request, leaving out places that the pass has reached.
     pub(super) fn take(&mut self, most: usize) -> Vec<Place> {
         self.waiting.retain(|place| !self.differing.contains(place));
         let places: Vec<Place> = self.waiting.drain(..most.min(self.waiting.len())).collect();
@@ -109,7 +109,7 @@ impl Guesses {
         self.too_early.extend(places);
     }
 
-    /// Has those guesses made a second time.
+    /// Has those prefetches made a second time.
     pub(super) fn on_root_served(&mut self) {
         self.waiting.extend(self.too_early.drain(..));
         self.waiting.make_contiguous().sort_by_key(|(_, path)| path.depth());
@@ -134,7 +134,7 @@ impl Guesses {
         Some(diff)
     }
 
-    pub(super) fn take_results(&mut self) -> GuessResults {
+    pub(super) fn take_results(&mut self) -> PrefetchResults {
         std::mem::take(&mut self.results)
     }
 }
