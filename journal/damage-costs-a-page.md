@@ -9,7 +9,7 @@ second copy, and a shortened log passed for a torn write without a word.
 **Why the first round's checks missed it.** The test that harmed every file accepted "it says that it is damaged" as an
 outcome, and never counted what was left. The simulator's disk stood in for RocksDB, so it had no log to harm.
 
-**The design** is in [the store](../docs/design/store.md#damage). Every record names its own place, so nothing is needed to read
+**The design** is in [the store](../docs/design/recovery.md#damage). Every record names its own place, so nothing is needed to read
 another, and the snapshot is only a shortcut. The simulator now runs the real store on a simulated file system.
 
 **Checksums are salted.** A scan that looks for the next record after damage would otherwise accept one that an attacker

@@ -8,7 +8,7 @@ server prolonged a jam. And a node that was behind asked for every slot, whether
 ## What was chosen
 
 A heal cannot be quicker than blocks from a peer that sends the blocks. So the only question is whether to turn to the *other* peers, and one account of lost time answers it
-([the rule](../docs/design/bound.md#a-node-that-is-behind)). Three sticky flags went, because a heal does not pay the account back. The guess at a jam went, because in a jam every peer with a later root sends blocks.
+([the rule](../docs/design/following.md#a-node-that-is-behind)). Three sticky flags went, because a heal does not pay the account back. The guess at a jam went, because in a jam every peer with a later root sends blocks.
 
 `NeedPeers` is no longer raised while the node is catching up. `larkspur-lab simulate heal-storm.toml --shrink 0.1 --shared-cores 3.5`, with nothing else changed:
 
