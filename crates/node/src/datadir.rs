@@ -15,11 +15,9 @@ use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
 use tracing::warn;
 
-use crate::supervisor::{MARKERS, two_copies};
-
-/// Ends the name of whatever is not finished yet. What a crash has left under such a name is removed
-/// unseen, so it must be one that no operator would choose.
-const DRAFT_SUFFIX: &str = ".larkspur-draft";
+use crate::durable::draft_of;
+use crate::supervisor::MARKERS;
+use crate::two_copies;
 
 /// What comes before the address in the name of the file by which a running node is found.
 pub const ADDRESS_PREFIX: &str = "http@";
@@ -224,12 +222,6 @@ fn names_in(dir: &Path) -> Vec<String> {
     OsFileSystem.list(dir).unwrap_or_default()
 }
 
-pub(crate) fn draft_of(path: &Path) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(DRAFT_SUFFIX);
-    name.into()
-}
-
 /// Makes a folder, and the whole way to it durable. Those above it are synced whether or not they
 /// are new, since a process that was killed may have just made them.
 fn make_folder_durably(dir: &Path) -> io::Result<()> {
@@ -255,19 +247,6 @@ fn make_folder_durably(dir: &Path) -> io::Result<()> {
 /// Makes the name of the file at `path` durable, which syncing the file does not.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     OsFileSystem.sync_dir(&path.with_file_name("."))
-}
-
-/// Gives the file at `path` new contents. After a power cut it has either those or its old ones.
-/// Nobody else may be doing the same.
-pub(crate) fn replace_durably(fs: &dyn FileSystem, path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = draft_of(path);
-    // A crash may have left one.
-    fs.remove(&draft).ok();
-    let file = fs.create(&draft)?;
-    file.write_at(bytes, 0)?;
-    file.sync()?;
-    fs.rename(&draft, path)?;
-    fs.sync_dir(&path.with_file_name("."))
 }
 
 #[cfg(test)]

@@ -3,14 +3,13 @@
 //! These are facts and counters only. Rates, the time left and what limits a join come from
 //! watching them change.
 
-use std::fmt;
 use std::net::SocketAddr;
 
 use alloy_primitives::B256;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Progress, Reason, Reputation};
+use crate::{Equivocation, Progress, Reason, Reputation};
 
 /// The name and version of this software, as clients and operators are told it.
 pub const VERSION: &str = concat!("larkspur/v", env!("CARGO_PKG_VERSION"));
@@ -89,29 +88,6 @@ impl Status {
     /// Whether the node is complete at a fresh root, and so answers reads.
     pub fn synced(&self) -> bool {
         self.reason == Reason::Following
-    }
-}
-
-/// Two headers that the validators signed, and that cannot both be in one chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Equivocation {
-    /// Their numbers. These differ if one is a handover, and its signers went on to sign the other.
-    pub numbers: [u64; 2],
-    /// Their hashes.
-    pub hashes: [B256; 2],
-}
-
-impl From<&larkspur_chain::Equivocation> for Equivocation {
-    fn from(proof: &larkspur_chain::Equivocation) -> Self {
-        let larkspur_chain::Equivocation { first, second } = proof;
-        Self { numbers: [first.number, second.number], hashes: [first.hash(), second.hash()] }
-    }
-}
-
-impl fmt::Display for Equivocation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { numbers: [first, second], hashes: [first_hash, second_hash] } = self;
-        write!(f, "header {first} ({first_hash}) and header {second} ({second_hash})")
     }
 }
 

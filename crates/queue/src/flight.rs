@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::pacer::MIN_SLICE_BYTES;
-use crate::rate::FIRST_DELAY;
+
+/// A limit is first set only for a longer queue than this, since TCP has a short one whenever it gains speed.
+pub(crate) const FIRST_DELAY: Duration = Duration::from_millis(50);
 
 /// The most grants whose times are kept. Later ones count as part of the last.
 const MAX_SLICES: usize = 512;

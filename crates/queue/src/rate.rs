@@ -10,14 +10,11 @@
 use std::time::Duration;
 
 use crate::average::Average;
-use crate::flight::Delivery;
+use crate::flight::{Delivery, FIRST_DELAY};
 use crate::pacer::MIN_SLICE_BYTES;
 
 /// Bytes may queue for this long, plus the time of two slices. Less would be lost in a host's own jitter.
 const TARGET_DELAY: Duration = Duration::from_millis(20);
-
-/// A limit is first set only for a longer queue than this, since TCP has a short one whenever it gains speed.
-pub(crate) const FIRST_DELAY: Duration = Duration::from_millis(50);
 
 /// A round lasts a round trip, within these bounds. The upper one is also how long it waits for its bytes.
 pub(crate) const MIN_ROUND: Duration = Duration::from_millis(100);

@@ -3,10 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_chain::Network;
+use larkspur_chain::{MAX_BLOCK_BYTES, Network};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::MERGED_BYTES;
+/// How long after it became late a reply is still taken.
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A complete node looks for more peers when its newest header is this many root intervals old, or
+/// when it has waited as long for its next block.
+pub(crate) const QUIET_ROOTS: u32 = 3;
+
+/// Blocks are applied together up to this size, which takes ten times as much memory to work out.
+pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 
 /// No request asks for more than one part in this many of the checkpoint limit. A reply may be half
 /// as large again as was asked, and many must fit within the limit at once.

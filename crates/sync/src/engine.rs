@@ -14,7 +14,7 @@ use crate::chain::{
     Announcer, Chain, ChainReader, ChunkFetcher, Freshness, Handovers, Offer, proof_message,
 };
 use crate::clock::{Clock, Now, TICK};
-use crate::config::Config;
+use crate::config::{Config, QUIET_ROOTS};
 use crate::crowd::Hints;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Verdict, Verified};
@@ -25,10 +25,6 @@ use crate::requests::{Reply, Scheduler};
 use crate::snap::Pardons;
 use crate::task::{Assignment, Task};
 use crate::writer_load::WriterLoad;
-
-/// A complete node looks for more peers when its newest header is this many root intervals old, or
-/// when it has waited as long for its next block.
-pub(crate) const QUIET_ROOTS: u32 = 3;
 
 /// The longest between two steps. What is due by the clock alone, such as a lazy announcement or
 /// looking for more peers, can be late by this much.

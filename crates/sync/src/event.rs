@@ -9,7 +9,8 @@ use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
 use crate::peers::Connection;
-use crate::phase::{Ready, Resume, Submission};
+use crate::phase::{Ready, Submission};
+use crate::resume::Resume;
 
 /// Something that happened.
 #[derive(Debug)]

@@ -12,15 +12,17 @@
 //! 3. Whatever it proves that is still needed is written to the store.
 //! 4. The rest of the task is freed again, as it is when the peer refuses, lies, leaves or is late.
 //!
+//! Each folder imports only from those above it. The `engine` joins them.
+//!
 //! | folder | owns |
 //! |---|---|
-//! | `chain` | the validators, the recent headers and blocks, and what peers have been told of them |
-//! | `peers` | what each peer holds, how fast it is, and how it has behaved |
 //! | `crowd` | what fellow joiners say that they have, and what they are told |
+//! | `peers` | what each peer holds, how fast it is, and how it has behaved |
+//! | `chain` | the validators, the recent headers and blocks, and what peers have been told of them |
+//! | `jobs` | verifying and writing, and the bound on data that is not yet durable |
 //! | `requests` | the requests in flight, and the rules for who is asked and for how long |
 //! | `snap` | the ranges, code and trie nodes that the store still lacks |
 //! | `phase` | the choice between syncing and following, the pivot, and readiness |
-//! | `jobs` | verifying and writing, and the bound on data that is not yet durable |
 //! | `report` | progress and statistics, which steer nothing |
 //!
 //! Nothing here decides what is true. A mistake in scheduling costs time. A root is declared only
@@ -30,26 +32,29 @@ mod chain;
 mod clock;
 mod config;
 mod crowd;
+mod earlier_roots;
 mod engine;
 mod event;
 mod ewma;
+mod held;
 mod jobs;
 mod peers;
 mod phase;
 mod report;
 mod requests;
+mod resume;
 mod snap;
 mod task;
 mod writer_load;
 
 pub use chain::{ChainReader, Equivocations, Freshness};
 pub use clock::{Now, TICK};
-pub use config::{Config, RollForward};
+pub use config::{Config, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;
 pub use event::{Action, Event, Job, Offence};
 pub use jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;
-pub use phase::{Ready, Rejection, Resume, Submission};
+pub use phase::{Ready, Rejection, Submission};
 pub use report::{Cell, Giant, PeerReport, Phase, Progress, Report};
-pub use requests::REPLY_TIMEOUT;
+pub use resume::Resume;

@@ -12,7 +12,7 @@ use larkspur_trie::{
 use larkspur_wire::{Cells, Encoding, PeerId, Request};
 
 use crate::crowd::{Crowd, Item, Piece, Source, Stock};
-use crate::peers::EarlierRoots;
+use crate::earlier_roots::EarlierRoots;
 
 /// A request's budget is at most this many times its expected size, plus `SMALL_REPLY_BYTES`.
 /// Deadlines and the cost of copies rest on the expected size, and a batch of small trees may turn

@@ -4,7 +4,6 @@
 //! either end. It cannot touch TCP. docs/design/lark.md has the format.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_rlp::{RlpDecodable, RlpEncodable};
@@ -14,9 +13,8 @@ use super::record::Source;
 use super::table::RECORDS_PER_ANSWER;
 use crate::Enr;
 use crate::handle::ConnectionHandle;
-use crate::hub::Hub;
+use crate::hub::{Hub, Received};
 use crate::identity::NodeId;
-use crate::limits::Permit;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{Frame, RECORDS};
 
@@ -49,13 +47,6 @@ impl RecordList {
         let most = if self.wants_answer { 1 } else { RECORDS_PER_ANSWER };
         self.records.iter().take(most).flat_map(|text| text.parse())
     }
-}
-
-/// A message that a connection has received.
-pub(crate) struct Received {
-    pub(crate) peer: Arc<ConnectionHandle>,
-    pub(crate) payload: bytes::Bytes,
-    pub(crate) permit: Permit,
 }
 
 /// The peers that we have lately asked, and answered. Anyone can become a peer, so it is we who decide

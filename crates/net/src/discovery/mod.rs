@@ -51,7 +51,6 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use self::bootnodes::Bootnodes;
-pub(crate) use self::exchange::Received;
 pub use self::exchange::RecordList;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
@@ -62,7 +61,7 @@ use self::sockets::Sockets;
 use self::table::Table;
 use crate::bind::UdpSockets;
 use crate::config::Error;
-use crate::hub::Hub;
+use crate::hub::{Hub, Received};
 use crate::node_url::NodeUrl;
 
 /// A handle to running discovery.

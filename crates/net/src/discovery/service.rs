@@ -17,7 +17,7 @@ use super::bootnodes::{Bootnodes, Located};
 use super::crawl::{Crawl, Known, Query};
 use super::dial_back::{self, Responder};
 use super::directory::{Directory, Listing};
-use super::exchange::{Exchanges, Received};
+use super::exchange::Exchanges;
 use super::first_dials::FirstDials;
 use super::flood::{Pace, thread_time};
 use super::local_node::{DialBack, LocalNode, Snapshot};
@@ -30,7 +30,7 @@ use super::sockets::Sockets;
 use super::table::{RECORDS_PER_ANSWER, Table};
 use crate::Enr;
 use crate::discv5::{Asker, Event, Protocol, Request, Response, Target};
-use crate::hub::Hub;
+use crate::hub::{Hub, Received};
 use crate::identity::{key_of_record, node_id};
 use crate::peer_manager::{Discovered, PeerManager};
 

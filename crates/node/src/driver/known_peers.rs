@@ -11,7 +11,7 @@ use larkspur_net::{Enr, NetworkHandle};
 use larkspur_store::OsFileSystem;
 
 use super::shared::Shared;
-use crate::datadir::replace_durably;
+use crate::durable::replace_durably;
 
 /// The first peers are connected by then, so even a node that is killed early has a list.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);

@@ -21,7 +21,6 @@
 mod access;
 mod folder;
 mod trust;
-pub(crate) mod two_copies;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -19,7 +19,8 @@ use larkspur_sync::{ChainReader, Rejection, Submission};
 use parking_lot::{Condvar, Mutex};
 use tracing::{info, warn};
 
-use super::{RETRY, two_copies};
+use super::RETRY;
+use crate::two_copies;
 
 /// Between handovers the file is rewritten this many times in a trust period. After a crash, the
 /// store's own header shows for how much longer the validators were in office.

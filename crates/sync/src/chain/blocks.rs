@@ -10,11 +10,9 @@ use std::sync::Arc;
 use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_store::OldBlocks;
+use larkspur_store::{OldBlocks, SavedBlock};
 use larkspur_wire::Response;
 use parking_lot::RwLock;
-
-use crate::jobs::SavedBlock;
 
 /// Blocks that match trusted headers. Clones share them, so that serving threads can answer.
 #[derive(Clone, Debug, Default)]

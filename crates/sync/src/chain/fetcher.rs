@@ -8,8 +8,7 @@ use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::{LARGE_ITEM_BYTES, MAX_CHUNKED_BLOCKS};
 
 use super::{Blocks, Chain, ChainReader};
-use crate::config::Config;
-use crate::engine::QUIET_ROOTS;
+use crate::config::{Config, QUIET_ROOTS};
 use crate::ewma::Ewma;
 use crate::peers::PATIENCE;
 use crate::task::{Assignment, Capacity, Pivot, Task};

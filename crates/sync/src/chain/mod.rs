@@ -19,10 +19,9 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes};
 use larkspur_chain::{
-    Equivocation, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted,
-    ValidatorHistory, Verdict,
+    Equivocation, Header, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory, Verdict,
 };
-use larkspur_store::NextBlock;
+use larkspur_store::{NextBlock, SavedBlock};
 use larkspur_wire::PeerId;
 
 pub(crate) use self::blocks::Blocks;
@@ -39,10 +38,6 @@ use self::reader::Snapshot;
 use self::standing::Standing;
 use crate::clock::Clock;
 use crate::config::Config;
-use crate::jobs::SavedBlock;
-
-/// Blocks are applied together up to this size, which takes ten times as much memory to work out.
-pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 
 /// What a peer sent when it was asked for handovers.
 #[derive(Debug)]

@@ -6,11 +6,10 @@
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
-use larkspur_store::{NextBlock, Submitted};
+use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
 use super::{Chain, Standing};
-use crate::jobs::SavedBlock;
-use crate::phase::Resume;
+use crate::resume::Resume;
 
 impl Chain {
     /// Notes where a store stands that has just been opened.

@@ -18,6 +18,5 @@ pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
 pub(crate) use self::waiting::WaitingBlocks;
-pub(crate) use self::write::{Change, Held, Outcome};
+pub(crate) use self::write::{Change, Outcome};
 pub use self::write::{Checkpoint, Write, WriteResult};
-pub(crate) use larkspur_store::SavedBlock;

@@ -15,8 +15,8 @@ use std::time::Duration;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::SavedBlock;
 
-use super::Held;
 use crate::chain::Blocks;
+use crate::held::Held;
 
 /// Which of the blocks in memory a crash would lose.
 #[derive(Debug)]

@@ -1,17 +1,15 @@
 //! The changes that the engine makes to the store, one after another.
 
-use std::ops::RangeInclusive;
-
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
-    Applied, CheckedBlocks, Debt, DebtChange, NextBlock, Packed, Position, Reader, Result, Sender,
-    Store, Submitted, Written, decode_block,
+    Applied, Debt, DebtChange, NextBlock, Packed, Reader, Result, SavedBlock, Sender, Store,
+    Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
-use super::SavedBlock;
 use super::undo::{rewind, undo_heal};
+use crate::held::Held;
 
 /// A change that is waiting for the store.
 #[derive(Debug)]
@@ -87,39 +85,6 @@ impl Change {
 pub struct WriteResult {
     pub(crate) outcome: Outcome,
     pub(crate) held: Held,
-}
-
-/// Where a store stands, and the roots that it holds: complete, durable and readable.
-#[derive(Debug)]
-pub(crate) struct Held {
-    /// The numbers of the newest ones, with none missing between.
-    pub numbers: Option<RangeInclusive<u64>>,
-    pub newest: Option<TrustedHeader>,
-    /// Those of all, oldest first, if they have access lists and so can be gone back to.
-    pub headers: Vec<TrustedHeader>,
-    /// The size of the state, if the store is complete now.
-    pub stored_bytes: Option<u64>,
-    pub position: Position,
-    /// The header that the next blocks are applied to: the head, or else [`Store::tip`].
-    pub tip: Option<TrustedHeader>,
-    pub checked: CheckedBlocks,
-}
-
-impl Held {
-    pub(crate) fn of(store: &Store) -> Self {
-        let reader = store.reader();
-        let newest = reader.latest().map(|(header, _)| header);
-        let has_lists = newest.as_ref().is_some_and(TrustedHeader::has_access_list);
-        Self {
-            numbers: reader.held_numbers(),
-            newest,
-            headers: if has_lists { reader.held() } else { Vec::new() },
-            stored_bytes: store.head().map(|_| store.stored_bytes()),
-            position: store.position().clone(),
-            tip: store.head().or_else(|| store.tip()),
-            checked: store.checked_blocks().clone(),
-        }
-    }
 }
 
 #[derive(Debug)]

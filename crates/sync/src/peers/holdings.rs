@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use larkspur_chain::{Chunking, Header};
 use larkspur_wire::ChunkSet;
 
-use super::EarlierRoots;
+use crate::earlier_roots::EarlierRoots;
 
 /// A peer on a slow uplink offers only the blocks that it knows us to have, and one more in our turn. It hears
 /// of ours late, so its offer may end this far before the block that we need.

@@ -7,13 +7,11 @@ mod grid;
 mod patience;
 mod pivot;
 mod readiness;
-mod resume;
 mod submissions;
 mod syncer;
 mod waits;
 
 pub use self::readiness::Ready;
-pub use self::resume::Resume;
 pub(crate) use self::submissions::Submissions;
 pub use self::submissions::{Rejection, Submission};
 pub(crate) use self::syncer::{Carried, Context, Syncer};

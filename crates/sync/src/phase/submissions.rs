@@ -12,7 +12,8 @@ use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedChunkList, TrustedHea
 use larkspur_store::CheckedBlocks;
 
 use crate::chain::Chain;
-use crate::jobs::{Change, Held};
+use crate::held::Held;
+use crate::jobs::Change;
 
 /// How long a block waits for a parent that seems to be on its way from a peer.
 const PARENT_WAIT: Duration = Duration::from_secs(5);

@@ -20,14 +20,15 @@ use super::follower::Follower;
 use super::patience::SHORT_PATIENCE;
 use super::pivot::PivotSelector;
 use super::readiness::{Readiness, Ready};
-use super::resume::Resume;
 use super::submissions::Submissions;
 use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::{Config, RollForward};
 use crate::crowd::Lots;
-use crate::jobs::{Backlog, Held, Outbox, WaitingBlocks};
+use crate::held::Held;
+use crate::jobs::{Backlog, Outbox, WaitingBlocks};
 use crate::peers::{Peer, Peers};
 use crate::requests::Scheduler;
+use crate::resume::Resume;
 use crate::snap::{Roller, SnapSync};
 
 /// A write of blocks beside a download takes about one part in this many of the checkpoint interval. After twice

@@ -14,6 +14,5 @@ mod table;
 mod tests;
 mod window;
 
-pub use self::scheduler::REPLY_TIMEOUT;
 pub(crate) use self::scheduler::Scheduler;
 pub(crate) use self::table::Reply;

@@ -8,10 +8,10 @@ use larkspur_chain::{Network, ValidatorHistory};
 use larkspur_trie::{Leaves, Span};
 use larkspur_wire::{Class, Encoding, PeerId, Raw, Response, Subnet};
 
-use super::{REPLY_TIMEOUT, Scheduler};
+use super::Scheduler;
 use crate::chain::Chain;
 use crate::clock::TICK;
-use crate::config::Config;
+use crate::config::{Config, REPLY_TIMEOUT};
 use crate::jobs::{Backlog, Verdict};
 use crate::peers::{Connection, Peers};
 use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};

@@ -15,7 +15,8 @@ use std::time::Duration;
 use alloy_primitives::Bytes;
 use larkspur_chain::{Network, TrustedHeader};
 
-use crate::chain::{Blocks, MERGED_BYTES};
+use crate::chain::Blocks;
+use crate::config::MERGED_BYTES;
 
 /// A heal stops waiting for blocks when none has come for this long, and none is on its way from a sound
 /// peer. A download waits as long for a block that nobody offers.

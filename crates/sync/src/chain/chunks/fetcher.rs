@@ -28,9 +28,8 @@ use rand_chacha::ChaCha8Rng;
 use super::assembly::Assembly;
 use super::supplier::{OpenRequest, Supplier};
 use crate::chain::Chain;
-use crate::config::Config;
+use crate::config::{Config, REPLY_TIMEOUT};
 use crate::peers::{Peer, Peers, quantile};
-use crate::requests::REPLY_TIMEOUT;
 
 /// The scheduler's ids count from one, and never get here.
 const FIRST_ID: u64 = 1 << 48;

@@ -10,7 +10,7 @@ use std::path::Path;
 use alloy_primitives::keccak256;
 use larkspur_store::{File, FileSystem};
 
-use crate::datadir::{draft_of, replace_durably};
+use crate::durable::{draft_of, replace_durably};
 
 /// A copy begins with a checksum and a length.
 const PREFIX_BYTES: usize = 32 + 8;
@@ -31,7 +31,7 @@ pub(crate) fn read(fs: &dyn FileSystem, path: &Path) -> io::Result<Vec<u8>> {
 
 /// Gives the file at `path` these `contents` durably. If the disk allows, it leaves room for them to
 /// grow by `spare_bytes`.
-pub(super) fn write(
+pub(crate) fn write(
     fs: &dyn FileSystem,
     path: &Path,
     contents: &[u8],

@@ -2,9 +2,9 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_store::{Debt, Gaps, OldBlocks, Result, Store, Submitted};
+use larkspur_store::{Debt, Gaps, OldBlocks, Result, SavedBlock, Store, Submitted};
 
-use crate::jobs::{Held, SavedBlock};
+use crate::held::Held;
 
 /// How many of the blocks that it has applied a restarted node checks and has in memory. It serves their
 /// ancestors from the disk.
@@ -13,11 +13,11 @@ const LOADED_BLOCKS: u64 = 8;
 /// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
 #[derive(Debug)]
 pub struct Resume {
-    pub(super) root: B256,
+    pub(crate) root: B256,
     pub(crate) held: Held,
-    pub(super) gaps: Gaps,
-    pub(super) debts: Vec<(B256, Debt)>,
-    pub(super) stored_bytes: u64,
+    pub(crate) gaps: Gaps,
+    pub(crate) debts: Vec<(B256, Debt)>,
+    pub(crate) stored_bytes: u64,
     /// The saved blocks after the base, and the last few that lead to it. Both ascend.
     pub(crate) saved_blocks: Vec<SavedBlock>,
     pub(crate) applied_blocks: Vec<SavedBlock>,

@@ -1,0 +1,39 @@
+//! What the store tells the engine of itself, when it is opened and after each write.
+
+use std::ops::RangeInclusive;
+
+use larkspur_chain::TrustedHeader;
+use larkspur_store::{CheckedBlocks, Position, Store};
+
+/// Where a store stands, and the roots that it holds: complete, durable and readable.
+#[derive(Debug)]
+pub(crate) struct Held {
+    /// The numbers of the newest ones, with none missing between.
+    pub numbers: Option<RangeInclusive<u64>>,
+    pub newest: Option<TrustedHeader>,
+    /// Those of all, oldest first, if they have access lists and so can be gone back to.
+    pub headers: Vec<TrustedHeader>,
+    /// The size of the state, if the store is complete now.
+    pub stored_bytes: Option<u64>,
+    pub position: Position,
+    /// The header that the next blocks are applied to: the head, or else [`Store::tip`].
+    pub tip: Option<TrustedHeader>,
+    pub checked: CheckedBlocks,
+}
+
+impl Held {
+    pub(crate) fn of(store: &Store) -> Self {
+        let reader = store.reader();
+        let newest = reader.latest().map(|(header, _)| header);
+        let has_lists = newest.as_ref().is_some_and(TrustedHeader::has_access_list);
+        Self {
+            numbers: reader.held_numbers(),
+            newest,
+            headers: if has_lists { reader.held() } else { Vec::new() },
+            stored_bytes: store.head().map(|_| store.stored_bytes()),
+            position: store.position().clone(),
+            tip: store.head().or_else(|| store.tip()),
+            checked: store.checked_blocks().clone(),
+        }
+    }
+}
