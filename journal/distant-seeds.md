@@ -10,7 +10,7 @@ honest peer was within 100 ms and the trees were shallow, so a heal was over bef
 
 The engine from before those fixes does not converge in one of the first 100, seed 1000000000083. With a round trip of at most 0.15 root
 intervals where there are no blocks, it passed 120 of 120. So these seeds find such defects, but seldom: the tests in
-`crates/sync/tests/traps/live_chain.rs` stage each by hand.
+`crates/sync/tests/traps/live_chain/` stage each by hand.
 
 That seed later failed for [another reason](bugs/sync/heal-needs-time.md), which is fixed.
 

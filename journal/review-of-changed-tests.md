@@ -69,7 +69,7 @@ This review too is model-made, by a model that wrote none of the changes. It com
 ### Bugs that reading the changes found
 
 - **A request for an old block could cost sound pages.** Serving it used the retries of recovery, and a folder has one list of failed reads. A serving thread emptied that list during a mend, which then took an outage of the disk for damage. Old blocks are now read once. The test is in `mending.rs`.
-- **One peer could keep a node syncing beside three honest ones.** Those that had its next block were spared the heal, also when the lookahead was full and no block was being fetched. With that peer dragging out the heal, the node took 47.8 s, and now takes 3.4. The test is in `live_chain.rs`.
+- **One peer could keep a node syncing beside three honest ones.** Those that had its next block were spared the heal, also when the lookahead was full and no block was being fetched. With that peer dragging out the heal, the node took 47.8 s, and now takes 3.4. The test is in `live_chain/`.
 
 Two more were fixed from the reading alone, and got their tests afterwards: old blocks could have a validator's block refused for room, and answers with only a header could put off a heal.
 

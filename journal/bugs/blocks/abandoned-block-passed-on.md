@@ -24,4 +24,4 @@ An old block by hash takes four calls to the source, and not two.
 ## Test
 
 `no_block_of_an_abandoned_branch_is_read_wherever_the_new_head_is` and
-`an_old_block_that_the_source_lacks_is_not_said_to_be_still_to_come` in `crates/node/tests/cli/source_faults.rs`.
+`an_old_block_that_the_source_lacks_is_not_said_to_be_still_to_come` in `crates/node/tests/cli/source_faults/`.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`a_node_that_knows_the_losing_header_of_a_number_asks_for_the_winners_block_once` in `crates/sync/tests/traps/live_chain.rs`.
+`a_node_that_knows_the_losing_header_of_a_number_asks_for_the_winners_block_once` in `crates/sync/tests/traps/live_chain/`.

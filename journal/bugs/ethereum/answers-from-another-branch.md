@@ -23,4 +23,4 @@ One more call to the source for each `eth_feeHistory` of a node, and for each ca
 ## Test
 
 `a_pinned_state_passes_on_nothing_from_a_source_that_has_left_its_block_or_not_reached_it`, `the_fees_of_another_branch_are_neither_given_nor_saved_as_those_of_a_block` and
-`a_pinned_state_gives_what_it_has_saved_while_its_source_is_down` in `crates/node/tests/cli/source_faults.rs`.
+`a_pinned_state_gives_what_it_has_saved_while_its_source_is_down` in `crates/node/tests/cli/source_faults/`.

@@ -21,5 +21,5 @@ These calls fail while the source is down, and in a pinned state that has no sou
 
 ## Test
 
-`fees_that_no_header_shows_are_the_sources_and_are_never_made_up` and `a_pinned_state_makes_up_no_fees` in `crates/node/tests/cli/source_faults.rs`. `TestUnderARootSourceEthclientGetsTheChainsRealHeaders` expected the bare base fee,
+`fees_that_no_header_shows_are_the_sources_and_are_never_made_up` and `a_pinned_state_makes_up_no_fees` in `crates/node/tests/cli/source_faults/`. `TestUnderARootSourceEthclientGetsTheChainsRealHeaders` expected the bare base fee,
 and left tips out. It now compares all of them with go-ethereum's.

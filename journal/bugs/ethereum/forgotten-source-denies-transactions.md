@@ -20,4 +20,4 @@ On a Larkspur network these three calls get error -32002 while the node is synci
 
 ## Test
 
-`a_node_that_is_started_without_its_source_neither_denies_a_transaction_nor_makes_up_a_tip` in `crates/node/tests/cli/source_faults.rs`.
+`a_node_that_is_started_without_its_source_neither_denies_a_transaction_nor_makes_up_a_tip` in `crates/node/tests/cli/source_faults/`.

@@ -32,5 +32,5 @@ Hardhat is not affected. A backup of an Ethereum chain makes two more calls to t
 ## Test
 
 `a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block`, `a_pinned_state_makes_up_no_fees` and `a_pinned_state_has_the_fees_that_the_source_gave_for_its_block_and_for_no_other`
-in `crates/node/tests/cli/source_faults.rs`. In `testing/interop/tools_test.go` both forks still send a transaction through a pinned backup whose source has gone, now without a flag,
+in `crates/node/tests/cli/source_faults/`. In `testing/interop/tools_test.go` both forks still send a transaction through a pinned backup whose source has gone, now without a flag,
 and `TestCastSendsThroughAForkOfAPinnedBackupThatHasARootSource`.

@@ -10,4 +10,4 @@ Fixed.
 
 **Cost.** None.
 
-**Test.** `an_answer_of_the_source_is_passed_on_up_to_the_limit_of_any_answer` in `crates/node/tests/cli/source_faults.rs`.
+**Test.** `an_answer_of_the_source_is_passed_on_up_to_the_limit_of_any_answer` in `crates/node/tests/cli/source_faults/`.

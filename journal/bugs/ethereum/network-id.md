@@ -10,4 +10,4 @@ Fixed.
 
 **Cost.** One more call to the source for each head, and a new key in the network file.
 
-**Test.** `the_eth_handshake_has_the_network_id_of_the_source_or_of_the_file` in `crates/node/tests/cli/source_faults.rs`.
+**Test.** `the_eth_handshake_has_the_network_id_of_the_source_or_of_the_file` in `crates/node/tests/cli/source_faults/`.

@@ -25,4 +25,4 @@ A head whose parent the source really lacks is taken a root interval later, and 
 ## Test
 
 `a_parent_that_the_source_fails_to_give_once_is_asked_for_again` and `reads_do_not_wait_for_the_blocks_of_another_chain` in
-`crates/node/tests/cli/source_faults.rs`.
+`crates/node/tests/cli/source_faults/`.

@@ -11,4 +11,4 @@ the last poll's verdict would have left a gap of one poll. It is now [asked befo
 
 **Cost.** Two calls to the source for each that is passed on, one after the other.
 
-**Test.** `nothing_is_passed_on_from_a_source_on_another_chain_and_reads_go_on` in `crates/node/tests/cli/source_faults.rs`.
+**Test.** `nothing_is_passed_on_from_a_source_on_another_chain_and_reads_go_on` in `crates/node/tests/cli/source_faults/`.

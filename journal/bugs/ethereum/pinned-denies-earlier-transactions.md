@@ -23,4 +23,4 @@ To send transactions through anvil's fork of a pinned Ethereum block takes that 
 
 ## Test
 
-`a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block` in `crates/node/tests/cli/source_faults.rs`. The test that forks a pinned backup now passes the flag.
+`a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block` in `crates/node/tests/cli/source_faults/`. The test that forks a pinned backup now passes the flag.

@@ -14,4 +14,4 @@ forget its headers, and the pivot with them, whenever two blocks came within one
 reorganisation. If the source fails just then, they stay stopped until it answers again. With a block a second, a source that answers in 0.8 s
 and go-ethereum 50 ms away, a node was synced in 67% of 600 samples, against 76% before. With a source of 0.2 s, in all of them both ways (one run each).
 
-**Test.** `nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked` in `crates/node/tests/cli/source_faults.rs`.
+**Test.** `nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked` in `crates/node/tests/cli/source_faults/`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`the_saved_transactions_of_a_block_are_not_given_for_its_rival_that_lists_the_same` in `crates/node/tests/cli/source_faults.rs`.
+`the_saved_transactions_of_a_block_are_not_given_for_its_rival_that_lists_the_same` in `crates/node/tests/cli/source_faults/`.

@@ -16,7 +16,7 @@ The same join has a complete root after 14 s (one run).
 **Cost.** Roots of an abandoned branch can stay in memory until they leave the window. A peer that skips a block and drops its roots
 too is asked once for one that it no longer has. No format changes.
 
-**Test.** `roots_from_before_a_skipped_block_are_read_and_a_filter_gives_them` in `crates/node/tests/cli/source_faults.rs`, and
+**Test.** `roots_from_before_a_skipped_block_are_read_and_a_filter_gives_them` in `crates/node/tests/cli/source_faults/`, and
 `a_join_from_a_peer_that_keeps_skipping_roots_keeps_its_pivot` in `crates/sync/tests/traps/pivots.rs`. The store's test that no root of an
 abandoned branch stays held asked for the bug, since the store cannot tell a jump from a reorganisation. It now has what the store can tell, and
 `no_block_of_an_abandoned_branch_is_read_wherever_the_new_head_is` has all four of its cases for reads.

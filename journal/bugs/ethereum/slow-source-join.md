@@ -13,4 +13,4 @@ The eth Status is kept current by a thread of its own. The same join has a compl
 **Cost.** Up to 17 calls to the source at once.
 
 **Test.** `skipped_blocks_are_linked_however_long_that_takes_and_are_asked_for_together` and
-`a_source_that_is_slow_to_give_its_forks_delays_no_head` in `crates/node/tests/cli/source_faults.rs`.
+`a_source_that_is_slow_to_give_its_forks_delays_no_head` in `crates/node/tests/cli/source_faults/`.

@@ -23,5 +23,5 @@ None.
 
 ## Test
 
-`a_source_that_lags_never_takes_the_node_back` in `crates/node/tests/cli/source_faults.rs` now asks for the reason too.
+`a_source_that_lags_never_takes_the_node_back` in `crates/node/tests/cli/source_faults/` now asks for the reason too.
 `a_source_is_behind_the_disk_only_if_it_has_not_got_that_far_since_the_start` is in `crates/sync/tests/traps/root_source.rs`.

@@ -24,4 +24,4 @@ A call that is passed on takes three calls to the source, where it took two, and
 
 ## Test
 
-`nothing_is_passed_on_from_a_source_that_changes_once_during_the_call` in `crates/node/tests/cli/source_faults.rs`.
+`nothing_is_passed_on_from_a_source_that_changes_once_during_the_call` in `crates/node/tests/cli/source_faults/`.

@@ -12,4 +12,4 @@ one that is shortened or encoded. The command line, the environment and the sett
 
 **Cost.** An operator who wants the words of a refusal must ask the source. A syntax error in the settings file gives the line's number, and not its text.
 
-**Test.** `a_key_that_the_source_quotes_goes_no_further` and `a_url_that_is_refused_is_not_printed` in `crates/node/tests/cli/source_faults.rs`.
+**Test.** `a_key_that_the_source_quotes_goes_no_further` and `a_url_that_is_refused_is_not_printed` in `crates/node/tests/cli/source_faults/`.

@@ -28,7 +28,7 @@ A node that starts on a longer, abandoned branch may have to wait for the first 
 
 ## Test
 
-`a_source_that_lags_never_takes_the_node_back` and `a_source_that_lags_costs_neither_the_head_nor_reads_of_a_root_that_it_has` in `crates/node/tests/cli/source_faults.rs`, and
+`a_source_that_lags_never_takes_the_node_back` and `a_source_that_lags_costs_neither_the_head_nor_reads_of_a_root_that_it_has` in `crates/node/tests/cli/source_faults/`, and
 `a_node_that_restarts_beside_a_source_that_lags_keeps_its_state` in `crates/sync/tests/traps/root_source.rs`.
 
 In `a_node_that_restarts_on_a_longer_abandoned_branch_answers_nothing_until_it_has_left_it` the new branch's head is now dated later. Before, nothing told it from an ancestor.

@@ -24,4 +24,4 @@ A heal that is begun and not served still doubles the lag for a moment. With blo
 
 ## Test
 
-`a_peer_that_begins_a_heal_to_the_head_and_falls_silent_does_not_make_a_node_on_late_blocks_stale` in `crates/sync/tests/traps/live_chain.rs`.
+`a_peer_that_begins_a_heal_to_the_head_and_falls_silent_does_not_make_a_node_on_late_blocks_stale` in `crates/sync/tests/traps/live_chain/`.

@@ -25,4 +25,4 @@ A node four roots behind does not try a peer that holds only the newest root. It
 
 ## Test
 
-In `crates/sync/tests/traps/live_chain.rs`: `a_false_heal_does_not_make_a_node_stale_whose_blocks_are_four_roots_late`, and `known_issue_a_false_heal_does_not_make_a_node_stale_whose_blocks_are_five_roots_late`, which is expected to fail.
+In `crates/sync/tests/traps/live_chain/`: `a_false_heal_does_not_make_a_node_stale_whose_blocks_are_four_roots_late`, and `known_issue_a_false_heal_does_not_make_a_node_stale_whose_blocks_are_five_roots_late`, which is expected to fail.

@@ -23,4 +23,4 @@ A new peer that is really sending a block for longer than that can be asked for 
 
 ## Test
 
-`peers_whose_first_request_is_for_blocks_that_never_come_are_soon_asked_for_the_heal` in `crates/sync/tests/traps/live_chain.rs`.
+`peers_whose_first_request_is_for_blocks_that_never_come_are_soon_asked_for_the_heal` in `crates/sync/tests/traps/live_chain/`.

@@ -24,4 +24,4 @@ of virtual time beside such a peer, and 3.7 s without it.
 
 ## Test
 
-`one_peer_that_offers_one_old_block_for_each_root_cannot_keep_a_node_from_healing` in `crates/sync/tests/traps/live_chain.rs`.
+`one_peer_that_offers_one_old_block_for_each_root_cannot_keep_a_node_from_healing` in `crates/sync/tests/traps/live_chain/`.

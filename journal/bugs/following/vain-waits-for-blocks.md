@@ -26,5 +26,5 @@ Such a node heals without a pause, so it fetches busy leaves more often.
 
 ## Test
 
-`a_node_whose_heals_are_late_does_not_wait_in_vain_for_blocks_before_each` in `crates/sync/tests/traps/live_chain.rs`. Its node was stale for 76 s of 100, and is for 39 s.
+`a_node_whose_heals_are_late_does_not_wait_in_vain_for_blocks_before_each` in `crates/sync/tests/traps/live_chain/`. Its node was stale for 76 s of 100, and is for 39 s.
 Its only peer also sits on the requests for blocks.

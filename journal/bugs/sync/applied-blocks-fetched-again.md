@@ -28,4 +28,4 @@ A restarted download takes nothing from peers that are behind its last block, un
 ## Test
 
 `a_first_peer_that_is_far_behind_costs_no_blocks_that_were_applied_before_a_crash` and
-`a_clock_that_was_ahead_does_not_keep_a_download_waiting_after_the_network_has_restarted`, in `crates/sync/tests/traps/live_chain.rs`.
+`a_clock_that_was_ahead_does_not_keep_a_download_waiting_after_the_network_has_restarted`, in `crates/sync/tests/traps/live_chain/`.

@@ -20,4 +20,4 @@ The others may take another round trip.
 
 ## Test
 
-`a_heal_in_a_hurry_asks_for_no_more_paths_than_a_server_looks_up` in `crates/sync/tests/traps/live_chain.rs`.
+`a_heal_in_a_hurry_asks_for_no_more_paths_than_a_server_looks_up` in `crates/sync/tests/traps/live_chain/`.

@@ -20,4 +20,4 @@ A node that only heals, and whose peers are far or late, stays in a hurry once i
 
 ## Test
 
-`a_hurry_does_not_end_because_it_has_made_a_heal_quick` in `crates/sync/tests/traps/live_chain.rs`.
+`a_hurry_does_not_end_because_it_has_made_a_heal_quick` in `crates/sync/tests/traps/live_chain/`.

@@ -24,4 +24,4 @@ fails.
 
 ## Test
 
-`a_majority_that_lags_cannot_keep_a_node_that_heals_on_stale_roots_for_ever` in `crates/sync/tests/traps/live_chain.rs`.
+`a_majority_that_lags_cannot_keep_a_node_that_heals_on_stale_roots_for_ever` in `crates/sync/tests/traps/live_chain/`.

@@ -26,4 +26,4 @@ A late peer can still cost a node four slow heals whenever it has lost a pass: t
 
 ## Test
 
-`a_snap_peer_that_serves_a_little_of_each_pivot_late_cannot_have_every_pivot_wait_for_it` in `crates/sync/tests/traps/live_chain.rs`.
+`a_snap_peer_that_serves_a_little_of_each_pivot_late_cannot_have_every_pivot_wait_for_it` in `crates/sync/tests/traps/live_chain/`.

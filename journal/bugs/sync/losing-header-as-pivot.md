@@ -22,4 +22,4 @@ None. In the test the node is synced after 8.0 s, which is as long as reads are 
 
 ## Test
 
-`a_joiner_whose_first_header_is_the_losing_one_does_not_wait_for_the_window_to_pass` in `crates/sync/tests/traps/live_chain.rs`.
+`a_joiner_whose_first_header_is_the_losing_one_does_not_wait_for_the_window_to_pass` in `crates/sync/tests/traps/live_chain/`.

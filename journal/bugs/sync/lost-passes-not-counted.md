@@ -27,4 +27,4 @@ only snap/1 and says nothing, for as long as the pivot is young. Honest peers ho
 ## Test
 
 `a_majority_that_announces_only_the_newest_root_cannot_keep_a_giant_tree_unconfirmed_for_ever` and
-`a_majority_cannot_keep_the_pivot_ahead_of_an_honest_peer_that_is_two_roots_behind`, in `crates/sync/tests/traps/live_chain.rs`.
+`a_majority_cannot_keep_the_pivot_ahead_of_an_honest_peer_that_is_two_roots_behind`, in `crates/sync/tests/traps/live_chain/`.

@@ -22,4 +22,4 @@ An honest peer that is late, and that connects after such waits, may not be wait
 
 ## Test
 
-`a_silent_snap_peer_cannot_have_every_pivot_wait_for_it` and `a_snap_peer_that_refuses_everything_cannot_have_every_pivot_wait_for_it` in `crates/sync/tests/traps/live_chain.rs`.
+`a_silent_snap_peer_cannot_have_every_pivot_wait_for_it` and `a_snap_peer_that_refuses_everything_cannot_have_every_pivot_wait_for_it` in `crates/sync/tests/traps/live_chain/`.

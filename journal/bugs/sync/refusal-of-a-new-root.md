@@ -26,5 +26,5 @@ that is stale.
 
 ## Test
 
-`an_honest_snap_peer_that_is_two_roots_behind_is_enough` in `crates/sync/tests/traps/live_chain.rs`, and the unit tests of
+`an_honest_snap_peer_that_is_two_roots_behind_is_enough` in `crates/sync/tests/traps/live_chain/`, and the unit tests of
 `crates/sync/src/peers/holdings.rs`.

@@ -23,5 +23,5 @@ Guesses may go to a slower peer.
 
 ## Test
 
-`a_peer_that_is_first_by_rank_cannot_void_all_guesses` in `crates/sync/tests/traps/live_chain.rs`, and
+`a_peer_that_is_first_by_rank_cannot_void_all_guesses` in `crates/sync/tests/traps/live_chain/`, and
 `a_peer_that_was_late_with_guesses_does_not_get_the_next_ones_by_being_quick_with_all_else` in `crates/sync/src/requests/tests.rs`.

@@ -24,7 +24,7 @@ A root source whose own clock is that far behind, and whose roots all look late,
 
 ## Test
 
-`the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all_late` in `crates/node/tests/cli/source_faults.rs`.
+`the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all_late` in `crates/node/tests/cli/source_faults/`.
 `known_issue_a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off` in `crates/node/src/driver/clock.rs`.
 
 That one cannot pass as it is. Its inputs are those of the case `((60, 0), (60, 0), false)` in the test before it, which asks for the opposite answer. It can pass only once `ClockCheck` is given a second clock.

@@ -1,0 +1,110 @@
+//! A root source that is slow, refuses, skips blocks or is on another chain.
+
+mod forwarding;
+mod heads;
+mod pinned;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use alloy_primitives::B256;
+use serde_json::{Value, json};
+
+use crate::RUN;
+use crate::common::{self, USER};
+use crate::harness::{Place, Running};
+use crate::source::{Source, block};
+
+const TRANSACTION: B256 = B256::repeat_byte(0x77);
+const NETWORK: &str = "id = 7\nroot_interval = '1s'\nretained_roots = 32\n";
+
+/// A node that is synced at its source's block A1.
+struct Sourced {
+    node: Running,
+    source: Source,
+    place: Place,
+    /// The only state that the node can reach.
+    root: B256,
+}
+
+impl Sourced {
+    fn start() -> Self {
+        let (place, source) = (Place::new(), Source::start());
+        place.write("network.toml", NETWORK);
+        let root = common::genesis(&place.path("data/state")).root();
+        source.add(&[(0xa1, 0xa0, root)]);
+        let node = Self::run(&place, &source);
+        node.wait_for_block(1);
+        Self { node, source, place, root }
+    }
+
+    fn run(place: &Place, source: &Source) -> Running {
+        let flags = format!("--root-source {}/v3/SECRET --fresh-intervals 1000", source.url);
+        place.start(&format!("{RUN} {flags}"))
+    }
+
+    fn restart(self) -> Self {
+        self.node.stop();
+        let node = Self::run(&self.place, &self.source);
+        node.wait_for("following");
+        Self { node, ..self }
+    }
+
+    /// Adds one block, and waits until it is the node's latest.
+    fn reach(&self, name: u8, parent: u8) {
+        self.reach_block(block((name, parent, self.root)));
+    }
+
+    fn reach_block(&self, block: Value) {
+        let hash = block["hash"].clone();
+        self.source.blocks.lock().push(block);
+        let latest = || self.node.call("eth_getBlockByNumber", json!(["latest"]));
+        self.node.wait_until("the block", |_| latest()["result"]["hash"] == hash);
+    }
+
+    fn balance_at(&self, block: impl serde::Serialize) -> Value {
+        self.node.call("eth_getBalance", json!([USER, block]))
+    }
+
+    fn receipt(&self) -> Value {
+        self.node.call("eth_getTransactionReceipt", json!([TRANSACTION]))
+    }
+
+    /// Makes the source leave calls of `method` unanswered. Returns how many of them are waiting,
+    /// and what ends the wait when it is dropped.
+    fn hold(&self, method: &'static str) -> (Arc<AtomicUsize>, crossbeam_channel::Sender<()>) {
+        let (count, (release, released)) =
+            (Arc::<AtomicUsize>::default(), crossbeam_channel::bounded(0));
+        let waiting = count.clone();
+        self.source.set_fault(move |called, _| {
+            if called == method {
+                waiting.fetch_add(1, SeqCst);
+                released.recv().ok();
+            }
+            None
+        });
+        (count, release)
+    }
+}
+
+/// A node whose block lists [`TRANSACTION`], and the line that pins its `backup`.
+fn with_a_transaction() -> (Sourced, String) {
+    let it = Sourced::start();
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    a2["transactions"] = json!([TRANSACTION]);
+    it.reach_block(a2);
+    let whole = json!({ "transactions": [{ "hash": TRANSACTION, "nonce": "0x5" }] });
+    it.source.reply_to("eth_getBlockByHash", json!({ "result": whole }));
+    let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
+    (it, line)
+}
+
+/// A node at a block that has a base fee, and the line that pins its backup.
+fn with_fees() -> (Sourced, String) {
+    let it = Sourced::start();
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    a2["baseFeePerGas"] = json!("0x8");
+    it.reach_block(a2);
+    let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
+    (it, line)
+}

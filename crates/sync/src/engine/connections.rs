@@ -1,0 +1,113 @@
+//! Peers that come and go: where their messages are sent, and what the caller is told of each.
+
+use std::fmt::Display;
+
+use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
+
+use super::Engine;
+use crate::chain::{Offer, proof_message};
+use crate::config::QUIET_ROOTS;
+use crate::event::{Action, Offence};
+use crate::peers::Connection;
+use crate::phase::Context;
+
+impl Engine {
+    pub(super) fn on_connected(&mut self, peer: PeerId, connection: Connection) {
+        self.peers.add(peer, connection, self.clock.now());
+        if connection.lark {
+            self.announcer.add_peer(peer);
+            // Before any other header, or it could answer from one of the two chains meanwhile.
+            for proof in self.chain.proofs() {
+                self.actions.push(Action::Send(peer, proof_message(proof)));
+            }
+            self.greet([peer]);
+        }
+        self.on_offers_changed();
+    }
+
+    pub(super) fn on_disconnected(&mut self, peer: PeerId) {
+        self.requests.on_disconnected(peer);
+        self.peers.remove(peer, self.clock.now());
+        self.announcer.remove_peer(peer);
+        self.chunks.remove_peer(peer);
+        self.chain.remove_peer(peer);
+        self.on_offers_changed();
+    }
+
+    pub(super) fn on_message(&mut self, from: PeerId, raw: Raw) {
+        let now = self.clock.now();
+        match (raw.class(), self.peers.get_mut(from)) {
+            (Ok(Class::Response { id }), Some(peer)) if self.chunks.awaits(from, id) => {
+                let (number, received) =
+                    self.chunks.on_reply((from, peer), id, &raw, &self.chain, now);
+                self.on_chunks(number, received);
+            }
+            (Ok(Class::Response { id }), Some(peer)) => {
+                if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
+                    self.on_lie(from, &lie);
+                }
+            }
+            (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
+                Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
+                    peer.announced(roots.clone(), blocks.clone(), state_bytes);
+                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
+                    self.on_offers_changed();
+                }
+                Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
+                Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),
+                Ok(Gossip::Have(have)) => self.on_have(from, have),
+                Ok(Gossip::Status { .. }) => {}
+                Err(_) => self.on_lie(from, &"malformed gossip"),
+            },
+            (Ok(_), _) => {}
+            (Err(malformed), _) => self.on_lie(from, &malformed),
+        }
+    }
+
+    pub(super) fn on_lie(&mut self, liar: PeerId, lie: &dyn Display) {
+        self.recorder.on_lie();
+        if let Some(peer) = self.peers.get_mut(liar) {
+            peer.on_lie(self.clock.now());
+            self.actions.push(Action::Blame(liar, Offence::Lie(lie.to_string())));
+            self.actions.push(Action::ReportPeer(liar, Reputation::Liar));
+        }
+    }
+
+    /// Tells the caller whether we need peers, and which of them are worth their place.
+    pub(super) fn review_peers(&mut self) {
+        let (Some(syncer), now) = (&self.syncer, self.clock.now()) else { return };
+        let waited = syncer.behind_for(now).max(self.chain.head_age());
+        let complete = syncer.is_complete();
+        // A node that has been away is complete and soon has a fresh header, but needs peers all
+        // the same.
+        let oldest_fresh_ms =
+            self.clock.unix_ms().saturating_sub(self.config.max_age().as_millis() as u64);
+        let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);
+        let quiet = self.config.network.root_interval * QUIET_ROOTS;
+        let is_behind = is_stale || waited > quiet;
+        let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
+        let context = Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() };
+        let is_catching_up = || chain.head_age() <= quiet && syncer.is_catching_up(context);
+        let needs_peers =
+            (!complete || (is_behind && !self.writer_load.is_the_limit())) && !is_catching_up();
+        if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
+            self.actions.push(Action::NeedPeers(needs_peers));
+        }
+        if is_stale && !self.was_stale {
+            self.was_stale = true;
+            self.actions.push(Action::Stale);
+        }
+        let oldest = self.chain.headers().numbers().map(|window| *window.start());
+        let is_recent = |newest| oldest.is_some() && newest >= oldest;
+        let patience = self.peers.patience();
+        for (id, peer) in self.peers.iter_mut() {
+            let holdings = peer.holdings();
+            let has_something = is_recent(holdings.newest_root())
+                || peer.is_trading(now)
+                || (complete && is_recent(holdings.newest_block()));
+            if let Some(reputation) = peer.review(has_something || !needs_peers, patience, now) {
+                self.actions.push(Action::ReportPeer(id, reputation));
+            }
+        }
+    }
+}
