@@ -1,7 +1,8 @@
 # Journal
 
-One entry for each key decision: the problem, what was tried, the numbers, and what we guessed wrongly. The first line of each
-says whether it still stands. Its figures, names and commands are those of its day. For the system as it is now, read
+One entry for each key decision: the problem, what was tried, the numbers, and what we guessed wrongly. An entry that has been overturned
+says so in its first line. Its figures, names and commands are those of its day: *cleaning* is now compaction, *taking back* is rolling back, and a heal's *guess* is a prefetch.
+For the system as it is now, read
 [ARCHITECTURE.md](../ARCHITECTURE.md); for the words, the [glossary](../docs/glossary.md).
 Bugs have [an index of their own](bugs/README.md).
 
@@ -86,7 +87,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Where a store stands](where-a-store-stands.md) (partly replaced)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md) (partly replaced)
-- [A block is offered to one follower at a time](offering-blocks-in-turn.md)
+- [A block is offered to one follower at a time](offering-blocks-in-turn.md) (replaced)
 - [The largest block is 8 MiB, and nobody is sent one by surprise](largest-block.md)
 - [A header names its genesis, and a fresh header beats a higher one](wrong-headers.md)
 - [A handover is a header, and trust runs out](handovers.md)
@@ -104,9 +105,9 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 ### Hashing and the store
 
 - [One hasher, many nodes at a time](hashing-in-batches.md) (partly replaced)
-- [Hashing by the depths at which keys part](hashing-by-depth.md)
-- [Ten gigabits: one write for many replies, packed on all cores, past the page cache](ten-gigabits.md)
-- [A range goes straight into its records, and the writer does not wait to be helped](straight-into-records.md)
+- [Hashing by the depths at which keys part](hashing-by-depth.md) (replaced)
+- [Ten gigabits: one write for many replies, packed on all cores, past the page cache](ten-gigabits.md) (partly replaced)
+- [A range goes straight into its records, and the writer does not wait to be helped](straight-into-records.md) (replaced)
 - [On a fast link, half of a joiner's memory is the allocator's](a-joiners-memory.md)
 - [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
 - [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
@@ -126,9 +127,9 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A state file is sorted on disk, and header 0 needs no signature](loading-a-state.md)
 - [Room for a heal](room-for-a-heal.md)
 - [A new format opens the released one in place](format-11.md)
-- [Deletions are kept in the log](deletions-in-the-log.md)
+- [Deletions are kept in the log](deletions-in-the-log.md) (partly replaced)
 - [Live records name the holes](holes-named-by-live-records.md)
-- [The cost of a change](the-cost-of-a-change.md)
+- [The cost of a change](the-cost-of-a-change.md) (partly replaced)
 - [Joining and following a heavy chain](joining-a-heavy-chain.md)
 - [Hashing a tree in one pass, each hash straight into its parent](hashing-in-one-pass.md)
 - [A reply is packed into pages by the job that verifies it](packing-where-it-is-verified.md)
@@ -143,18 +144,18 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md) (partly replaced)
-- [A leaf costs a server 120 to 150 ns, and nothing small brings that to 80](serving-cost.md)
+- [A leaf costs a server 120 to 150 ns, and nothing small brings that to 80](serving-cost.md) (partly replaced)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly replaced)
 - [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly replaced)
 - [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md) (partly replaced)
 - [Memory and processor time are charged to addresses](budgets-by-address.md) (partly replaced)
 - [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md) (replaced)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md) (partly replaced)
-- [A node looks for the first subnets in a random order](first-subnets.md)
-- [A node follows one report of its address, and asks to be dialled back](own-address.md)
-- [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
+- [A node looks for the first subnets in a random order](first-subnets.md) (partly replaced)
+- [A node follows one report of its address, and asks to be dialled back](own-address.md) (partly replaced)
+- [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md) (partly replaced)
 - [lark/2 reserves its codes, and has no list of features](lark-2.md)
-- [One queue for all that a node sends, at a rate that it finds](sending-queue.md)
+- [One queue for all that a node sends, at a rate that it finds](sending-queue.md) (partly replaced)
 - [Behind a proxy, hold a crowd back and pace nobody else](holding-a-crowd.md)
 - [Peers are kept in fixed pools](peer-pools.md)
 - [The bootnodes know every subnet](bootnodes-know-every-subnet.md)
@@ -174,7 +175,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Each node is one process with a whole copy](one-process-one-copy.md)
 - [Ordinary tools: what a block must have, and a WebSocket of our own](ordinary-tools.md)
 - [A network from the command line, and a pinned state that is not a node](command-line-and-pinning.md) (partly replaced)
-- [A reason must say what happened](true-reasons.md)
+- [A reason must say what happened](true-reasons.md) (partly replaced)
 - [The time left, and what limits a join](time-left.md)
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 - [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)

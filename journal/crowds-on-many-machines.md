@@ -2,7 +2,7 @@
 
 ## The questions
 
-One machine of 32 cores has left these open. Each is written here before its machines are borrowed.
+One machine of 32 cores has left these open. Each is written here before its run.
 
 **A. Does a crowd reach its bound over real TCP, with delay and loss, when each joiner has one core and its own disk?** On one machine the slowest of a hundred took 1.50 to 1.61 times the bound.
 But there the lab's relay makes the delay and the limits, so no connection has a window, a slow start or a lost packet, and the joiners share twenty busy cores and one disk. The aim is 1.5.

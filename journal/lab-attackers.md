@@ -29,7 +29,7 @@ quietly weaken its attacker. The attackers therefore use only the node's RLPx ha
 
 ## Making the flood hurt
 
-The measure was a hand-written attack that took the first version to 6.4 GiB in 21 s, with 300 Mbit/s aimed
+The measure was a scripted attack that took the first version to 6.4 GiB in 21 s, with 300 Mbit/s aimed
 at one node. These are the first version's peaks under `flood.toml`, where two flooders of 300 Mbit/s face 17
 nodes. Single runs of 45 to 60 s, on a shared 32-core machine under other load:
 

@@ -2,7 +2,7 @@
 
 **Status: stands.**
 
-**The problem.** Three hand-written attacks, on healing, on one code and on blocks, stalled a node without a lie. The first
+**The problem.** Three scripted attacks, on healing, on one code and on blocks, stalled a node without a lie. The first
 round's checks missed them because each simulated bad peer had one habit, acted alone, and never chose its moment. Scripting those
 three would test a new scheduler only against the old one's faults. [docs/testing/gangs.md](../docs/testing/gangs.md) describes what we built instead.
 
@@ -15,7 +15,7 @@ Two lists, in which the first match applies, over the kind and size of a request
 victim's progress. We did not try a list of decisions for each request: one change would shift every later request, and such a find
 could be neither read nor played by real processes. Nothing names a timeout or a rank, so the same files ran against both schedulers.
 
-Two things had to be added before the hand-written attack on healing could be written in it. Members that hold the same work must let
+Two things had to be added before the scripted attack on healing could be written in it. Members that hold the same work must let
 go *together*, or they stay late and lose their rank. And the gang must be able to hold one piece of work at a time (`holding`).
 
 ## Small states mislead
@@ -43,8 +43,8 @@ Figures are the mean of seeds 0 to 7, and 60 s is the limit.
 | the same, without `--scale 2`, for 10 minutes | 2,145 | the same claim; hold nodes until an honest peer is asked | 6.0 s | 16.2 s |
 
 The search for the heal ran just before that commit, without the condition `keys`; its find replays there with the same times. The find
-for code is not the hand-written one, which has each member in turn refuse one code just before it is late. That needs three rules to
-be right at once. The search did not reach it, and written by hand (`code-relay.toml`) it stalls one seed in eight at `--scale 3`.
+for code is not the scripted one, which has each member in turn refuse one code just before it is late. That needs three rules to
+be right at once. The search did not reach it, and as a script (`code-relay.toml`) it stalls one seed in eight at `--scale 3`.
 
 ## What it found in the new scheduler
 
@@ -83,7 +83,7 @@ was built from about `f7515cd`, with the number of lark/1 messages set back to t
 | `lab.toml` | 500 | 23.3 s |
 
 So the stall is real, but with the file's own 500 changes a root our gang only slows the old node, and at full size earlier versions of
-`lab.toml` cost it 1.10 to 1.24 times. We first blamed the machine's load alone, because the hand-written attacks, which depend on a
+`lab.toml` cost it 1.10 to 1.24 times. We first blamed the machine's load alone, because the scripted attacks, which depend on a
 slack of 150 ms, did not stall it either that day (18 and 37 s). But the find depends on a narrow heal, which is what the courses had. We
 think that a wide level reaches the honest peers because the gang cannot take all of it. `--changes` now makes the courses' heals wide.
 

@@ -1,6 +1,6 @@
 # A confirmed block was never passed on if its node restarted first
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [the block log](../../block-log.md), which has all saved blocks.
 
 ## How it showed
 

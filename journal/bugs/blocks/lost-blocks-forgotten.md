@@ -1,6 +1,6 @@
 # A node that had lost several confirmed blocks forgot the last when it was given the first again
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [the block log](../../block-log.md), which has all saved blocks.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A block in pieces destroyed the confirmed state before it
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [checking the root before the write](../../root-before-the-write.md): no block is on trial any more.
 
 ## How it showed
 

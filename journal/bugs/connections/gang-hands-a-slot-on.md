@@ -1,6 +1,6 @@
 # A gang kept a slot from every swap by handing it on
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [pools of peers](../../peer-pools.md).
 
 ## How it showed
 

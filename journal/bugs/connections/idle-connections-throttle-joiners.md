@@ -1,6 +1,6 @@
 # Six idle connections made a server throttle honest joiners
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [the sending queue](../../sending-queue.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Sybils that queued could rotate out a follower's only source of blocks
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [pools of peers](../../peer-pools.md).
 
 ## How it showed
 

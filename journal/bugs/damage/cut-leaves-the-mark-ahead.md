@@ -1,6 +1,6 @@
 # A trial that was taken back on a full disk left the store damaged
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [checking the root before the write](../../root-before-the-write.md): no block is on trial any more.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A store that lost the snapshot of its repair could hold a root with wrong slots
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [deletions in the log](../../deletions-in-the-log.md): only format 10 has inventories.
 
 ## How it showed
 

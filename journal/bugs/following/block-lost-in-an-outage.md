@@ -1,6 +1,6 @@
 # A node that was a block behind when all stopped could not get that block
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [the block log](../../block-log.md), which has all saved blocks.
 
 ## How it showed
 

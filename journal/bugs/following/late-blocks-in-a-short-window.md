@@ -1,6 +1,6 @@
 # Laggards' blocks could keep a node a whole short window behind
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [one rule for healing](../../one-rule-for-healing.md).
 
 ## How it showed
 

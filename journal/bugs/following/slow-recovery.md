@@ -1,6 +1,6 @@
 # A busy network came back from an outage only just, or not in time
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [a rule for how many blocks go into one write](../../blocks-in-one-write.md).
 
 ## How it showed
 

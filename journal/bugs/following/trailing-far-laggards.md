@@ -1,6 +1,6 @@
 # A node trailed far laggards by their blocks, beside a peer that had fresh roots
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [one rule for healing](../../one-rule-for-healing.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After damage, `block` and `backup` went by a block before a confirmed one
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [the block log](../../block-log.md), which has all saved blocks.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Blocks that were replayed over a heal took the folder past its limit
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [checking the root before the write](../../root-before-the-write.md): no block is on trial any more.
 
 ## How it showed
 

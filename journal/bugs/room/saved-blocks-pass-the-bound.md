@@ -1,6 +1,6 @@
 # Blocks that wait for an earlier one could take a store past its bound on disk
 
-Fixed.
+Fixed. The fix below has since been replaced, in part or whole, by [the block log](../../block-log.md), which has all saved blocks.
 
 ## How it showed
 
