@@ -3,8 +3,6 @@
 use alloy_primitives::B256;
 use larkspur_trie::Malformed;
 
-use crate::files::{Location, OLDEST_FORMAT};
-
 /// The result of anything that touches the disk.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -42,12 +40,14 @@ pub enum Error {
     OtherGenesis,
     /// The store was made by an incompatible version.
     #[error(
-        "the store has format {found}, and this version reads formats {OLDEST_FORMAT} to {expected}; it has \
+        "the store has format {found}, and this version reads formats {oldest} to {expected}; it has \
          not been touched. Use the version that made it, or delete the store's folder to join afresh"
     )]
     OtherFormat {
         /// The store's format.
         found: u64,
+        /// The oldest that we read.
+        oldest: u64,
         /// Ours.
         expected: u64,
     },
@@ -72,13 +72,6 @@ pub struct RoomNeeded {
     pub least_bytes: u64,
     /// This much holds a whole new state of the present size. Nothing tells how much has changed.
     pub most_bytes: u64,
-}
-
-impl Error {
-    /// A record has a valid checksum, and is not what the index says.
-    pub(crate) fn replaced(record: Location) -> Self {
-        Self::Damaged(format!("the record at {} is not the one that was written", record.start))
-    }
 }
 
 impl From<Malformed> for Error {

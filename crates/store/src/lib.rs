@@ -30,6 +30,7 @@ mod code;
 mod codec;
 mod cores;
 mod debts;
+mod disk_use;
 mod error;
 mod files;
 mod gaps;
@@ -46,20 +47,19 @@ mod recovery;
 mod scrub;
 mod shared;
 mod store;
-mod undo_log;
 mod write;
 
 pub use block_log::SavedBlock;
 pub use bodies::decode_block;
 pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
+pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{
     Cache, FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
 };
 pub use gaps::Gaps;
 pub use import::Import;
-pub use maintenance::DiskUse;
 pub use options::Options;
 pub use packed::{Packed, PackedRange};
 pub use pages::{InlineSlots, Scanned};

@@ -14,7 +14,7 @@ so a node that was restarted more often than one pass takes never read its last 
 
 ## Fix
 
-Each pass ends by reading what an opening would (`recovery/rehearsal.rs`). A damaged mark is replaced at once. For the rest the writer starts a new file and a new snapshot, from the index in memory, with its next
+Each pass ends by reading what an opening would (`scrub/rehearsal.rs`). A damaged mark is replaced at once. For the rest the writer starts a new file and a new snapshot, from the index in memory, with its next
 steps or at a clean stop. The store is not closed, and the roots stay held. Each pass begins at a random place.
 
 Until the scrub comes to such rot, commands still fail, as they do for rot in a page. They cannot pass over it: what cannot be read may have been a page of storage.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::header::FORMAT;
+use super::header::{FORMAT, OLDEST_FORMAT};
 use super::retry::FailedReads;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
@@ -146,7 +146,7 @@ impl Folder {
     pub(crate) fn log_numbers(&self) -> Result<Vec<u32>> {
         let names = self.fs.list(&self.dir)?;
         if names.iter().any(|name| FIRST_FORMAT_FILES.contains(&name.as_str())) {
-            return Err(Error::OtherFormat { found: 1, expected: FORMAT });
+            return Err(Error::OtherFormat { found: 1, oldest: OLDEST_FORMAT, expected: FORMAT });
         }
         let mut numbers: Vec<u32> = names.iter().filter_map(|name| log_number(name)).collect();
         numbers.sort_unstable();

@@ -15,7 +15,7 @@ use crate::{Error, Result};
 pub const FORMAT: u64 = 11;
 
 /// The oldest that is read. A file of the log keeps its format for life, since a backup may share it.
-pub(crate) const OLDEST_FORMAT: u64 = 10;
+pub(super) const OLDEST_FORMAT: u64 = 10;
 
 pub(super) const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 
@@ -64,7 +64,11 @@ impl Header {
             return Ok(None);
         }
         if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
-            return Err(Error::OtherFormat { found: format, expected: FORMAT });
+            return Err(Error::OtherFormat {
+                found: format,
+                oldest: OLDEST_FORMAT,
+                expected: FORMAT,
+            });
         }
         Ok(Some(Self { format, salt, network, position: Position::from_word(position) }))
     }

@@ -29,6 +29,13 @@ const BLOCK_BYTES: u64 = 4 << 10;
 /// So many places of damage are remembered. Any others are met again once those are mended.
 const MAX_SUSPECTS: usize = 64;
 
+impl Error {
+    /// A record has a valid checksum, and is not what the index says.
+    pub(crate) fn replaced(record: Location) -> Self {
+        Self::Damaged(format!("the record at {} is not the one that was written", record.start))
+    }
+}
+
 /// The log of an open store. One thread appends; any may read or sync.
 pub(crate) struct Log {
     folder: Folder,

@@ -5,10 +5,10 @@
 
 use super::bound::Pressure;
 use super::choice::MAX_STEP_FILES;
-use super::snapshot::{Snapshot, SnapshotDraft, next_snapshot_bytes};
+use super::snapshot::{SnapshotDraft, next_snapshot_bytes};
 use crate::Result;
 use crate::debts::Debts;
-use crate::files::{FORMAT, Name};
+use crate::files::{FORMAT, Name, Snapshot};
 use crate::meta::Meta;
 use crate::write::{FileUse, Writer};
 

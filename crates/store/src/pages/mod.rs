@@ -5,11 +5,13 @@
 //! storage tree has no page of its own: it lies *inline*, beside its account.
 
 mod changes;
+mod cut;
 mod entry;
 mod hashes;
 mod holes;
 mod large;
 mod overhead;
+mod packed;
 mod page;
 mod patch;
 mod record;
@@ -18,11 +20,13 @@ mod scan;
 mod stored;
 
 pub(crate) use self::changes::encode_changes;
+pub(crate) use self::cut::{Cut, Links};
 pub(crate) use self::entry::{Entry, pack_slots};
 pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small_subtrees};
 pub(crate) use self::holes::Holes;
 pub(crate) use self::large::LargePatch;
 pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};
+pub(crate) use self::packed::{Contract, PackedPage, PackedPages};
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{

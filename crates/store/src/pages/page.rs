@@ -12,7 +12,7 @@ use larkspur_trie::{
 
 use super::changes::apply_changes;
 use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
-use crate::packed::PackedPages;
+use super::packed::PackedPages;
 
 /// A statement that a span of a tree holds exactly these leaves. Every write is made of them.
 #[derive(Clone, Debug)]

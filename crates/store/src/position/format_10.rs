@@ -2,10 +2,7 @@
 
 use alloy_rlp::{Decodable, EMPTY_STRING_CODE};
 
-use super::{Position, Progress, Step};
-use crate::Result;
-use crate::maintenance::Maintenance;
-use crate::write::{Changes, Durability, Writer};
+use super::{Position, Progress};
 
 /// Reads the fields that end a commit. They do not say whether a store is complete. The writer finds that out.
 pub(super) fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Position> {
@@ -31,15 +28,4 @@ fn optional<T: Decodable>(input: &mut &[u8]) -> alloy_rlp::Result<Option<T>> {
         }
         _ => T::decode(input).map(Some),
     }
-}
-
-/// Format 10 also has provisional writes with no base under them: a whole block that it could not check.
-/// They read as [`Position::Moving`], which is not true of them, so an opening makes them final.
-pub(crate) fn keep_unchecked_block(
-    writer: &mut Writer,
-    maintenance: &mut Maintenance,
-) -> Result<()> {
-    maintenance.release_reserve(writer)?;
-    let meta = writer.meta().clone().after(Step::GiveUpBase);
-    writer.apply(Changes::default(), meta, Durability::Now).map(drop)
 }

@@ -10,7 +10,7 @@
 //! A declaration makes any of them `Complete`, and is all that moves the base. Damage makes any of them `Partial`.
 
 mod encoding;
-pub(crate) mod format_10;
+mod format_10;
 
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::{Header, TrustedHeader};

@@ -244,7 +244,7 @@ impl Reader {
     /// files in which that would meet damage. The store then makes sure that it does not, with its next
     /// steps of maintenance. It must be open for writing.
     pub fn rehearse_opening(&self, go_on: impl Fn() -> bool) -> Result<Vec<String>> {
-        crate::recovery::rehearse_opening(&self.shared.log, &go_on)
+        crate::scrub::rehearse_opening(&self.shared.log, &go_on)
     }
 
     /// Like [`Self::scrub`], as fast as the disk and all cores allow. One that has been stopped, or

@@ -12,7 +12,9 @@ use larkspur_trie::{Path, Tree};
 
 use super::audit::{Contents, check_page};
 use super::debts::{interrupted, list_debts};
-use super::replay::{OnDamage, Replayed, Until, renew_mark, replay};
+use super::open::renew_mark;
+use super::replay::{Replayed, Until, replay};
+use super::unfinished::OnDamage;
 use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
 use crate::error::unless_damaged;
@@ -23,8 +25,7 @@ use crate::meta::Meta;
 use crate::pages::{Heading, RawPage, Stored};
 use crate::position::Step;
 use crate::shared::Shared;
-use crate::undo_log::UndoLog;
-use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
+use crate::write::{Changes, Draft, Durability, UndoLog, Writer, write_drafts};
 use crate::{Error, Options, Result};
 
 /// A report names at most this many lost pages, and as many faults in the log.

@@ -10,12 +10,21 @@ use std::ops::Range;
 use larkspur_trie::Tree;
 
 use super::pending::{Logged, Pending};
-use super::replay::OnDamage;
 use crate::files::{Location, Log, Name, Position};
 use crate::index::{Cell, rehash};
+use crate::maintenance::Maintenance;
 use crate::meta::Commit;
-use crate::write::{Changes, Content, PageChange, Writer};
+use crate::position::Step;
+use crate::write::{Changes, Content, Durability, PageChange, Writer};
 use crate::{Error, Reader, Result};
+
+/// What an opening does about damage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum OnDamage {
+    #[default]
+    Fail,
+    GoOn,
+}
 
 /// Where the provisional writes of an open store begin, and what they take.
 #[derive(Clone, Copy, Debug, Default)]
@@ -136,4 +145,15 @@ fn adopt(mut changes: Changes, file: u32, commit: Commit, writer: &mut Writer, r
     writer.adopt_again(&changes, Position { file, offset: 0 }, commit);
     reader.publish(writer.view());
     writer.expire();
+}
+
+/// Format 10 also has provisional writes with no base under them: a whole block that it could not check.
+/// They read as [`Moving`](crate::Position::Moving), which is not true of them, so an opening makes them final.
+pub(crate) fn keep_unchecked_block(
+    writer: &mut Writer,
+    maintenance: &mut Maintenance,
+) -> Result<()> {
+    maintenance.release_reserve(writer)?;
+    let meta = writer.meta().clone().after(Step::GiveUpBase);
+    writer.apply(Changes::default(), meta, Durability::Now).map(drop)
 }

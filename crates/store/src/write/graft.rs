@@ -12,8 +12,7 @@ use super::changes::{Changes, Content, PageChange};
 use super::locate::{Target, owner};
 use super::planner::Planner;
 use crate::index::Cell;
-use crate::packed::{Contract, PackedPage, PackedPages};
-use crate::pages::Edit;
+use crate::pages::{Contract, Edit, PackedPage, PackedPages};
 use crate::{Debt, DebtChange, Result};
 
 /// Adds the changes for `targets` to `out`, in order. `by_drafts` is given those that cannot be grafted.

@@ -7,8 +7,7 @@ use super::graft::Graft;
 use super::planner::Planner;
 use super::set::sort_and_merge;
 use crate::index::{Cell, pages_under};
-use crate::packed::PackedPage;
-use crate::pages::{Edit, Stored};
+use crate::pages::{Edit, PackedPage, Stored};
 
 /// An empty cell that gets this many pages' worth of leaves is certain to become a branch. Its
 /// children are then worked on apart, in the processor's cache and on any core.

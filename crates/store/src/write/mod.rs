@@ -6,7 +6,7 @@
 //!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). Where the store
 //!    has nothing yet, pages that came packed are taken as they are (`graft`). This changes nothing, and yields [`Changes`].
 //! 3. `writer`: the changes are appended to the log under one commit record, and become the next
-//!    version of the index.
+//!    version of the index. What they replace goes to the `undo_log`.
 //!
 //! Blocks that need several plans have their root worked out beforehand (`root`).
 
@@ -28,6 +28,7 @@ mod set;
 mod shares;
 mod space;
 mod top;
+mod undo_log;
 mod writer;
 
 pub(crate) use self::changes::{Changes, Content, PageChange};
@@ -39,4 +40,5 @@ pub(crate) use self::portions::Portions;
 pub(crate) use self::root::root_after;
 pub(crate) use self::set::{Batch, Layout, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};
+pub(crate) use self::undo_log::UndoLog;
 pub(crate) use self::writer::{Durability, Writer};

@@ -16,13 +16,13 @@ use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
 use super::space::Space;
+use super::undo_log::{LoggedWrite, UndoLog};
 use crate::debts::Debts;
 use crate::files::{Cache, Note, Position};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::read::View;
 use crate::shared::Shared;
-use crate::undo_log::{LoggedWrite, UndoLog};
 use crate::{DebtChange, Error, Options, Result};
 
 /// Cells that are set under one lock of the index. A reader waits for at most this many.

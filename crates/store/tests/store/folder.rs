@@ -131,7 +131,7 @@ fn a_store_of_a_later_format_is_refused_and_not_taken_for_damaged() {
     fs::write(dir.path().join("mark"), header).unwrap();
 
     let before = files(dir.path());
-    let refusal = Error::OtherFormat { found: 99, expected: larkspur_store::FORMAT };
+    let refusal = Error::OtherFormat { found: 99, oldest: 10, expected: larkspur_store::FORMAT };
     assert_eq!(Store::open(dir.path(), options()).unwrap_err(), refusal);
     assert_eq!(Store::repair(dir.path(), options(), || true).unwrap_err(), refusal);
     assert_eq!(files(dir.path()), before);

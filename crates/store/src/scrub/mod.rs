@@ -1,14 +1,17 @@
 //! Reading all that any held root needs: slowly in a *scrub*, or at the disk's speed in a *check*.
 //!
 //! The index says what to read, so garbage is passed over. Only an opening reads any, and
-//! `recovery/rehearsal.rs` scrubs that. What is written or moved meanwhile may be left out: the writer
+//! `rehearsal` scrubs that. What is written or moved meanwhile may be left out: the writer
 //! has just read it.
+
+mod rehearsal;
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 use rayon::prelude::*;
 
+pub(crate) use self::rehearsal::rehearse_opening;
 use crate::files::{Location, Position};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;

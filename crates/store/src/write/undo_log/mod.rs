@@ -19,7 +19,7 @@ use self::record::{Summary, Undoing};
 use crate::files::{File, Folder, HEADER_BYTES, Header, Log, Name, Position, RecordKind, Records};
 use crate::index::{Index, Version};
 use crate::meta::{Commit, Meta};
-use crate::write::Changes;
+use crate::write::changes::Changes;
 use crate::{Options, Result};
 
 /// A file has a 32nd of the slack, and at most this, or else one record. So few roots go with each.

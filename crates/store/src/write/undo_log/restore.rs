@@ -13,7 +13,7 @@ use crate::index::{Index, Rewind, Version};
 use crate::meta::Meta;
 use crate::pages::{IndexedPage, RawPage, Stored};
 use crate::shared::Shared;
-use crate::write::Space;
+use crate::write::space::Space;
 use crate::{Options, Result};
 
 impl UndoLog {

@@ -17,7 +17,7 @@ use crate::codec::{
 use crate::files::Position;
 use crate::index::{Cell, Earlier, Index, Subtree};
 use crate::pages::{IndexedPage, Stored};
-use crate::write::{Changes, PageChange};
+use crate::write::changes::{Changes, PageChange};
 
 /// Pages whose cells are brought into the processor's cache at a time.
 const FOUND_TOGETHER: usize = 64;

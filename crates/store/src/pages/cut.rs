@@ -10,11 +10,11 @@ use larkspur_trie::{
     Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Proven, ProvenRange, ProvenSubtree, Span, Tree,
 };
 
+use super::keeps_hashes;
 use crate::Options;
-use crate::pages::keeps_hashes;
 
 /// An account that names storage or code.
-pub(super) struct Links {
+pub(crate) struct Links {
     /// Its index among the leaves.
     pub index: usize,
     pub storage_root: B256,
@@ -34,7 +34,7 @@ enum Storage {
 }
 
 /// A storage tree that is to lie inline.
-pub(super) struct Inline {
+pub(crate) struct Inline {
     /// Its index among the ranges, and those of its slots.
     pub range: usize,
     pub at: Range<usize>,
@@ -43,7 +43,7 @@ pub(super) struct Inline {
 
 impl Links {
     /// Those of the accounts in `range`.
-    pub(super) fn of(proven: &Proven, range: &ProvenRange, options: &Options) -> Vec<Self> {
+    pub(crate) fn of(proven: &Proven, range: &ProvenRange, options: &Options) -> Vec<Self> {
         if range.tree != Tree::Accounts {
             return Vec::new();
         }
@@ -84,18 +84,18 @@ impl Links {
         all
     }
 
-    pub(super) fn inline(&self) -> Option<&Inline> {
+    pub(crate) fn inline(&self) -> Option<&Inline> {
         if let Storage::Inline(inline) = &self.storage { Some(inline) } else { None }
     }
 
     /// Whether an empty store would have a debt for it.
-    pub(super) fn may_be_owed(&self) -> bool {
+    pub(crate) fn may_be_owed(&self) -> bool {
         self.code != EMPTY_CODE || matches!(self.storage, Storage::Absent)
     }
 }
 
 /// A page that is yet to be packed.
-pub(super) struct Cut<'a> {
+pub(crate) struct Cut<'a> {
     /// Its own subtree, and then those under it, if it keeps their hashes.
     pub subtrees: &'a [ProvenSubtree],
     pub links: &'a [Links],
@@ -105,7 +105,7 @@ pub(super) struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     /// The pages of `range`, ascending. `links` are those of its accounts.
-    pub(super) fn all(
+    pub(crate) fn all(
         range: &'a ProvenRange,
         leaves: &Leaves,
         links: &'a [Links],
@@ -163,11 +163,11 @@ impl<'a> Cut<'a> {
         cuts
     }
 
-    pub(super) fn path(&self) -> &Path {
+    pub(crate) fn path(&self) -> &Path {
         &self.subtrees[0].subtree.path
     }
 
-    pub(super) fn leaves(&self) -> Range<usize> {
+    pub(crate) fn leaves(&self) -> Range<usize> {
         self.subtrees[0].leaves()
     }
 }

@@ -3,22 +3,17 @@
 //! The job that has verified a reply packs it while its leaves are in the processor's cache, and
 //! then drops them. Only a [`Proven`] can be packed, so a [`Packed`] says just what that said.
 //!
-//! The job cannot see the store. It packs the pages that the range alone decides (`cut`), and leaves
+//! The job cannot see the store. It packs the pages that the range alone decides (`pages/cut.rs`), and leaves
 //! the rest *loose*: the leaves at its edges, and trees that will lie inline in a page that it lacks.
-//! Where the store turns out to have something in a page's place, the writer unpacks that page again (`pages`).
-
-mod cut;
-mod pages;
+//! Where the store turns out to have something in a page's place, the writer unpacks that page again (`pages/packed.rs`).
 
 use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{Leaves, Proven, ProvenRange, ProvenSubtree, Span, Tree};
 
-use self::cut::{Cut, Links};
-pub(crate) use self::pages::{Contract, PackedPage, PackedPages};
 use crate::Options;
-use crate::pages::Edit;
+use crate::pages::{Cut, Edit, Links, PackedPages};
 
 /// Verified leaves and code, as the writer takes them.
 #[derive(Debug, Default)]

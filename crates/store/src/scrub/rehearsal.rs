@@ -8,8 +8,9 @@
 use std::sync::Arc;
 
 use crate::Result;
-use crate::files::{File, Found, HEADER_BYTES, Header, Log, Name, Position, RecordKind, Scanner};
-use crate::maintenance::Snapshot;
+use crate::files::{
+    File, Found, HEADER_BYTES, Header, Log, Name, Position, RecordKind, Scanner, Snapshot,
+};
 
 /// What is read between two calls of `go_on`.
 const ROUND_BYTES: u64 = 1 << 20;

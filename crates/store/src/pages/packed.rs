@@ -9,8 +9,8 @@ use larkspur_trie::{
 };
 
 use super::cut::Cut;
+use super::{Edit, Heading, Page, RawPage, put_new_base};
 use crate::files::{Records, SharedRecord, SharedRecords};
-use crate::pages::{Edit, Heading, Page, RawPage, put_new_base};
 
 /// Neighbouring pages of one tree. No leaf lies between them.
 #[derive(Debug)]
@@ -54,7 +54,7 @@ struct Unpacked {
 }
 
 impl PackedPages {
-    pub(super) fn new(proven: &Proven, tree: Tree, cuts: &[Cut<'_>]) -> Self {
+    pub(crate) fn new(proven: &Proven, tree: Tree, cuts: &[Cut<'_>]) -> Self {
         let leaves = proven.leaves(tree);
         let slots = proven.leaves(Tree::Storage(B256::ZERO));
         let bytes = cuts.iter().map(|cut| cut.bytes).sum();

@@ -1,0 +1,216 @@
+//! How much room a store has, under its size limit, on its disk and in memory, and who may take it. Nothing here writes.
+
+use std::collections::BTreeMap;
+
+use super::Maintenance;
+use super::bound::{Needs, Pressure};
+use super::choice::{CompactionMode, URGENT_COST};
+use super::snapshot::next_snapshot_bytes;
+use crate::index::Version;
+use crate::write::Writer;
+use crate::{DiskUse, Result};
+
+/// Earlier roots may always keep an eighth of the slack. Otherwise a store whose newest pages alone
+/// reach the size limit would give up all of them, and gain next to nothing.
+const HELD_DIVISOR: u64 = 8;
+
+/// Old blocks take at most a 32nd of the flat size, which routine compaction leaves free under the size limit.
+/// An opening reads them all, so they also take no more than this.
+const OLD_BLOCKS_DIVISOR: u64 = 32;
+const MAX_OLD_BLOCKS_BYTES: u64 = 512 << 20;
+
+impl Maintenance {
+    /// The size of the store's files but for the undo log, and the bound on it.
+    pub(crate) fn disk_use(&self, writer: &Writer) -> DiskUse {
+        let log_bytes = writer.space().bytes();
+        let mut index_bytes = self.snapshots.last_bytes() + self.snapshots.draft_bytes();
+        if writer.meta().position.pinned_end().is_some() {
+            index_bytes += self.pinned_snapshot_bytes;
+        }
+        let other_bytes = self.reserve.bytes()
+            + writer.shared().blocks.bytes()
+            + writer.shared().log.mark_bytes();
+        DiskUse {
+            bytes: log_bytes + index_bytes + other_bytes,
+            limit_bytes: writer.options().disk_limit_bytes(self.recent_flat.peak_bytes()),
+            kept_root: None,
+        }
+    }
+
+    fn needs(&self, writer: &Writer) -> Needs {
+        let largest = || writer.space().files().map(|(_, file)| file.live_bytes).max().unwrap_or(0);
+        Needs {
+            write_bytes: self.large_write_bytes,
+            compaction_bytes: match &self.compaction {
+                Some(compaction) => compaction.bytes_left(writer.space()),
+                None => largest().max(writer.space().compacted_together_bytes(writer.options())),
+            },
+            snapshot_bytes: self
+                .snapshots
+                .last_bytes()
+                .saturating_sub(self.snapshots.draft_bytes()),
+        }
+    }
+
+    fn with_needs(&self, writer: &Writer, bytes: u64) -> u64 {
+        bytes.saturating_add(self.needs(writer).bytes(writer.options()))
+    }
+
+    /// The size of the folder once all is compacted that is worth it, with the room that it must then have.
+    pub(super) fn wanted_bytes(&self, writer: &Writer) -> u64 {
+        let space = writer.space();
+        let least_bytes =
+            self.disk_use(writer).bytes - garbage_bytes(writer) + space.live_bytes() / URGENT_COST;
+        least_bytes + self.needs(writer).bytes(writer.options())
+    }
+
+    /// How short of room the store is, under its bound or on its disk, and how that is compacted.
+    pub(super) fn pressure(&self, writer: &Writer) -> (Pressure, CompactionMode) {
+        let needs = self.needs(writer);
+        let pressure_at = |room_bytes| needs.pressure(room_bytes, writer.options());
+        if let Some(free_bytes) = writer.shared().log.folder().free_bytes()
+            && pressure_at(free_bytes) > Pressure::None
+        {
+            return (pressure_at(free_bytes), CompactionMode::DiskShort { free_bytes });
+        }
+        let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
+        // Compacting harder would only slow a heal that cannot fit beside its base.
+        if writer.meta().position.pinned_end().is_some()
+            && bytes - garbage_bytes(writer) > limit_bytes
+        {
+            return (Pressure::None, CompactionMode::Routine);
+        }
+        match pressure_at(limit_bytes.saturating_sub(bytes)) {
+            Pressure::None => (Pressure::None, CompactionMode::Routine),
+            pressure => (pressure, CompactionMode::NearBound),
+        }
+    }
+
+    /// If the disk is short too, that decides which files can be moved.
+    pub(super) fn urgent_mode(&self, writer: &Writer) -> CompactionMode {
+        match self.pressure(writer).1 {
+            CompactionMode::Routine => CompactionMode::NearBound,
+            mode => mode,
+        }
+    }
+
+    /// Whether compaction can wait until after a write of `bytes`, both for the disk and for the size limit.
+    pub(crate) fn can_wait_for(&self, writer: &Writer, bytes: u64) -> bool {
+        let DiskUse { bytes: used_bytes, limit_bytes, .. } = self.disk_use(writer);
+        self.has_disk_for(writer, bytes)
+            && self.with_needs(writer, bytes) <= limit_bytes.saturating_sub(used_bytes)
+    }
+
+    /// The same for the disk alone.
+    pub(crate) fn has_disk_for(&self, writer: &Writer, bytes: u64) -> bool {
+        let free_bytes = writer.shared().log.folder().free_bytes();
+        free_bytes.is_none_or(|free_bytes| self.with_needs(writer, bytes) <= free_bytes)
+    }
+
+    /// Whether a write of `bytes` would take the folder past its size limit, or leave no room under that to
+    /// compact after it. Room for a usual write is always kept.
+    pub(crate) fn would_pass_limit(&self, writer: &Writer, bytes: u64) -> bool {
+        let DiskUse { bytes: used_bytes, limit_bytes, .. } = self.disk_use(writer);
+        let Needs { compaction_bytes, snapshot_bytes, .. } = self.needs(writer);
+        bytes > writer.options().usual_write_bytes()
+            && used_bytes + bytes + compaction_bytes + snapshot_bytes > limit_bytes
+    }
+
+    /// The most that can be written to the disk so that what it replaces can still be compacted.
+    pub(crate) fn room_bytes(&self, writer: &Writer) -> u64 {
+        let Some(free_bytes) = writer.shared().log.folder().free_bytes() else { return u64::MAX };
+        free_bytes.saturating_sub(self.kept_free_bytes(writer))
+    }
+
+    /// The room on the disk that it takes to compact one file, and to write a snapshot.
+    pub(crate) fn kept_free_bytes(&self, writer: &Writer) -> u64 {
+        let largest = writer.space().files().map(|(_, file)| file.live_bytes).max().unwrap_or(0);
+        let compaction_bytes = largest.max(writer.space().file_bytes(writer.options()));
+        // A file is moved only if there is room for somewhat more.
+        compaction_bytes + compaction_bytes / 8 + next_snapshot_bytes(writer)
+    }
+
+    /// Whether the disk or a quota has less room left than the slack, and compaction could give much back.
+    pub(crate) fn is_crowded_by_garbage(&self, writer: &Writer) -> Result<bool> {
+        let own = writer.space().files().filter(|(_, file)| !file.is_shared);
+        let mut spare_bytes: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
+        writer.shared().index.read().held_pages(|page| spare_bytes += page.stored.bytes());
+        let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
+        let wanted_bytes = writer.options().slack_bytes.min(limit_bytes.saturating_sub(bytes));
+        Ok(spare_bytes >= writer.options().usual_write_bytes()
+            && wanted_bytes > 0
+            && !writer.shared().log.folder().has_room(wanted_bytes)?)
+    }
+
+    /// What old blocks may take. They make way before anything is compacted harder for them.
+    pub(super) fn room_for_old_blocks(&self, writer: &Writer) -> u64 {
+        let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
+        let free_bytes = writer.shared().log.folder().free_bytes().unwrap_or(u64::MAX);
+        let other_bytes = bytes.saturating_sub(writer.shared().blocks.extra_bytes());
+        let wanted_bytes = other_bytes.saturating_add(self.with_needs(writer, 0).saturating_mul(2));
+        let room_bytes = limit_bytes.min(bytes.saturating_add(free_bytes));
+        (room_bytes.saturating_sub(wanted_bytes))
+            .min(writer.meta().stored_bytes / OLD_BLOCKS_DIVISOR)
+            .min(MAX_OLD_BLOCKS_BYTES)
+    }
+
+    /// What the undo log may take. It makes way for any write to the log, so under the size limit it can have the room
+    /// that is kept for those, and nothing is compacted for it. Of the disk it gets only what is plainly spare.
+    pub(crate) fn room_for_undo_log(&self, writer: &Writer) -> u64 {
+        let (DiskUse { bytes, limit_bytes, .. }, options) =
+            (self.disk_use(writer), writer.options());
+        if options.retained_roots <= 1 {
+            return 0;
+        }
+        // The snapshot, the reserve and the block log grow without asking.
+        let growth_bytes = 2 * next_snapshot_bytes(writer)
+            + writer.space().file_bytes(options)
+            + options.block_log_bytes();
+        let free_bytes = writer.shared().log.folder().free_bytes().unwrap_or(u64::MAX);
+        let spare_bytes = (free_bytes.saturating_add(writer.undo_log().bytes()))
+            .saturating_sub(self.with_needs(writer, 0).saturating_mul(3));
+        limit_bytes.saturating_sub(bytes).min(spare_bytes).saturating_sub(growth_bytes)
+    }
+
+    /// The oldest version that fits the memory for history. Code that only earlier versions name
+    /// may take half of that. A block in pieces takes all that a write may, and several times its own size
+    /// besides, so it leaves only half for history.
+    pub(crate) fn oldest_within_memory(&self, writer: &Writer) -> Version {
+        let divisor = if self.writes_large_block { 2 } else { 1 };
+        let history_bytes = writer.options().history_bytes / divisor;
+        let code_bytes = (history_bytes as u64 / 2).min(self.collector.memory_bytes());
+        let index = writer.shared().index.read();
+        let oldest = index.oldest_within(history_bytes - code_bytes as usize);
+        oldest.max(self.collector.oldest_within(code_bytes))
+    }
+
+    /// The oldest version that fits under the size limit beside `write_bytes`. Records that only older versions
+    /// read count as live, so compaction cannot free them until those versions are given up.
+    pub(crate) fn oldest_within_bound(&mut self, writer: &Writer, write_bytes: u64) -> Version {
+        self.observe_flat_size(writer);
+        let limit_bytes = self.disk_use(writer).limit_bytes;
+        let wanted_bytes = self.wanted_bytes(writer).saturating_add(write_bytes);
+        if wanted_bytes <= limit_bytes {
+            return 0;
+        }
+        let mut freed_at = BTreeMap::<Version, u64>::new();
+        let mut add = |version, bytes| *freed_at.entry(version).or_default() += bytes;
+        self.collector.waiting().for_each(|it| add(it.began_at, it.record_bytes));
+        writer.shared().index.read().held_pages(|page| add(page.replaced_at, page.stored.bytes()));
+        let mut held_bytes: u64 = freed_at.values().sum();
+        let allowed_bytes = (held_bytes.saturating_sub(wanted_bytes - limit_bytes))
+            .max(writer.options().slack_bytes / HELD_DIVISOR);
+        let mut oldest = 0;
+        for (version, bytes) in freed_at {
+            if held_bytes > allowed_bytes {
+                oldest = version;
+                held_bytes -= bytes;
+            }
+        }
+        oldest
+    }
+}
+
+fn garbage_bytes(writer: &Writer) -> u64 {
+    writer.space().files().map(|(_, file)| file.garbage_bytes()).sum()
+}
