@@ -22,4 +22,4 @@ pub(crate) use self::open::{Opened, open};
 pub use self::repair::Repair;
 pub(crate) use self::repair::{LITTLE_BYTES, repair};
 pub(crate) use self::replay::Torn;
-pub(crate) use self::unfinished::{Provisional, keep_unchecked_block};
+pub(crate) use self::unfinished::{Provisional, Unfinished, keep_unchecked_block};

@@ -1,0 +1,121 @@
+//! Opening a store, to write or only to read, and closing it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use super::Store;
+use super::blocks::BlockCost;
+use super::unchecked::Unchecked;
+use crate::files::{Folder, Frozen};
+use crate::recovery::{self, Opened, Provisional, Unfinished};
+use crate::write::Layout;
+use crate::{Error, FileSystem, Options, OsFileSystem, Reader, Result};
+
+impl Store {
+    /// Opens the store in `dir`, or makes an empty one.
+    pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        Self::open_on(Arc::new(OsFileSystem), dir, options)
+    }
+
+    /// Like [`Self::open`], on any file system.
+    pub fn open_on(
+        fs: Arc<dyn FileSystem>,
+        dir: impl AsRef<Path>,
+        options: Options,
+    ) -> Result<Self> {
+        let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
+        let Opened { mut writer, maintenance, unfinished, hides_heal, torn } =
+            recovery::open(&folder, options)?;
+        // A full disk must still open, to be compacted.
+        writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
+        let mut earlier_roots = Vec::new();
+        if !writer.options().read_only {
+            earlier_roots = writer.restore_history()?;
+            recovery::list_unlisted_debts(&mut writer)?;
+        }
+        let reader = Reader::new(writer.shared().clone(), writer.view(), writer.options().clone());
+        for (header, view) in earlier_roots {
+            reader.publish(view);
+            reader.hold(header, writer.options().retained_roots);
+        }
+        reader.publish(writer.view());
+        let mut store = Self {
+            has_hidden_heal: hides_heal,
+            provisional: Provisional::default(),
+            writer,
+            maintenance,
+            reader,
+            heal_bytes: 0,
+            unchecked: Unchecked::default(),
+            layout: Layout::Usual,
+            mended_bytes: 0,
+            torn,
+            last_blocks: BlockCost::default(),
+            cache_credit_bytes: 0,
+        };
+        if unfinished.is_empty() {
+            match store.drop_orphans_if_complete() {
+                // A full disk must still open, to be compacted.
+                Ok(()) | Err(Error::Full) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(head) = store.head() {
+            store.hold(head);
+        }
+        if !store.writer.options().read_only {
+            store.resume_writing(unfinished)?;
+        }
+        Ok(store)
+    }
+
+    /// Takes up what the last run left unfinished, and applies again the blocks that damage has cost.
+    fn resume_writing(&mut self, unfinished: Unfinished) -> Result<()> {
+        self.drop_roots_without_room(0);
+        self.publish_disk_use();
+        self.unchecked.blocks = self.unchecked_blocks()?;
+        let has_base = self.has_base();
+        self.provisional = unfinished.resume(&mut self.writer, &self.reader)?;
+        if !has_base && self.position().is_provisional() {
+            recovery::keep_unchecked_block(&mut self.writer, &mut self.maintenance)?;
+        }
+        self.heal_bytes = self.provisional.disk_bytes as usize;
+        self.redo_lost_writes()?;
+        self.publish();
+        self.publish_disk_use();
+        Ok(())
+    }
+
+    /// Opens a store for reading only, whether or not another process has it open. It stays as it
+    /// is now, and holds no lock: a writer may come and go meanwhile.
+    pub fn open_to_read(dir: impl AsRef<Path>) -> Result<Self> {
+        let options = Options { read_only: true, ..Options::default() };
+        match Frozen::capture_closed(Arc::new(OsFileSystem), dir.as_ref()) {
+            Err(Error::Locked) => Self::open_while_in_use(dir),
+            frozen => Self::open_on(Arc::new(frozen?), dir, options),
+        }
+    }
+
+    /// Opens, for reading only, a store that another process has open. It is as that process had last
+    /// synced it, and stays so. Files that the other removes keep their room until this is dropped.
+    pub fn open_while_in_use(dir: impl AsRef<Path>) -> Result<Self> {
+        Self::open_while_in_use_on(Arc::new(OsFileSystem), dir)
+    }
+
+    /// Like [`Self::open_while_in_use`], on any file system.
+    pub fn open_while_in_use_on(fs: Arc<dyn FileSystem>, dir: impl AsRef<Path>) -> Result<Self> {
+        let frozen = Frozen::capture(fs, dir.as_ref())?;
+        Self::open_on(Arc::new(frozen), dir, Options { read_only: true, ..Options::default() })
+    }
+
+    /// Makes everything durable, and leaves the store so that it opens quickly. Dropping it instead
+    /// is as safe as a crash.
+    pub fn close(mut self) -> Result<()> {
+        if self.writer.options().read_only || self.must_reopen() {
+            return Ok(());
+        }
+        self.maintenance.settle(&mut self.writer)?;
+        self.writer.undo_log().sync();
+        Ok(())
+    }
+}

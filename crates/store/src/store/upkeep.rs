@@ -1,0 +1,101 @@
+//! What a store does between writes: maintenance, and freeing room on the disk.
+
+use super::Store;
+use crate::index::Version;
+use crate::{DiskUse, Result};
+
+impl Store {
+    /// Does a step of compaction, of repacking, of collecting code and of writing the index, as every write does.
+    /// Call it while there is nothing to write, for as long as it returns true.
+    pub fn maintain(&mut self) -> Result<bool> {
+        self.publish();
+        self.drop_roots_without_room(0);
+        let mut more = false;
+        if !self.writer.options().read_only {
+            more = self.maintenance.step(&mut self.writer)?;
+            more |= self.repack(0)?;
+        }
+        self.publish_disk_use();
+        Ok(more)
+    }
+
+    /// Gives up the roots that the memory has no room for, or the size limit beside `write_bytes`.
+    pub(super) fn drop_roots_without_room(&mut self, write_bytes: u64) {
+        let oldest = self.maintenance.oldest_within_memory(&self.writer);
+        self.reader.drop_roots_before(
+            oldest.max(self.maintenance.oldest_within_bound(&self.writer, write_bytes)),
+        );
+        self.writer.expire();
+    }
+
+    /// Gives the undo log the room that is left, and tells readers what all files take.
+    pub(super) fn publish_disk_use(&mut self) {
+        self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
+        let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
+        let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
+        let bytes = bytes + self.writer.undo_log().bytes();
+        self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root });
+    }
+
+    /// Frees all the room on disk that it can. It needs none to begin with, as it keeps a reserve.
+    /// If a heal is under way, that costs the roots from before it. A disk that is short costs all but the newest.
+    pub fn reclaim(&mut self) -> Result<()> {
+        self.reader.drop_pivot_views();
+        if !self.maintenance.has_disk_for(&self.writer, 0) {
+            self.reader.drop_roots_before(Version::MAX);
+        }
+        if self.position().is_provisional() {
+            self.reader.drop_held_roots();
+        } else if self.position().pinned_end().is_some() {
+            self.maintenance.release_reserve(&self.writer)?;
+            self.give_up_base()?;
+        }
+        self.maintenance.reclaim(&mut self.writer)
+    }
+
+    /// [Reclaims](Self::reclaim) room after the disk was full, unless that would make a heal
+    /// final which has taken no more than is kept for any write. Something else has then filled the disk.
+    /// Fails with [`Error::NeedsRoom`] if it would cost a base that has confirmed blocks.
+    pub fn recover_room(&mut self) -> Result<()> {
+        // A quota does not show in the free room.
+        self.reader.drop_roots_before(Version::MAX);
+        self.writer.allow_undo_log(0);
+        let is_small = self.provisional.disk_bytes <= self.writer.options().usual_write_bytes();
+        if self.position().is_provisional() {
+            if is_small {
+                return Ok(());
+            }
+            self.ensure_base_may_go(0)?;
+        } else if self.position().pinned_end().is_some() {
+            self.maintenance.reclaim(&mut self.writer)?;
+            if self.writer.shared().log.folder().has_room(self.writer.options().slack_bytes)? {
+                return Ok(());
+            }
+            self.ensure_base_may_go(0)?;
+        }
+        self.reclaim()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_trie::Proven;
+
+    use crate::{Options, Store};
+
+    #[test]
+    fn maintenance_rests_while_a_snapshot_waits_for_a_clone() {
+        let dir = tempfile::tempdir().unwrap();
+        let options = Options { file_bytes: 2_000, ..Options::default() };
+        let mut store = Store::open(dir.path(), options).unwrap();
+        let shared = store.writer.shared().clone();
+        let clone = shared.log.try_lock_names().unwrap();
+        store.write(&Proven::from_codes(vec![vec![1; 20_000].into()])).unwrap();
+        assert!((0..100).any(|_| !store.maintain().unwrap()));
+        assert!(!dir.path().join("index").exists());
+
+        drop(clone);
+        while store.maintain().unwrap() {}
+        assert!(dir.path().join("index").exists());
+    }
+}
