@@ -9,7 +9,7 @@ use alloy_rlp::{Decodable, Encodable, Header};
 use larkspur_trie::{EMPTY_CODE, Kind, Leaves, Malformed};
 
 use crate::rlp::put_list;
-use crate::{AccountEdit, BlockChanges};
+use crate::{AccountEdit, AccountState, BlockChanges};
 
 /// The largest encoded block on any network, and so the largest code too. With its header it fits
 /// one devp2p message of 10 MiB. It holds about 100,000 changes, or 340 of Ethereum's largest codes.
@@ -41,17 +41,6 @@ pub struct AccountChange {
     pub state: Option<AccountState>,
     /// The slots that change, by ascending key. An empty value deletes.
     pub slots: Leaves,
-}
-
-/// An account without its storage root, which whoever applies the block computes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AccountState {
-    /// How many transactions it has sent.
-    pub nonce: u64,
-    /// What it owns.
-    pub balance: U256,
-    /// The hash of its code.
-    pub code_hash: B256,
 }
 
 impl Block {

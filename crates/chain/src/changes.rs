@@ -7,9 +7,6 @@ use std::borrow::Cow;
 use alloy_primitives::{B256, Bytes, U256};
 use larkspur_trie::{EMPTY_CODE, Leaves};
 
-use crate::access_list::malformed;
-use crate::{AccessList, AccountState, BadBlock, EncodedBlock, SignedHeader};
-
 /// A block in any form, for whoever applies it.
 pub trait BlockChanges: Sync {
     /// How many accounts it changes.
@@ -58,6 +55,17 @@ pub struct AccountPatch {
     pub code_hash: Option<B256>,
 }
 
+/// An account without its storage root, which whoever applies the block computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountState {
+    /// How many transactions it has sent.
+    pub nonce: u64,
+    /// What it owns.
+    pub balance: U256,
+    /// The hash of its code.
+    pub code_hash: B256,
+}
+
 impl AccountState {
     /// No nonce, no balance and no code. An account that does not exist reads as this.
     pub const EMPTY: Self = Self { nonce: 0, balance: U256::ZERO, code_hash: EMPTY_CODE };
@@ -94,50 +102,5 @@ impl AccountUpdate {
 impl From<Option<AccountState>> for AccountUpdate {
     fn from(state: Option<AccountState>) -> Self {
         state.map_or(Self::Delete, Self::Set)
-    }
-}
-
-/// What a header's `block_hash` is the hash of, well formed.
-#[derive(Debug)]
-pub enum BlockBody {
-    /// A block of our own chain.
-    Own(EncodedBlock),
-    /// The access list of an Ethereum block.
-    AccessList(AccessList),
-}
-
-impl BlockBody {
-    /// Reads `bytes` in the form that `header` names.
-    pub fn new(header: &SignedHeader, bytes: Bytes) -> Result<Self, BadBlock> {
-        if header.names_access_list() {
-            AccessList::decode(&bytes).map(Self::AccessList)
-        } else {
-            EncodedBlock::new(bytes).map(Self::Own).map_err(malformed)
-        }
-    }
-
-    fn changes(&self) -> &dyn BlockChanges {
-        match self {
-            Self::Own(block) => block,
-            Self::AccessList(list) => list,
-        }
-    }
-}
-
-impl BlockChanges for BlockBody {
-    fn account_count(&self) -> usize {
-        self.changes().account_count()
-    }
-
-    fn key(&self, at: usize) -> &B256 {
-        self.changes().key(at)
-    }
-
-    fn account(&self, at: usize) -> AccountEdit<'_> {
-        self.changes().account(at)
-    }
-
-    fn codes(&self) -> &[Bytes] {
-        self.changes().codes()
     }
 }

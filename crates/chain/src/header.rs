@@ -5,7 +5,9 @@ use alloy_rlp::{Decodable, RlpDecodable, RlpEncodable};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use secp256k1::{Message, PublicKey, SecretKey};
 
-use crate::MAX_VALIDATORS;
+/// The most validators that a network may have. It bounds a header at 23 KB, and its check at a
+/// few milliseconds.
+pub const MAX_VALIDATORS: usize = 256;
 
 /// Goes before the hash that is signed, so that the signature is good for nothing but a header.
 const SIGNING_DOMAIN: &[u8] = b"lark/1 header";

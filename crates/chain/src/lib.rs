@@ -6,6 +6,7 @@
 
 mod access_list;
 mod block;
+mod body;
 mod changes;
 mod chunks;
 mod header;
@@ -15,11 +16,12 @@ mod trust;
 mod validators;
 
 pub use access_list::{AccessList, BadBlock, MAX_LIST_CHANGES};
-pub use block::{AccountChange, AccountState, Block, EncodedBlock, MAX_BLOCK_BYTES};
-pub use changes::{AccountEdit, AccountPatch, AccountUpdate, BlockBody, BlockChanges};
+pub use block::{AccountChange, Block, EncodedBlock, MAX_BLOCK_BYTES};
+pub use body::BlockBody;
+pub use changes::{AccountEdit, AccountPatch, AccountState, AccountUpdate, BlockChanges};
 pub use chunks::{ChunkList, Chunking, MAX_CHUNKS, MIN_CHUNK_BYTES, TrustedChunkList};
-pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};
-pub use network::{Epoch, EthChain, Genesis, MAX_VALIDATORS, Network, NetworkError};
+pub use header::{Header, MAX_VALIDATORS, Signature, SignedHeader, address_of, validators_hash};
+pub use network::{Epoch, EthChain, Genesis, Network, NetworkError};
 pub use secp256k1::SecretKey;
 pub use trust::{TrustedHeader, Untrusted};
 pub use validators::{Distrust, Equivocation, ValidatorHistory, Verdict};

@@ -6,12 +6,8 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, Bytes, FixedBytes, keccak256};
 use serde::{Deserialize, Serialize};
 
-use crate::Header;
 use crate::validators::Earlier;
-
-/// The most validators that a network may have. It bounds a header at 23 KB, and its check at a
-/// few milliseconds.
-pub const MAX_VALIDATORS: usize = 256;
+use crate::{Header, MAX_VALIDATORS};
 
 /// What every node of one network agrees on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,7 +55,7 @@ impl Store {
 
     /// [Reclaims](Self::reclaim) room after the disk was full, unless that would make a heal
     /// final which has taken no more than is kept for any write. Something else has then filled the disk.
-    /// Fails with [`Error::NeedsRoom`] if it would cost a base that has confirmed blocks.
+    /// Fails with [`NeedsRoom`](crate::Error::NeedsRoom) if it would cost a base that has confirmed blocks.
     pub fn recover_room(&mut self) -> Result<()> {
         // A quota does not show in the free room.
         self.reader.drop_roots_before(Version::MAX);

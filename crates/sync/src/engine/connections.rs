@@ -75,7 +75,8 @@ impl Engine {
 
     /// Tells the caller whether we need peers, and which of them are worth their place.
     pub(super) fn review_peers(&mut self) {
-        let (Some(syncer), now) = (&self.syncer, self.clock.now()) else { return };
+        let Some(syncer) = &self.syncer else { return };
+        let now = self.clock.now();
         let waited = syncer.behind_for(now).max(self.chain.head_age());
         let complete = syncer.is_complete();
         // A node that has been away is complete and soon has a fresh header, but needs peers all

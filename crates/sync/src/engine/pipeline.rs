@@ -7,7 +7,8 @@ use crate::phase::Context;
 impl Engine {
     /// Takes the store as far as it can go without another reply.
     pub(super) fn advance_store(&mut self) {
-        let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        let Some(syncer) = &mut self.syncer else { return };
+        let now = self.clock.now();
         let prefetches = syncer.take_prefetch_results();
         for (id, peer) in self.peers.iter_mut() {
             if let Some(bytes) = prefetches.used_bytes.get(&id) {
@@ -37,7 +38,8 @@ impl Engine {
 
     /// This comes after all else that a step can hear a header from, since the next step may be a second away.
     pub(super) fn review_readiness(&mut self) {
-        let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        let Some(syncer) = &mut self.syncer else { return };
+        let now = self.clock.now();
         if let Some(ready) = syncer.update_readiness(Context {
             chain: &self.chain,
             peers: &self.peers,
@@ -52,7 +54,8 @@ impl Engine {
     /// Fills the room in the backlog, first with replies that wait and then with new requests, and
     /// begins a checkpoint if one is due.
     pub(super) fn run_pipeline(&mut self) {
-        let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        let Some(syncer) = &mut self.syncer else { return };
+        let now = self.clock.now();
         let backlog = syncer.backlog();
         while !syncer.is_writer_late(now)
             && let Some(verify) = self.requests.next_to_verify(backlog)

@@ -72,25 +72,14 @@ impl Engine {
 
     /// Passes on what a reply has proven.
     fn accept(&mut self, reply: &Reply, verdict: Verdict) {
-        let (Some(syncer), assignment) = (&mut self.syncer, reply.assignment()) else { return };
+        let Some(syncer) = &mut self.syncer else { return };
+        let assignment = reply.assignment();
         match (verdict, &assignment.task) {
             (Verdict::OwnFault, _) => {
                 tracing::warn!("a hash was damaged in our own memory; healing again from the root");
                 syncer.start_afresh();
             }
-            (Verdict::Lie(_), _) if self.pardons.was_mistaken(assignment) => {}
-            (Verdict::Lie(forgery), task) => {
-                let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
-                let connected = self.peers.all().map(|peer| peer.connection().subnet).collect();
-                if subnet.is_some_and(|subnet| syncer.on_forgery(task, subnet, &connected)) {
-                    tracing::warn!(
-                        "peers keep contradicting a trie node that we hold; healing again from the root"
-                    );
-                } else if !self.is_excused(reply, &forgery) {
-                    self.pardons.on_blamed(reply.peer(), assignment);
-                    self.on_lie(reply.peer(), &forgery);
-                }
-            }
+            (Verdict::Lie(forgery), _) => self.on_forgery(reply, &forgery),
             (Verdict::Refusal, Task::Handovers(first)) => {
                 self.chain.on_handovers(reply.peer(), *first, &Handovers::Verified(Vec::new()))
             }
@@ -143,6 +132,25 @@ impl Engine {
                 }
                 self.on_offers_changed();
             }
+        }
+    }
+
+    /// Blames the peer, unless the fault may be ours.
+    fn on_forgery(&mut self, reply: &Reply, forgery: &Forgery) {
+        let Some(syncer) = &mut self.syncer else { return };
+        let assignment = reply.assignment();
+        if self.pardons.was_mistaken(assignment) {
+            return;
+        }
+        let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
+        let connected = self.peers.all().map(|peer| peer.connection().subnet).collect();
+        if subnet.is_some_and(|subnet| syncer.on_forgery(&assignment.task, subnet, &connected)) {
+            tracing::warn!(
+                "peers keep contradicting a trie node that we hold; healing again from the root"
+            );
+        } else if !self.is_excused(reply, forgery) {
+            self.pardons.on_blamed(reply.peer(), assignment);
+            self.on_lie(reply.peer(), forgery);
         }
     }
 
