@@ -163,7 +163,8 @@ impl Decodable for SignedHeader {
 }
 
 fn decode_one_per_validator<T: Decodable>(input: &mut &[u8]) -> alloy_rlp::Result<Vec<T>> {
-    let (mut list, mut items) = (alloy_rlp::Header::decode_bytes(input, true)?, Vec::new());
+    let mut list = alloy_rlp::Header::decode_bytes(input, true)?;
+    let mut items = Vec::new();
     while !list.is_empty() {
         if items.len() == MAX_VALIDATORS {
             return Err(alloy_rlp::Error::UnexpectedLength);

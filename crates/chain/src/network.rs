@@ -161,7 +161,8 @@ impl Network {
 
     /// Like [`Header::child`], but in this file's epoch if the network was restarted at `parent`.
     pub fn child(&self, parent: &Header, timestamp_ms: u64, root: B256, block: &[u8]) -> Header {
-        let (child, epoch) = (parent.child(timestamp_ms, root, block), self.epoch());
+        let child = parent.child(timestamp_ms, root, block);
+        let epoch = self.epoch();
         if epoch.parent() == child.parent {
             return Header { epoch: epoch.number, handover: epoch.handover, ..child };
         }

@@ -7,7 +7,8 @@ use revm::context::TxEnv;
 use crate::{Failure, GAS_CAP};
 
 pub(crate) fn from_request(request: TransactionRequest, chain_id: u64) -> Result<TxEnv, Failure> {
-    let (fee_cap, tip) = (request.max_fee_per_gas, request.max_priority_fee_per_gas);
+    let fee_cap = request.max_fee_per_gas;
+    let tip = request.max_priority_fee_per_gas;
     if request.gas_price.is_some() && fee_cap.or(tip).is_some() {
         let complaint = "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified";
         return Err(Failure::Invalid(complaint.into()));

@@ -30,7 +30,8 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let (host, traffic) = (Host::of(from.ip()), Arc::<Traffic>::default());
+                let host = Host::of(from.ip());
+                let traffic = Arc::<Traffic>::default();
                 recent.push(host);
                 handshakes.retain(|handshake| !handshake.task.is_finished());
                 let accept = connection::accept(hub.clone(), stream, from, traffic.clone());

@@ -97,7 +97,8 @@ fn storage<'de, D: Deserializer<'de>>(json: D) -> Result<BTreeMap<U256, U256>, D
 impl Changes {
     /// The block that makes these changes to the state `parent`.
     pub fn to_block(&self, parent: &View) -> Result<Block, Error> {
-        let (mut accounts, mut codes) = (BTreeMap::new(), BTreeSet::new());
+        let mut accounts = BTreeMap::new();
+        let mut codes = BTreeSet::new();
         for change in &self.0 {
             let account = change.applied_to(parent)?;
             if accounts.insert(account.key, account).is_some() {

@@ -112,7 +112,8 @@ impl DataDir {
 
     /// Makes this a data folder, unless it is one.
     fn make(&self) -> Result<(), DataDirError> {
-        let (state, has_key) = (self.state(), self.key_file().exists());
+        let state = self.state();
+        let has_key = self.key_file().exists();
         // Beside a key, files with a store's names are a store however little is left of them.
         if state.exists() && !(has_key && self.has_only_store_files()) {
             let is_store = is_store_folder(&state);
@@ -226,7 +227,8 @@ fn names_in(dir: &Path) -> Vec<String> {
 /// are new, since a process that was killed may have just made them.
 fn make_folder_durably(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)?;
-    let (mut path, mut below) = (dir.to_owned(), dir.metadata()?);
+    let mut path = dir.to_owned();
+    let mut below = dir.metadata()?;
     loop {
         path.push("..");
         let folder = match File::open(&path) {

@@ -178,7 +178,8 @@ impl<T> FairQueue<T> {
 
     /// How far `peer`, its host or its subnet is ahead of the last turn that its level gave in order.
     pub(crate) fn lead(&self, peer: PeerId) -> u64 {
-        let (mut level, mut lead) = (&self.subnets, 0);
+        let mut level = &self.subnets;
+        let mut lead = 0;
         for party in (Turn { peer, host: self.hosts[&peer] }).parties() {
             let account = &self.accounts[&party];
             lead = lead.max(account.usage.charged.saturating_sub(level.floor));

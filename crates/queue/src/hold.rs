@@ -142,7 +142,8 @@ impl Holds {
         }
         self.crowded_for = self.crowded_for.saturating_sub(time);
         if self.crowded_for.is_zero() {
-            (self.total, self.hold) = Default::default();
+            self.total = Average::default();
+            self.hold = None;
             return;
         }
         self.total.add(rate_of(records.iter(), time), time, CAPACITY_MEMORY);
@@ -172,7 +173,8 @@ impl Holds {
 
     /// The connections that a crowd would keep from their share, and that crowd.
     fn find_claims(&self, records: &[Record]) -> (Vec<Record>, BTreeSet<PeerId>) {
-        let (mut claimants, mut crowd) = (Vec::new(), BTreeSet::new());
+        let mut claimants = Vec::new();
+        let mut crowd = BTreeSet::new();
         for claimant in records {
             let last = claimant.last;
             let lesser = records.iter().filter(|it| it.last.share * DUE_DIVISOR <= last.share);
@@ -216,7 +218,8 @@ impl Hold {
         }
         self.capacity = self.capacity.max((1.0 - DOUBT_SHARE) * total_rate);
 
-        let (capacity, rate) = (self.capacity, rate_of(records.iter(), time));
+        let capacity = self.capacity;
+        let rate = rate_of(records.iter(), time);
         let is_proxied = claimants.iter().any(|it| it.last.was_blocked && it.last.is_near);
         let doubt = capacity * if is_proxied { BLOCKED_DOUBT_SHARE } else { DOUBT_SHARE };
         let most_bytes = self.crowd.len() as f64 * PROXY_BYTES;

@@ -113,7 +113,8 @@ impl Lanes {
 
     /// Takes `peer` out of `lane`, and `refund` off what it was charged there.
     pub(crate) fn withdraw(&mut self, lane: Lane, peer: PeerId, refund: u64) {
-        let (class, rank) = (lane.class as usize, lane.rank as usize);
+        let class = lane.class as usize;
+        let rank = lane.rank as usize;
         self.ranks[class].charged[rank] -= refund as f64 / self.rank_weight(class, rank);
         self.classes.charged[class] -= refund as f64 / CLASS_WEIGHTS[class];
         self.queues[class][rank].withdraw(peer, refund);
@@ -146,7 +147,8 @@ pub(crate) fn shares(connections: &[(Lane, Host)]) -> Vec<f64> {
         class_weights[lane.class as usize] = CLASS_WEIGHTS[lane.class as usize];
     }
     let share = |(lane, host): &(Lane, Host)| {
-        let (class, rank) = (lane.class as usize, lane.rank as usize);
+        let class = lane.class as usize;
+        let rank = lane.rank as usize;
         let subnets = counts[class].each_ref().map(BTreeMap::len);
         let ranks = (0..3).filter(|rank| subnets[*rank] > 0);
         let all_ranks: f64 = ranks.map(|rank| rank_weight(rank, subnets)).sum();

@@ -216,7 +216,8 @@ impl RateFinder {
     /// The `drain` after one more round, unless the queue is not ours: another program's, or one of
     /// acknowledgements on a full downlink.
     fn go_on_draining(&self, mut drain: Drain, demand: Demand, now: Duration) -> Option<Drain> {
-        let (round, rate) = (self.last, self.recent.rate);
+        let round = self.last;
+        let rate = self.recent.rate;
         let has_grown = round.delay > drain.longest + TARGET_DELAY / 2;
         if !demand.was_limited || has_grown {
             return Some(Drain {
@@ -237,7 +238,8 @@ impl RateFinder {
     }
 
     fn begin_draining(&self, now: Duration) -> Drain {
-        let (delay, rate) = (self.last.delay, self.recent.rate);
+        let delay = self.last.delay;
+        let rate = self.recent.rate;
         Drain { since: now, longest: delay, delay, rate, withheld: Duration::ZERO }
     }
 

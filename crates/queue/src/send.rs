@@ -429,8 +429,9 @@ impl SendQueue {
             connection.flight.on_granted(bytes, now);
             self.moved_at = now;
         }
-        let (left_bytes, lane, host) =
-            (connection.wanted_bytes - bytes, connection.lane, connection.host);
+        let left_bytes = connection.wanted_bytes - bytes;
+        let lane = connection.lane;
+        let host = connection.host;
         self.end_waiting(peer);
         if self.busy.contains(&peer) {
             self.next_poll = self.next_poll.min(now + self.poll_interval(peer));

@@ -113,7 +113,8 @@ fn codes(
     bytes: u64,
     mut budget: Budget,
 ) -> Result<Response, Error> {
-    let (mut codes, largest) = (Vec::new(), LARGE_ITEM_BYTES.max(bytes as usize));
+    let mut codes = Vec::new();
+    let largest = LARGE_ITEM_BYTES.max(bytes as usize);
     for (hash, code) in hashes.iter().take(MAX_BLOBS).zip(reader.codes(hashes)) {
         let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { code? };
         budget.looked_up();

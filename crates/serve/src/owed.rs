@@ -23,7 +23,9 @@ fn correct(response: &Response, doubtful: &[Option<B256>]) -> Option<Response> {
     else {
         return None;
     };
-    let (mut hasher, mut trees, mut end) = (Hasher::default(), Vec::new(), 0);
+    let mut hasher = Hasher::default();
+    let mut trees = Vec::new();
+    let mut end = 0;
     for (tree, root) in inline.iter().zip(doubtful) {
         let at = end..end + tree.slots as usize;
         end = at.end;
@@ -43,7 +45,8 @@ fn correct(response: &Response, doubtful: &[Option<B256>]) -> Option<Response> {
     let mut accounts = Leaves::with_capacity(all_accounts.bytes());
     let mut slots = Leaves::with_capacity(all_slots.bytes());
     let mut inline = Vec::new();
-    let (mut trees, mut rooted) = (trees.into_iter().peekable(), Vec::new());
+    let mut trees = trees.into_iter().peekable();
+    let mut rooted = Vec::new();
     for (index, (key, slim)) in all_accounts.iter().enumerate() {
         match trees.next_if(|(tree, ..)| tree.account as usize == index) {
             Some((_, _, Some(root))) => {

@@ -24,7 +24,8 @@ pub(crate) fn answer<S: Sink>(
     encoding: Encoding,
     mut budget: Budget,
 ) -> Result<Answer, Error> {
-    let (finder, budget) = (&mut Finder::new(sources), &mut budget);
+    let finder = &mut Finder::new(sources);
+    let budget = &mut budget;
     let found = match request {
         Request::GetPiece { node, span, .. } => {
             piece::<S>(finder, recent, node, *span, encoding, budget)?
@@ -138,8 +139,10 @@ struct AccountPiece<'a, S> {
 
 impl<S: Sink> Gather for AccountPiece<'_, S> {
     fn add_stored(&mut self, view: &mut Candidate<'_>, span: Span) -> Result<Scanned, Error> {
-        let (mut storage, is_complete) = (view.view.cursor(), view.is_complete);
-        let (mut failure, mut took_all) = (None, true);
+        let mut storage = view.view.cursor();
+        let is_complete = view.is_complete;
+        let mut failure = None;
+        let mut took_all = true;
         let end = SplitKey::from(&span.last);
         let scanned = view.cursor().scan_accounts(
             self.budget.reach(span),
@@ -184,7 +187,8 @@ fn storage<S: Sink>(
     budget: &mut Budget,
 ) -> Result<Option<Piece>, Error> {
     let mut sink = S::with_capacity(None, budget.bytes_left_in_tree());
-    let (mut counts, mut proof) = (Vec::new(), Vec::new());
+    let mut counts = Vec::new();
+    let mut proof = Vec::new();
     let mut end = None;
     for (index, (account, top, span)) in wanted.into_iter().enumerate() {
         let mut run = SlotRun::new(&mut sink, account, budget.bytes_left_in_tree(), budget);
@@ -227,7 +231,8 @@ fn nodes(
     keys: &[B256],
     budget: &mut Budget,
 ) -> Result<Response, Error> {
-    let (mut nodes, mut sent) = (Vec::new(), B256Set::default());
+    let mut nodes = Vec::new();
+    let mut sent = B256Set::default();
     let mut find = |name: &NodeName| {
         if budget.is_spent() || finder.is_spent() {
             return Ok::<_, Error>(None);

@@ -243,7 +243,8 @@ pub(crate) fn storage<S: Sink>(
 ) -> Result<Answer, Error> {
     let mut cursor = view.cursor();
     let mut sink = S::with_capacity(None, budget.bytes_left_in_tree());
-    let (mut counts, mut proof) = (Vec::new(), Vec::new());
+    let mut counts = Vec::new();
+    let mut proof = Vec::new();
     for account in accounts {
         let mut run = SlotRun::new(&mut sink, *account, budget.bytes_left_in_tree(), &budget);
         let Scanned { last, took_all } = run.add(&mut cursor, span, End::PastSpan)?;
@@ -260,7 +261,8 @@ pub(crate) fn storage<S: Sink>(
         if budget.is_spent() {
             break;
         }
-        (span, known) = (Span::ALL, 0);
+        span = Span::ALL;
+        known = 0;
     }
     Ok(sink.into_storage(counts, proof))
 }

@@ -336,12 +336,14 @@ impl Assignment {
     /// way to the range's first key, and so in its proof.
     pub(crate) fn by_range(&self) -> Option<Request> {
         let Task::Heal { nodes, .. } = &self.task else { return None };
-        let (root, span) = (self.pivot.root, nodes[0].target.path.span());
+        let root = self.pivot.root;
+        let span = nodes[0].target.path.span();
         let bytes = self.budget_bytes.clamp(1, HEAL_RANGE_BYTES) as u64;
         Some(match nodes[0].target.tree {
             Tree::Accounts => Request::GetAccountRange { root, span, bytes, known: 0 },
             Tree::Storage(account) => {
-                let (accounts, span) = (vec![account], storage_span(span));
+                let accounts = vec![account];
+                let span = storage_span(span);
                 Request::GetStorageRanges { root, accounts, span, bytes, known: 0 }
             }
         })
@@ -358,7 +360,8 @@ impl Assignment {
     /// The request for a peer that is spoken to in `encoding`. If it is for a range, we have the
     /// first `known` nodes of its proof.
     pub(crate) fn request(&self, encoding: Encoding, known: u8) -> Request {
-        let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
+        let root = self.pivot.root;
+        let bytes = self.budget_bytes as u64;
         match &self.task {
             Task::AccountRange(span) => {
                 Request::GetAccountRange { root, span: *span, bytes, known }

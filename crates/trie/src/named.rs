@@ -98,7 +98,8 @@ impl VerifiedNodes {
     /// Adds or renews nodes. They are copied, because a slice of a reply would keep all of it in memory.
     pub fn insert(&self, nodes: impl IntoIterator<Item = impl AsRef<[u8]>>) {
         for node in nodes {
-            let (hash, node) = (keccak256(&node), Bytes::copy_from_slice(node.as_ref()));
+            let hash = keccak256(&node);
+            let node = Bytes::copy_from_slice(node.as_ref());
             let all = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
             if all.newer_bytes >= GENERATION_BYTES {
                 all.older = std::mem::take(&mut all.newer);

@@ -232,7 +232,8 @@ impl Span {
 
     /// Its keys that are also in `other`.
     pub fn intersection(&self, other: &Self) -> Option<Self> {
-        let (first, last) = (self.first.max(other.first), self.last.min(other.last));
+        let first = self.first.max(other.first);
+        let last = self.last.min(other.last);
         (first <= last).then_some(Self { first, last })
     }
 

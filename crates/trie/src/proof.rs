@@ -73,7 +73,8 @@ pub fn proof_path_bytes<'a>(
     keys: impl Iterator<Item = &'a B256>,
     proof: &[Bytes],
 ) -> usize {
-    let (proof, mut bytes) = (Proof::new(kind, proof), 0);
+    let proof = Proof::new(kind, proof);
+    let mut bytes = 0;
     for key in keys {
         let mut next = Some((Path::ROOT, NodeRef::from(root)));
         while let Some((path, node)) = next.take() {

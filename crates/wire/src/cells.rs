@@ -33,7 +33,8 @@ impl Cells {
 
     /// The keys of the cells with these `numbers`, of which there is at least one.
     pub fn span(numbers: Range<u16>) -> Span {
-        let (mut span, shift) = (Span::ALL, 16 - CELL_BITS);
+        let mut span = Span::ALL;
+        let shift = 16 - CELL_BITS;
         span.first[..2].copy_from_slice(&(numbers.start << shift).to_be_bytes());
         span.last[..2].copy_from_slice(&(numbers.end << shift).wrapping_sub(1).to_be_bytes());
         span
@@ -49,7 +50,8 @@ impl Cells {
     }
 
     fn insert(&mut self, numbers: Range<u16>) {
-        let (mut at, end) = (usize::from(numbers.start), usize::from(numbers.end));
+        let mut at = usize::from(numbers.start);
+        let end = usize::from(numbers.end);
         while at < end {
             let count = (64 - at % 64).min(end - at);
             self.0[at / 64] |= (u64::MAX >> (64 - count)) << (at % 64);

@@ -26,7 +26,8 @@ pub(crate) fn put(codes: &[Bytes], out: &mut Vec<u8>) {
 
 /// Reads what [`put`] wrote.
 pub(crate) fn read(fields: &mut Reader) -> Result<Vec<Bytes>, Malformed> {
-    let (size, compressed) = (fields.size()?, fields.string()?);
+    let size = fields.size()?;
+    let compressed = fields.string()?;
     // The format allows any amount of padding, which would only waste our link.
     if compressed.len() > most_compressed_bytes(size) {
         return Err(Malformed);

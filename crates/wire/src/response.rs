@@ -87,7 +87,8 @@ pub struct Inline {
 impl Response {
     /// The answer that says "I do not have this".
     pub fn refusal(request: &Request) -> Self {
-        let (slots, proof) = (Leaves::default(), Vec::new());
+        let slots = Leaves::default();
+        let proof = Vec::new();
         match request {
             Request::GetAccountRange { .. }
             | Request::GetPiece { node: NodeName { tree: Tree::Accounts, .. }, .. } => {
@@ -113,7 +114,8 @@ impl Response {
         count: u32,
         bytes: u64,
     ) -> Self {
-        let (mut blocks, mut taken) = (Vec::new(), 0);
+        let mut blocks = Vec::new();
+        let mut taken = 0;
         for (header, block) in available.take(MAX_ITEMS.min(count as usize)) {
             if taken as u64 > bytes.min(MAX_SOFT_BYTES) || taken + block.len() > MAX_BLOCK_BYTES {
                 break;
@@ -284,7 +286,8 @@ fn accounts(
         read_pairs(Kind::Account, fields.list()?, &mut accounts)?;
         return Ok((accounts, Vec::new(), Leaves::default()));
     }
-    let (size, mut next) = (fields.size()?, 0u32);
+    let size = fields.size()?;
+    let mut next = 0u32;
     let inline = fields.list()?.all(size / STORAGE_ROOT_BYTES, |numbers| {
         let account = next.checked_add(numbers.item()?).ok_or(Malformed)?;
         next = account.checked_add(1).ok_or(Malformed)?;

@@ -50,7 +50,8 @@ pub(crate) struct Earlier {
 impl Earlier {
     /// Those of `network`, if they are whole and hashes lead through them to its epoch.
     pub(crate) fn of(network: &Network) -> Option<Self> {
-        let (mut earlier, mut expected) = (Self::default(), network.epoch().handover);
+        let mut earlier = Self::default();
+        let mut expected = network.epoch().handover;
         for bytes in network.handovers.iter().rev() {
             let Carried { handover, retired_ms } = Carried::from_bytes(bytes)?;
             if handover.header.hash() != expected {
@@ -106,7 +107,8 @@ impl ValidatorHistory {
     /// as a file can still be trusted.
     pub fn handovers_before(&self, epoch: u64) -> Vec<Bytes> {
         let Some(period) = self.network.trust_period else { return Vec::new() };
-        let (mut page, mut page_bytes) = (Vec::new(), 0);
+        let mut page = Vec::new();
+        let mut page_bytes = 0;
         for epoch in (0..epoch).rev() {
             let Some(handover) = self.handovers_from(epoch).first() else { break };
             let seen_ms = self.known.retired_ms(epoch).max(self.earlier.retired_ms(epoch));

@@ -71,7 +71,8 @@ impl Known {
     /// Whether it counts under this network file: it is proven to descend from the file, and the file
     /// does not show validators in office whom it has as retired.
     pub(super) fn follows_from(&self, network: &Network) -> bool {
-        let (file, trusts) = (network.epoch(), File::of(network).trusts);
+        let file = network.epoch();
+        let trusts = File::of(network).trusts;
         let has_used_it = self.files.iter().any(|used| used.trusts == trusts);
         let (descends, retired_ms) = match self.validators(file.number) {
             Some((handover, validators)) => {
@@ -105,7 +106,8 @@ impl Known {
 
     /// Goes on under a network file that it follows from.
     pub(super) fn put_under(&mut self, network: &Network) {
-        let (file, files) = (File::of(network), Arc::make_mut(&mut self.files));
+        let file = File::of(network);
+        let files = Arc::make_mut(&mut self.files);
         if !files.contains(&file) {
             files.push(file);
         }

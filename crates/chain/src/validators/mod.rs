@@ -72,7 +72,8 @@ impl ValidatorHistory {
     pub fn epoch(&self) -> Epoch {
         let known = &self.known;
         let handover = known.handovers.last().map_or(known.first_handover, TrustedHeader::hash);
-        let (number, file) = (known.newest_epoch(), self.network.epoch());
+        let number = known.newest_epoch();
+        let file = self.network.epoch();
         let restarted_from = file.restarted_from.filter(|_| number == file.number);
         Epoch { number, handover, timestamp_ms: self.seen_ms(), restarted_from }
     }
@@ -167,7 +168,8 @@ impl ValidatorHistory {
 
     /// Checks that a header is signed by the validators of its epoch, and that they are trusted.
     pub fn verify(&self, signed: SignedHeader, now_ms: u64) -> Result<TrustedHeader, Untrusted> {
-        let (header, validators) = (&signed.header, self.signers(&signed.header, now_ms)?);
+        let header = &signed.header;
+        let validators = self.signers(&signed.header, now_ms)?;
         match self.known.end_of(header.epoch).filter(|end| ***end == *header) {
             Some(known) => Ok(known.clone()),
             None => TrustedHeader::verify(signed, validators),

@@ -24,7 +24,8 @@ const MAX_TIMEOUT_TICKS: u32 = 30;
 
 /// Pings when needed, and returns when the peer is given up.
 pub(super) async fn until_silent(hub: &Hub, handle: &ConnectionHandle) {
-    let (mut keepalive, mut ticks) = (Keepalive::default(), hub.ticks(TICK));
+    let mut keepalive = Keepalive::default();
+    let mut ticks = hub.ticks(TICK);
     loop {
         ticks.tick().await;
         match keepalive.tick(&handle.traffic) {
@@ -65,7 +66,8 @@ impl Keepalive {
         if !traffic.is_paused() && self.received.tick(traffic.received()) == 0 {
             self.survived_ticks = self.survived_ticks.max(before);
         }
-        let (unheard, unsent) = (self.received.ticks, self.sent.tick(traffic.sent()));
+        let unheard = self.received.ticks;
+        let unsent = self.sent.tick(traffic.sent());
         if unheard >= (3 * self.survived_ticks).clamp(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS) {
             Verdict::Dead
         } else if unsent == PING_TICKS || (unheard == PING_TICKS && unheard != before) {

@@ -65,7 +65,8 @@ pub(crate) async fn accept(
 
 async fn run(hub: Arc<Hub>, established: Established) {
     let Established { handle, admission, mut reader, writer } = established;
-    let (peer, info) = (admission.peer, handle.info.clone());
+    let peer = admission.peer;
+    let info = handle.info.clone();
     debug!(peer, addr = %info.addr, inbound = info.inbound, client = info.client, "connected");
     hub.emit(Event::Connected { peer, info });
 
@@ -146,7 +147,8 @@ async fn read(
     let mut unasked = Unasked::default();
     loop {
         let (frame, memory) = reader.frame().await?;
-        let (payload_bytes, bytes) = (frame.payload.len(), memory.bytes());
+        let payload_bytes = frame.payload.len();
+        let bytes = memory.bytes();
         if frame.id == PING {
             handle.outbox.push_empty(PONG);
         }

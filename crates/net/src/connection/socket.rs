@@ -94,13 +94,15 @@ pub(super) struct Reader {
 impl Reader {
     /// The next message, and the charge for its memory. A Disconnect ends the connection.
     pub(super) async fn frame(&mut self) -> Result<(Frame, Charge), ConnectionError> {
-        let (budget, traffic) = (&self.budget, self.traffic());
+        let budget = &self.budget;
+        let traffic = self.traffic();
         traffic.pause_for(budget.pace()).await;
         let head = self.source.read(self.opener.wants()).await?;
         self.opener.limit(budget.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()));
         self.opener.feed(head)?;
 
-        let (mut body, body_bytes) = (Vec::new(), self.opener.wants());
+        let mut body = Vec::new();
+        let body_bytes = self.opener.wants();
         let mut memory = budget.charge_memory(0);
         while body.len() < body_bytes {
             let room = (2 * body.len()).max(FIRST_BUFFER_BYTES).max(budget.max_reply_bytes());
@@ -155,7 +157,8 @@ impl Writer {
         class: Class,
         frames: Vec<impl Into<Unsealed>>,
     ) -> io::Result<()> {
-        let (mut bytes, mut start) = (Vec::new(), 0);
+        let mut bytes = Vec::new();
+        let mut start = 0;
         for message in frames.into_iter().map(Into::into) {
             if bytes.is_empty() {
                 (bytes, start) = self.sealer.seal_in_place(message);

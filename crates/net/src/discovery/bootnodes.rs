@@ -67,7 +67,8 @@ impl Bootnodes {
     pub(super) fn locate(&self, listen: SocketAddr) -> mpsc::Receiver<Located> {
         let (sender, located) = mpsc::channel(self.enodes.len().max(1));
         for enode in self.enodes.clone() {
-            let (sender, discovery_port) = (sender.clone(), enode.discovery_port);
+            let sender = sender.clone();
+            let discovery_port = enode.discovery_port;
             let found = move |contact| _ = sender.try_send(Located { contact, discovery_port });
             tokio::spawn(async move { enode.watch(listen, found).await });
         }

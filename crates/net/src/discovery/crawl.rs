@@ -195,7 +195,8 @@ impl Crawl {
         if self.is_full() {
             self.forget_one();
         }
-        let (is_bootnode, sponsor) = (self.is_bootnode(id), node.relay().unwrap_or(node.host()));
+        let is_bootnode = self.is_bootnode(id);
+        let sponsor = node.relay().unwrap_or(node.host());
         self.entries.insert(
             id,
             Entry {
@@ -281,7 +282,8 @@ impl Crawl {
         let Some(entry) = self.entries.get_mut(&id) else { return true };
         // Requests that were under way together are one failure: one lost handshake fails them all.
         if entry.last_failure.is_none_or(|last| now >= last + REQUEST_TIMEOUT) {
-            (entry.failures, entry.last_failure) = (entry.failures + 1, Some(now));
+            entry.failures += 1;
+            entry.last_failure = Some(now);
             entry.node.switch_family();
         }
         let is_dead = entry.failures >= MAX_FAILURES;

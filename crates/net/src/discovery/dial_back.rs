@@ -82,7 +82,8 @@ impl Responder {
             return false;
         }
         self.subnets.push(subnet);
-        let (listen, asker) = (self.listen, asker.clone());
+        let listen = self.listen;
+        let asker = asker.clone();
         self.attempts.spawn(async move {
             let earliest_end = Instant::now() + MIN_DURATION;
             let outcome = if contact.addr.ip() == sender {

@@ -85,7 +85,8 @@ impl Exchanges {
         ours: &Enr,
     ) -> Vec<(Enr, Source)> {
         let Some(list) = RecordList::decode(payload) else { return Vec::new() };
-        let (id, ip) = (peer.info.node, peer.info.addr.ip());
+        let id = peer.info.node;
+        let ip = peer.info.addr.ip();
         if !list.wants_answer {
             let Some(question) = self.asked.get_mut(&id).filter(|it| it.is_open) else {
                 return Vec::new();

@@ -74,7 +74,8 @@ impl LocalNode {
         let mut changes = Changes { address: self.address.update(now), ..Changes::default() };
         let content = content(hub, &self.address);
         if content != self.content {
-            (changes.record, changes.chain) = (true, content.fork_id != self.content.fork_id);
+            changes.record = true;
+            changes.chain = content.fork_id != self.content.fork_id;
             self.snapshot = sign(hub, &content, self.snapshot.record.seq());
             self.content = content;
         }

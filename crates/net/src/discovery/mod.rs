@@ -123,7 +123,8 @@ fn parse_all(texts: &[String]) -> Result<Vec<NodeUrl>, Error> {
 }
 
 fn keep_static_peer(hub: &Arc<Hub>, url: NodeUrl, families: Families) -> Result<(), Error> {
-    let (listen, hub) = (hub.config.listen, hub.clone());
+    let listen = hub.config.listen;
+    let hub = hub.clone();
     let add = move |contact| hub.update(|manager, _| manager.add_static(contact));
     match url {
         NodeUrl::Record(record) => {

@@ -118,7 +118,8 @@ impl OwnAddress {
 
     /// Takes note that our own port has been reached at `ip`.
     pub(super) fn on_forwarded(&mut self, ip: IpAddr) {
-        (self.forwarded, self.next_change) = (Some(ip), Duration::ZERO);
+        self.forwarded = Some(ip);
+        self.next_change = Duration::ZERO;
     }
 
     pub(super) fn on_unreachable(&mut self) {
@@ -135,7 +136,8 @@ impl OwnAddress {
         let endpoints: Vec<_> = families.into_iter().filter_map(elect).collect();
         let has_changed = endpoints != self.endpoints;
         if has_changed {
-            (self.endpoints, self.next_change) = (endpoints, now + MIN_TIME_BETWEEN_CHANGES);
+            self.endpoints = endpoints;
+            self.next_change = now + MIN_TIME_BETWEEN_CHANGES;
         }
         has_changed
     }

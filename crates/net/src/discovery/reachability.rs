@@ -62,8 +62,11 @@ impl Port {
 
 impl Reachability {
     pub(super) fn new(now: Duration) -> Self {
-        let (tcp, udp) = (Port::new(), Port::new());
-        let (last_inbound, witness, last_probe) = (None, None, None);
+        let tcp = Port::new();
+        let udp = Port::new();
+        let last_inbound = None;
+        let witness = None;
+        let last_probe = None;
         Self {
             since: now,
             last_inbound,
@@ -89,7 +92,8 @@ impl Reachability {
     }
 
     pub(super) fn on_request(&mut self, now: Duration, witness: SocketAddr) {
-        (self.last_request, self.requests) = (now, self.requests + 1);
+        self.last_request = now;
+        self.requests += 1;
         self.witness = Some(witness);
     }
 

@@ -227,7 +227,8 @@ impl Node {
 
     /// What the peer manager needs to dial it.
     pub(super) fn discovered(&self) -> Option<Discovered> {
-        let (record, sequence) = (self.record.to_base64(), self.sequence());
+        let record = self.record.to_base64();
+        let sequence = self.sequence();
         Some(Discovered {
             record,
             contact: self.contact()?,
@@ -368,7 +369,8 @@ pub(super) mod tests {
     #[test]
     fn a_public_address_in_one_family_does_not_vouch_for_a_private_one_in_the_other() {
         let sender = "2001:db8::1".parse().unwrap();
-        let (ipv6, ipv4) = (Some("[2001:db8::1]:7".to_owned()), Some("192.0.2.1:7".to_owned()));
+        let ipv6 = Some("[2001:db8::1]:7".to_owned());
+        let ipv4 = Some("192.0.2.1:7".to_owned());
         for source in [Source::Owner(sender), Source::Relayed(sender), Source::Saved] {
             let record = signed(&["10.0.0.1:7", "[2001:db8::1]:7"], None);
             assert_eq!(used(&record, source), [ipv6.clone(), ipv6.clone()]);

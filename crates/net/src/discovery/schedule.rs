@@ -62,7 +62,12 @@ impl Schedule {
 
     /// Calls `next` if the burst is not spent, and counts what it returns as one query.
     pub(super) fn take_from_burst<T>(&mut self, next: impl FnOnce() -> Option<T>) -> Option<T> {
-        (self.burst > 0).then(next)?.inspect(|_| self.burst -= 1)
+        if self.burst == 0 {
+            return None;
+        }
+        let query = next()?;
+        self.burst -= 1;
+        Some(query)
     }
 
     /// Whether it is time to query a random node. If so, the query counts as made.
@@ -70,7 +75,8 @@ impl Schedule {
         let pause = if self.wanted_nodes > 0 { self.pause } else { RESTING_PAUSE };
         let is_time = now >= self.last_random_query + pause;
         if is_time {
-            (self.last_random_query, self.pause) = (now, (2 * self.pause).min(SEARCHING_PAUSE));
+            self.last_random_query = now;
+            self.pause = (2 * self.pause).min(SEARCHING_PAUSE);
         }
         is_time
     }

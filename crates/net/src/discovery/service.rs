@@ -279,7 +279,8 @@ impl Service {
 
     fn on_exchange(&mut self, received: Received) {
         let began = thread_time();
-        let (now, ours) = (self.now(), &self.local.snapshot().record);
+        let now = self.now();
+        let ours = &self.local.snapshot().record;
         for (record, source) in self.exchanges.receive(now, &self.hub, &received, ours) {
             self.learn(&self.node(record, source));
         }
@@ -381,7 +382,8 @@ impl Service {
     }
 
     fn on_timeout(&mut self, purpose: Purpose) {
-        let (now, ours) = (self.now(), &self.local.snapshot().record);
+        let now = self.now();
+        let ours = &self.local.snapshot().record;
         let id = match purpose {
             Purpose::Query(node) | Purpose::Page(node, _) | Purpose::Ping(node) => {
                 self.directory.remove(node.id(), node.host());

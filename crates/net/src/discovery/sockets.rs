@@ -77,8 +77,10 @@ mod tests {
     #[tokio::test]
     async fn packets_are_still_received_after_a_receive_has_failed() {
         let bind = || UdpSocket::bind("127.0.0.1:0");
-        let (ours, theirs) = (bind().await.unwrap(), bind().await.unwrap());
-        let (our_addr, their_addr) = (ours.local_addr().unwrap(), theirs.local_addr().unwrap());
+        let ours = bind().await.unwrap();
+        let theirs = bind().await.unwrap();
+        let our_addr = ours.local_addr().unwrap();
+        let their_addr = theirs.local_addr().unwrap();
         // A socket that is connected elsewhere refuses our packet, and our next receive fails for that.
         theirs.connect(their_addr).await.unwrap();
         ours.connect(their_addr).await.unwrap();

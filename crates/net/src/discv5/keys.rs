@@ -24,7 +24,8 @@ pub struct Keys {
 impl Keys {
     /// The packet for `receiver` with this header and message.
     pub fn packet(&self, receiver: &NodeId, header: &Header, message: &[u8]) -> Vec<u8> {
-        let (nonce, mut sealed) = (Nonce::assume_unique_for_key(header.nonce), message.to_vec());
+        let nonce = Nonce::assume_unique_for_key(header.nonce);
+        let mut sealed = message.to_vec();
         cipher(self.seal)
             .seal_in_place_append_tag(nonce, Aad::from(header.plain()), &mut sealed)
             .expect("a packet is far below GCM's limit");
@@ -33,7 +34,8 @@ impl Keys {
 
     /// The message of a packet, if the other side has sealed it with this very header.
     pub fn open(&self, header: &Header, sealed: &[u8]) -> Option<Vec<u8>> {
-        let (nonce, mut sealed) = (Nonce::assume_unique_for_key(header.nonce), sealed.to_vec());
+        let nonce = Nonce::assume_unique_for_key(header.nonce);
+        let mut sealed = sealed.to_vec();
         let opened = cipher(self.open).open_in_place(nonce, Aad::from(header.plain()), &mut sealed);
         Some(opened.ok()?.to_vec())
     }

@@ -132,7 +132,8 @@ impl Kind {
                 if take(fields)?.map(usize::from) != [SIGNATURE_BYTES, KEY_BYTES] {
                     return None;
                 }
-                let (signature, ephemeral) = (take(fields)?, take(fields)?);
+                let signature = take(fields)?;
+                let ephemeral = take(fields)?;
                 let record = std::mem::take(fields).to_vec();
                 Self::Handshake { sender, signature, ephemeral, record }
             }

@@ -321,7 +321,8 @@ impl<T> Protocol<T> {
         };
         let Some(index) = self.calls.iter().position(is_meant) else { return false };
         let call = &mut self.calls[index];
-        let (remote, target) = (call.remote, call.target);
+        let remote = call.remote;
+        let target = call.target;
         let record =
             if known < self.record.seq() { alloy_rlp::encode(&self.record) } else { Vec::new() };
         let local = (self.record.node_id(), &self.key);
@@ -358,7 +359,8 @@ impl<T> Protocol<T> {
             return None;
         };
         let challenge = self.challenges.get(now, &remote)?.header();
-        let (local, point) = (self.record.node_id(), PublicKey::from_slice(ephemeral).ok()?);
+        let local = self.record.node_id();
+        let point = PublicKey::from_slice(ephemeral).ok()?;
         let keys = Keys::of_challenger(&challenge, (&local, &self.key), (&remote.id, &point));
         let opened = keys.open(header, sealed)?;
 

@@ -35,7 +35,8 @@ impl ConnectionHandle {
         budget: Arc<PeerBudget>,
     ) -> Self {
         let outbox = Outbox::new(budget.clone());
-        let (has_lied, bonus_bytes) = (AtomicBool::new(false), AtomicU64::new(0));
+        let has_lied = AtomicBool::new(false);
+        let bonus_bytes = AtomicU64::new(0);
         Self { info, layout, outbox, traffic, budget, has_lied, bonus_bytes }
     }
 

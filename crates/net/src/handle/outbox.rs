@@ -145,7 +145,9 @@ impl Outbox {
         }
         let mut classes = [Class::Control, Class::Block, Class::State].into_iter();
         let class = classes.find(|class| !state.queues[*class as usize].is_empty())?;
-        let (mut frames, mut charges, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut frames = Vec::new();
+        let mut charges = Vec::new();
+        let mut bytes = 0;
         while bytes < BATCH_BYTES
             && let Some((frame, charge)) = state.queues[class as usize].pop_front()
         {

@@ -135,7 +135,8 @@ impl Meter {
     /// How many of `bytes` its subnet can be let off. That outlasts the connection.
     pub(crate) fn take_free(&self, bytes: u64) -> u64 {
         let Some(limit) = self.limit.as_ref().filter(|_| bytes > 0) else { return bytes };
-        let (mut subnets, now) = (limit.free_again_at.lock(), limit.started.elapsed());
+        let mut subnets = limit.free_again_at.lock();
+        let now = limit.started.elapsed();
         if subnets.len() == subnets.capacity() {
             subnets.retain(|_, at| *at > now);
         }

@@ -75,7 +75,8 @@ impl Ledger {
 
 impl MemoryBudget {
     pub(super) fn new(limit_bytes: usize) -> Arc<Self> {
-        let (ledger, freed) = (Mutex::default(), Notify::new());
+        let ledger = Mutex::default();
+        let freed = Notify::new();
         Arc::new(Self { limit_bytes, ledger, freed, started: Instant::now() })
     }
 
@@ -94,7 +95,8 @@ impl MemoryBudget {
 
     /// Opens the account of a connection with `host`.
     pub(super) fn open(self: &Arc<Self>, host: Host) -> Arc<PeerMemory> {
-        let (mut ledger, evicted) = (self.ledger.lock(), Arc::<SetOnce<()>>::default());
+        let mut ledger = self.ledger.lock();
+        let evicted = Arc::<SetOnce<()>>::default();
         let id = ledger.next_id;
         ledger.next_id += 1;
         let entry = Entry { host, bytes: 0, charged_at_ms: 0, evicted: evicted.clone() };

@@ -65,7 +65,8 @@ impl CodeBonus {
         if codes.is_empty() || hashes.iter().collect::<HashSet<_>>().len() < hashes.len() {
             return 0;
         }
-        let (mut places, now) = (self.places.lock(), Instant::now());
+        let mut places = self.places.lock();
+        let now = Instant::now();
         let own = places.iter().position(|(holder, _)| *holder == Some(peer));
         let Some(at) = own.or_else(|| places.iter().position(|(_, until)| *until <= now)) else {
             return 0;

@@ -105,7 +105,8 @@ impl Bans {
         if useful.is_empty() && inbound {
             useful.extend(table.connections().map(|(_, it)| it.host));
         }
-        let (total, useful) = (useful.len() as u64, Census::count(useful));
+        let total = useful.len() as u64;
+        let useful = Census::count(useful);
         let waiting = self.records.iter().filter(|(_, record)| now < record.waits_until);
         let waiting: Vec<Host> = waiting.map(|(host, _)| *host).collect();
         let census = Census::count(waiting.iter().copied());

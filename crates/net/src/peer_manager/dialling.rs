@@ -150,7 +150,8 @@ impl<'a> Round<'a> {
                 let contact = node.contact().filter(|_| due <= self.now && is_wanted(newcomer))?;
                 let promise = (node.has_disappointed(), !node.holds_state(), node.failures());
                 let order = (!node.is_static(), promise, node.relay().is_some(), node.tried_at());
-                let (sponsor, turn) = (node.sponsor()?, Share::default());
+                let sponsor = node.sponsor()?;
+                let turn = Share::default();
                 Some((
                     (order, self.draw.ticket(id)),
                     Candidate { contact, newcomer, sponsor, due, turn },
@@ -176,7 +177,8 @@ impl<'a> Round<'a> {
         // A record may be out of date, so a node that is short of peers tries joiners too.
         let is_short = self.table.connections().count() < self.demand.size(Pool::Servers).most;
         let wants_joiners = !self.demand.has_synced || self.starving || is_short;
-        let (for_server, for_joiner) = (has_room(true, elsewhere), has_room(false, elsewhere));
+        let for_server = has_room(true, elsewhere);
+        let for_joiner = has_room(false, elsewhere);
         let for_near = self.table.own_hosts().iter().any(|host| has_room(true, *host));
         move |Newcomer { node, host, .. }| {
             let has_room = (for_near && self.table.is_near(host))

@@ -67,7 +67,8 @@ impl Draw {
             && !demand.has_synced
             && now < REDRAW_PERIOD
         {
-            (self.redrawn_at, self.subnets) = (now, subnets);
+            self.redrawn_at = now;
+            self.subnets = subnets;
         }
     }
 

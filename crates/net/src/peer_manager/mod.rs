@@ -179,7 +179,8 @@ impl PeerManager {
         if id == self.local {
             return Err(DisconnectReason::SELF_CONNECTION);
         }
-        let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table, inbound));
+        let starving = self.is_starving();
+        let banned = self.bans.banned(now, &self.table, inbound);
         let node = self.table.entry(now, id);
         let must_wait = (inbound && node.is_liar() && now < node.due(starving))
             || (!node.is_static() && banned.contains(host));
@@ -403,7 +404,8 @@ impl PeerManager {
     /// Whether `peer` keeps its slot whatever it sends unasked: it is static, or no other peer is useful
     /// and we need one. Then it may be our own idea of the chain's gossip that is out of date.
     fn is_needed(&self, peer: PeerId) -> bool {
-        let (mut is_wanted, mut has_other) = (self.demand.needs_peers, false);
+        let mut is_wanted = self.demand.needs_peers;
+        let mut has_other = false;
         for (node, connection) in self.table.connections() {
             let is_useful = connection.reputation == Reputation::Useful;
             if connection.peer != peer {

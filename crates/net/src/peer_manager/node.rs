@@ -174,7 +174,8 @@ impl Node {
 
     /// Makes it a static peer, which is dialled at `contact` whatever its records say.
     pub(super) fn set_static(&mut self, contact: Contact) {
-        (self.contact, self.is_static) = (Some(contact), true);
+        self.contact = Some(contact);
+        self.is_static = true;
         self.move_to(Pool::Static);
     }
 
@@ -305,7 +306,9 @@ impl Node {
         if holds_state && !self.holds_state && self.reputation == Reputation::Useless {
             self.reputation = Reputation::Unknown;
         }
-        (self.contact, self.sequence, self.holds_state) = (Some(contact), sequence, holds_state);
+        self.contact = Some(contact);
+        self.sequence = sequence;
+        self.holds_state = holds_state;
         self.record = Some(record);
         self.was_server |= holds_state;
     }
@@ -338,7 +341,8 @@ impl Node {
     }
 
     pub(super) fn connect(&mut self, connection: Connection) {
-        (self.connection, self.proven_host) = (Some(connection), Some(connection.host));
+        self.connection = Some(connection);
+        self.proven_host = Some(connection.host);
         self.last_peer = Some(connection.peer);
         if !connection.inbound {
             self.relay = None;
@@ -377,7 +381,8 @@ impl Node {
     /// Forgets its last lie and the back-off for it. Returns the host that was banned for that lie.
     pub(super) fn pardon(&mut self) -> Option<Host> {
         if self.is_liar() {
-            (self.reputation, self.failures) = (Reputation::Unknown, 0);
+            self.reputation = Reputation::Unknown;
+            self.failures = 0;
         }
         self.last_lie.take()?.1
     }
@@ -385,7 +390,9 @@ impl Node {
     /// Ends its connection, if it has one, and starts its back-off.
     pub(super) fn disconnect(&mut self, now: Duration) {
         let Some(connection) = self.connection.take() else { return };
-        (self.idle_since, self.heard_at, self.is_invited) = (now, now, false);
+        self.idle_since = now;
+        self.heard_at = now;
+        self.is_invited = false;
         // A node that accepts us and then disconnects must not be dialled in a loop.
         if self.has_disappointed() || now < connection.since + FEW_ROUND_TRIPS {
             self.fail(now);
@@ -401,7 +408,8 @@ impl Node {
     }
 
     fn fail(&mut self, now: Duration) {
-        (self.idle_since, self.is_invited) = (now, false);
+        self.idle_since = now;
+        self.is_invited = false;
         self.failures += 1;
         if self.reputation == Reputation::Useful && self.failures >= USEFUL_FAILURES {
             self.reputation = Reputation::Unknown;

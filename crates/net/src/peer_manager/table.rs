@@ -148,7 +148,8 @@ impl Table {
         let mut census = Census::default();
         let mut records: Vec<_> = (good.into_iter())
             .filter_map(|node| {
-                let (record, host) = (node.proven_record()?, node.host()?);
+                let record = node.proven_record()?;
+                let host = node.host()?;
                 census.add(host, 1);
                 Some((census.share(host), record))
             })

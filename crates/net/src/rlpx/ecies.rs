@@ -28,7 +28,8 @@ pub(super) fn agree(ours: &SecretKey, theirs: &PublicKey) -> B256 {
 
 /// Encrypts `message` so that only `to` can read it. The tag also covers `context`.
 pub(super) fn encrypt(to: &PublicKey, message: &[u8], context: &[u8]) -> Vec<u8> {
-    let (ephemeral, iv) = (random_key(), rand::random());
+    let ephemeral = random_key();
+    let iv = rand::random();
     let (mut cipher, mac_key) = derive(agree(&ephemeral, to), iv);
     let mut body = message.to_vec();
     cipher.apply_keystream(&mut body);

@@ -169,7 +169,8 @@ impl Opener {
     }
 
     fn open_body(&mut self, size: usize, mut body: Vec<u8>) -> Result<Frame, Breach> {
-        let (framing, max_bytes) = (self.direction.framing, self.max_message_bytes);
+        let framing = self.direction.framing;
+        let max_bytes = self.max_message_bytes;
         match framing {
             Framing::Gcm => self.direction.gcm.open_body(size, &mut body)?,
             Framing::Plain | Framing::Snappy => self.direction.keccak.open_body(&mut body)?,

@@ -49,7 +49,8 @@ impl Gcm {
 
     /// Checks and decrypts, in place, the body of a frame with `size` bytes of data.
     pub(super) fn open_body(&mut self, size: usize, body: &mut [u8]) -> Result<(), Breach> {
-        let (nonce, size) = (self.next_nonce(), (size as u32).to_be_bytes());
+        let nonce = self.next_nonce();
+        let size = (size as u32).to_be_bytes();
         self.key.open_in_place(nonce, Aad::from(size), body).map(drop).map_err(|_| Breach::Forged)
     }
 

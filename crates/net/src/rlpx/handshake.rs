@@ -45,7 +45,8 @@ pub struct Initiator {
 impl Initiator {
     /// Begins a handshake with `remote`.
     pub fn new(key: &SecretKey, remote: &PublicKey) -> Self {
-        let (ephemeral, nonce) = (random_key(), B256::new(rand::random()));
+        let ephemeral = random_key();
+        let nonce = B256::new(rand::random());
         let token = Message::from_digest((ecies::agree(key, remote) ^ nonce).0);
         let (recovery, compact) =
             RecoverableSignature::sign_ecdsa_recoverable(token, &ephemeral).serialize_compact();
@@ -91,7 +92,8 @@ pub struct Accepted {
 /// Answers a whole `auth` packet.
 pub fn accept(key: &SecretKey, auth: &[u8]) -> Result<Accepted, Breach> {
     let (remote, remote_ephemeral, remote_nonce) = read_auth(key, auth)?;
-    let (ephemeral, nonce) = (random_key(), B256::new(rand::random()));
+    let ephemeral = random_key();
+    let nonce = B256::new(rand::random());
     let ack = seal(&remote, &[&key_to_bytes(&ephemeral.public_key()), &nonce, &VERSION]);
     let secrets = Secrets::derive(ecies::agree(&ephemeral, &remote_ephemeral), remote_nonce, nonce);
     let sealer = Sealer::new(secrets, remote_nonce, &ack);

@@ -66,7 +66,8 @@ impl Hello {
 
     /// Its payload.
     pub fn encode(&self) -> Vec<u8> {
-        let (port, key) = (0u8, key_to_bytes(&self.key));
+        let port = 0u8;
+        let key = key_to_bytes(&self.key);
         list(&[&self.version, &self.client, &self.capabilities, &port, &key])
     }
 
@@ -175,7 +176,8 @@ impl Layout {
         let both_offer = |offer: &Capability| {
             ours.capabilities.contains(offer) && theirs.capabilities.contains(offer)
         };
-        let (mut shared, mut next) = (Vec::new(), FIRST_SHARED_ID);
+        let mut shared = Vec::new();
+        let mut next = FIRST_SHARED_ID;
         for protocol in [Protocol::Eth, Protocol::Lark, Protocol::Snap] {
             let offers = Capability::all(protocol).into_iter().filter(both_offer);
             let Some(version) = offers.map(|offer| offer.version).max() else { continue };

@@ -57,7 +57,8 @@ fn encode(payload: &[u8], out: &mut Vec<u8>) {
 
 /// What stands before `size` bytes to make them snappy: the size as a varint, and a literal's tag.
 fn literal_head(size: usize) -> Vec<u8> {
-    let (mut head, mut rest) = (Vec::new(), size);
+    let mut head = Vec::new();
+    let mut rest = size;
     while rest >= 0x80 {
         head.push(rest as u8 | 0x80);
         rest >>= 7;

@@ -148,7 +148,8 @@ impl Sink {
         host: Host,
         traffic: Arc<Traffic>,
     ) -> Self {
-        let (acks, half) = (AckReader::new(half.as_ref()), Arc::new(half));
+        let acks = AckReader::new(half.as_ref());
+        let half = Arc::new(half);
         let socket = Socket {
             half: half.clone(),
             acks,

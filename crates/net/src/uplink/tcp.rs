@@ -75,7 +75,8 @@ fn info(stream: &TcpStream) -> Option<Info> {
     // SAFETY: all its fields are integers. Those that an old kernel lacks stay zero.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut size = size_of_val(&info) as libc::socklen_t;
-    let (socket, out) = (stream.as_raw_fd(), (&raw mut info).cast());
+    let socket = stream.as_raw_fd();
+    let out = (&raw mut info).cast();
     // SAFETY: the descriptor is open, and the kernel writes at most `size` bytes to `out`. Neither socket2
     // nor rustix offers this option.
     let result =

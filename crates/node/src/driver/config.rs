@@ -74,7 +74,8 @@ pub(super) fn recent_piece_bytes(settings: &Settings) -> usize {
 }
 
 pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) -> Folder {
-    let (fs, options) = (Arc::new(OsFileSystem), store(network, settings));
+    let fs = Arc::new(OsFileSystem);
+    let options = store(network, settings);
     Folder { fs, path: datadir.state(), options, room_bytes: ROOM_BYTES }
 }
 

@@ -37,7 +37,8 @@ pub(super) fn of(chain: &EthChain, network_id: u64) -> eth::Status {
     let EthChain { genesis, fork_hash, fork_next, latest, .. } = *chain;
     let network = chain.network_id.unwrap_or(network_id);
     let (latest, latest_hash) = latest.unwrap_or((0, genesis));
-    let (fork_hash, earliest) = (fork_hash.0, latest);
+    let fork_hash = fork_hash.0;
+    let earliest = latest;
     eth::Status { network, genesis, fork_hash, fork_next, earliest, latest, latest_hash }
 }
 
@@ -50,7 +51,8 @@ pub(super) fn keep_current(
 ) -> io::Result<Sender<()>> {
     let (sender, new_heads) = bounded(1);
     let run = move || {
-        let (mut chain, mut network_id) = (from_file, source.chain_id);
+        let mut chain = from_file;
+        let mut network_id = source.chain_id;
         for () in new_heads {
             // What the source does not answer stays as it was.
             if let Ok(told) = ask_chain(&source) {

@@ -26,7 +26,8 @@ pub(super) fn load(path: &Path) -> Vec<String> {
 
 /// Saves the list whenever it has changed, until the node stops and unparks this thread.
 pub(super) fn save_periodically(path: &Path, shared: &Shared, net: &NetworkHandle) {
-    let (mut pause, mut saved) = (FIRST_PAUSE, load(path));
+    let mut pause = FIRST_PAUSE;
+    let mut saved = load(path);
     loop {
         thread::park_timeout(pause);
         if shared.is_stopping() {

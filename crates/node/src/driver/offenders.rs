@@ -76,7 +76,8 @@ impl Offenders {
         let known = self.stallers.iter().position(|(staller, _)| staller.id == peer.node);
         let before = known.and_then(|at| self.stallers.remove(at));
         let (requests, seconds) = before.map_or((0, 0.0), |(it, _)| (it.requests, it.seconds));
-        let (requests, seconds) = (requests + 1, seconds + held.as_secs_f64());
+        let requests = requests + 1;
+        let seconds = seconds + held.as_secs_f64();
         self.stallers
             .push_front((Staller { id: peer.node, addr: peer.addr, requests, seconds }, now));
         self.stallers.truncate(MAX_OFFENDERS);
@@ -87,7 +88,8 @@ impl Offenders {
             let worst = stallers.iter().take(STALLERS_LOGGED);
             let worst: Vec<_> =
                 worst.map(|it| format!("{} ({:.1} s)", it.addr, it.seconds)).collect();
-            let (count, worst) = (stallers.len(), worst.join(", "));
+            let count = stallers.len();
+            let worst = worst.join(", ");
             info!(
                 "late requests were sent to other peers; {count} peers held them up in the last minute, the longest: {worst}"
             );

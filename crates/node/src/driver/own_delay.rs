@@ -44,7 +44,8 @@ impl OwnDelay {
 
 #[test]
 fn peers_are_blamed_only_for_the_silence_in_which_the_store_was_idle() {
-    let (mut delay, mut report) = (OwnDelay::default(), Report::default());
+    let mut delay = OwnDelay::default();
+    let mut report = Report::default();
     report.progress.phase = Phase::Heal;
     for second in 1..=30 {
         report.served_ago = Duration::from_secs(second);

@@ -116,7 +116,8 @@ impl Server {
         let is_old = self.shared.chain.asks_for_old_blocks(&request);
         let service = if is_old { Service::State } else { Service::of(&request) };
         let pending = &self.pending[service as usize];
-        let (bytes, allows_busy) = (request.payload.len(), request.allows_busy());
+        let bytes = request.payload.len();
+        let allows_busy = request.allows_busy();
         pending.queue.lock().push(peer, bytes, allows_busy, (request, permit), self.now());
         pending.wake_by_ref();
     }
@@ -144,7 +145,8 @@ impl Server {
         }
         let pending = &self.pending[service as usize];
         while let Some((turn, (raw, _permit))) = self.next(service, net) {
-            let (peer, mut charge) = (turn.peer(), 0);
+            let peer = turn.peer();
+            let mut charge = 0;
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
                     request.limit(net.max_answer_bytes(peer));
@@ -185,7 +187,9 @@ impl Server {
     fn next(&self, service: Service, net: &NetworkHandle) -> Option<(RequestTurn, (Raw, Permit))> {
         let pending = &self.pending[service as usize];
         let waker = Waker::from(pending.clone());
-        let (this, began, mut is_idle) = (thread::current(), Instant::now(), false);
+        let this = thread::current();
+        let began = Instant::now();
+        let mut is_idle = false;
         loop {
             let mut queue = pending.queue.lock();
             pending.idle.lock().retain(|thread| thread.id() != this.id());

@@ -176,7 +176,9 @@ fn gather(
 fn import_in_order(mut leaves: Sorter, import: &mut Import) -> Result<(), Error> {
     let mut last = None;
     leaves.drain(|record| {
-        let (account, tag, rest) = (B256::from_slice(&record[..32]), record[32], &record[33..]);
+        let account = B256::from_slice(&record[..32]);
+        let tag = record[32];
+        let rest = &record[33..];
         let slot = (tag == SLOT).then(|| B256::from_slice(&rest[..32]));
         if last.replace((account, slot)) == Some((account, slot)) {
             return Err(Error::Repeated(account));

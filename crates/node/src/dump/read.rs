@@ -114,7 +114,9 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
 
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
         let Self { file, name } = self;
-        let (mut draft, mut root, mut has_list) = (Draft::default(), None, false);
+        let mut draft = Draft::default();
+        let mut root = None;
+        let mut has_list = false;
         // A dump lists an account whose address it does not know as `pre(key)`, and repeats the
         // key.
         if let Some(name) = name.as_ref().filter(|name| !name.starts_with("pre(")) {

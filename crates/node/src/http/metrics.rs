@@ -51,7 +51,8 @@ fn named(name: &str, help: &str) -> Opts {
 }
 
 fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
-    let (status, progress) = (&report.status, &report.status.progress);
+    let status = &report.status;
+    let progress = &report.status.progress;
     let flag = |flag: bool| Some(f64::from(flag));
     let count = |count: u64| Some(count as f64);
     let room_bytes = report.disk_room_bytes.map(|bytes| bytes as f64);
@@ -122,7 +123,8 @@ fn labelled(report: &Report) -> Vec<(Opts, Option<f64>)> {
 }
 
 fn counters(report: &Report) -> Vec<(Opts, f64)> {
-    let (status, progress) = (&report.status, &report.status.progress);
+    let status = &report.status;
+    let progress = &report.status.progress;
     [
         ("verified_bytes_total", "State data verified.", progress.verified_bytes as f64),
         ("verified_accounts_total", "Accounts downloaded.", progress.verified_accounts as f64),

@@ -69,7 +69,8 @@ impl Pinned {
             root: self.header.root,
             version: VERSION.to_owned(),
         };
-        let (commit, calls) = (self.commit, RpcMetrics::new());
+        let commit = self.commit;
+        let calls = RpcMetrics::new();
         let rpc = Rpc::of_pinned(Arc::new(self), calls.clone());
         Router::new()
             .route("/", rpc.route(page))

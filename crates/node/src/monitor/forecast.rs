@@ -175,7 +175,8 @@ impl Forecast {
 
     /// The size of the state.
     fn whole_bytes(&self, progress: &Progress) -> Option<f64> {
-        let (stored, inherited) = (progress.stored_bytes? as f64, self.inherited_bytes);
+        let stored = progress.stored_bytes? as f64;
+        let inherited = self.inherited_bytes;
         let whole = match progress.remaining_bytes.map(|remaining| stored + remaining as f64) {
             Some(fresh) if inherited > 0.0 => {
                 let weight = (progress.verified_bytes as f64 / inherited / SAMPLE_SHARE).min(1.0);
@@ -231,7 +232,8 @@ impl Forecast {
     /// The least and the most time that may be left, if they are too far from the estimate for one
     /// figure to be honest.
     pub(crate) fn seconds_left_range(&self, status: &Status) -> Option<(f64, f64)> {
-        let (progress, left) = (&status.progress, self.seconds_left(status)?);
+        let progress = &status.progress;
+        let left = self.seconds_left(status)?;
         let (least, most) = match progress.phase {
             Phase::Download => self.download_range(progress, left)?,
             // A pass cannot know how much differs in the storage that it has not reached.

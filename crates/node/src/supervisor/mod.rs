@@ -132,7 +132,8 @@ impl Supervisor {
     /// Ends an opening, because the store has failed or the node is stopping.
     pub fn close(&mut self) {
         self.access.tell(Event::Closed);
-        let (mut store, was_checked) = (self.store.take(), self.access.is_checked());
+        let mut store = self.store.take();
+        let was_checked = self.access.is_checked();
         let closed = self.access.close();
         if let Err(Error::Damaged(_)) = closed {
             self.remedy.mend = store.take().map(|store| (store, was_checked));

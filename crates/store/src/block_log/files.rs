@@ -101,7 +101,8 @@ impl Files {
         let may_append =
             !folder.is_read_only() && !numbers.is_empty() && self.make_durable(&numbers)?;
         let (contents, end) = folder.read_until_sure(|| {
-            let (mut contents, mut end) = (Contents::default(), None);
+            let mut contents = Contents::default();
+            let mut end = None;
             for number in &numbers {
                 end = self.scan(*number, &mut contents)?;
             }

@@ -159,7 +159,8 @@ impl BlockLog {
     /// they are the newest.
     pub(crate) fn handovers(&self) -> Result<Vec<SignedHeader>> {
         let state = self.state.lock();
-        let (mut headers, mut bytes) = (Vec::new(), 0);
+        let mut headers = Vec::new();
+        let mut bytes = 0;
         for entry in state.contents.of(Kind::Checked).values().rev().filter(|it| it.is_handover) {
             let Some(saved) = state.read([entry].into_iter())?.pop() else { continue };
             bytes += saved.signed.length() as u64;
@@ -234,7 +235,8 @@ fn ends<'a>(
     first_bytes: u64,
     last_bytes: u64,
 ) -> impl Iterator<Item = &'a Entry> {
-    let (mut before, mut after) = (0, entries.clone().map(Entry::bytes).sum::<u64>());
+    let mut before = 0;
+    let mut after = entries.clone().map(Entry::bytes).sum::<u64>();
     entries.filter(move |entry| {
         let is_first = before < first_bytes;
         before += entry.bytes();

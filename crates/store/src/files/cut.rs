@@ -35,7 +35,8 @@ impl Log {
     }
 
     fn remove_later_files(&self) -> Result<()> {
-        let (folder, end) = (self.folder(), self.end());
+        let folder = self.folder();
+        let end = self.end();
         for number in folder.log_numbers()?.into_iter().rev().take_while(|it| *it > end.file) {
             folder.remove(Name::Log(number))?;
             folder.sync()?;
@@ -44,7 +45,8 @@ impl Log {
     }
 
     fn shorten_last_file(&self, is_in_last_file: bool) -> Result<()> {
-        let (folder, end) = (self.folder(), self.end());
+        let folder = self.folder();
+        let end = self.end();
         let Some(last) = self.files().remove(&end.file).filter(|_| is_in_last_file) else {
             return Ok(());
         };

@@ -22,7 +22,9 @@ pub fn is_store_file(name: &str) -> bool {
 /// harm. Fails for a store of the first format.
 pub fn is_store_folder(dir: &Path) -> Result<bool> {
     Folder::new(Arc::new(OsFileSystem), dir).log_numbers()?;
-    let (mut has_mark, mut has_data, mut has_others) = (false, false, false);
+    let mut has_mark = false;
+    let mut has_data = false;
+    let mut has_others = false;
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         // One that has gone meanwhile can come to no harm.

@@ -23,7 +23,8 @@ pub(crate) struct BaseMark {
 impl Log {
     /// Durably gives the snapshot its second name. Returns false if that takes a copy, and there is no room.
     pub(crate) fn pin_snapshot(&self) -> Result<bool> {
-        let (folder, _names) = (self.folder(), self.lock_names());
+        let folder = self.folder();
+        let _names = self.lock_names();
         self.make_mark()?;
         folder.remove(Name::BaseSnapshot)?;
         match folder.open(Name::Snapshot)? {

@@ -157,8 +157,8 @@ impl Maintenance {
     /// What the undo log may take. It makes way for any write to the log, so under the size limit it can have the room
     /// that is kept for those, and nothing is compacted for it. Of the disk it gets only what is plainly spare.
     pub(crate) fn room_for_undo_log(&self, writer: &Writer) -> u64 {
-        let (DiskUse { bytes, limit_bytes, .. }, options) =
-            (self.disk_use(writer), writer.options());
+        let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
+        let options = writer.options();
         if options.retained_roots <= 1 {
             return 0;
         }

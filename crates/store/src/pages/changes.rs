@@ -76,7 +76,8 @@ fn differing<'a>(
     (new, to): (Extent, &'a [Entry]),
 ) -> (&'a [Entry], &'a [Entry]) {
     const WORD: usize = 16;
-    let (old_bytes, new_bytes) = (old.of(buffer), new.of(buffer));
+    let old_bytes = old.of(buffer);
+    let new_bytes = new.of(buffer);
     let starts = old_bytes.as_chunks::<WORD>().0.iter().zip(new_bytes.as_chunks::<WORD>().0);
     let first = old.range().start + WORD * starts.take_while(|(a, b)| a == b).count();
     let ends = old_bytes.as_rchunks::<WORD>().1.iter().rev();
@@ -84,10 +85,12 @@ fn differing<'a>(
     let end = old.range().end - WORD * ends.take_while(|(a, b)| a == b).count();
 
     let before = from.partition_point(|slot| slot.value.range().end <= first);
-    let (from, to) = (&from[before..], &to[before..]);
+    let from = &from[before..];
+    let to = &to[before..];
     // A packed key depends on the one before it, so the same bytes do not show that it is the same.
     let is_same = |(a, b): &(&Entry, &Entry)| {
-        let (at, other) = (a.value.range(), b.value.range());
+        let at = a.value.range();
+        let other = b.value.range();
         at.start >= end
             && (old.range().end - at.start, at.len())
                 == (new.range().end - other.start, other.len())

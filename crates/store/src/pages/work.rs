@@ -173,7 +173,8 @@ impl Contract {
                 new_bases += 1;
                 continue;
             }
-            let (leaves, nodes) = (DECODED_LEAVES.get(), HASHED_NODES.get());
+            let leaves = DECODED_LEAVES.get();
+            let nodes = HASHED_NODES.get();
             assert!(nodes <= MOST_SLOTS, "a change has to hash {nodes} nodes");
             // A page of hashed keys is decoded in part and then whole, for a change that reshapes it.
             assert!(leaves <= 2 * MOST_SLOTS, "a change has to decode {leaves} leaves");

@@ -129,7 +129,8 @@ impl Pending {
 
     /// Adds the record at `location`, which is in `file`.
     pub(super) fn push(&mut self, file: &Arc<dyn File>, location: Location, logged: Logged) {
-        let (start, end) = (location.start, location.end());
+        let start = location.start;
+        let end = location.end();
         match self.stretches.last_mut() {
             Some(last)
                 if last.start.file == start.file

@@ -94,7 +94,8 @@ impl Unfinished {
             return Ok(resumed);
         }
         let shared = writer.shared().clone();
-        let (folder, salt) = (shared.log.folder(), shared.log.salt());
+        let folder = shared.log.folder();
+        let salt = shared.log.salt();
         let mut changes = Changes::default();
         for stretch in self.pending.stretches {
             for logged in folder.read_until_sure(|| stretch.read(folder, salt, None))? {

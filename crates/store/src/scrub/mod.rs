@@ -145,7 +145,8 @@ impl Shared {
     /// Some of the held pages, from the `first` on. New ones come before all others, and those that go are
     /// the last. So a scrub may meet a page twice, but passes over none.
     fn held_from(&self, first: usize) -> Vec<Live> {
-        let (mut held, mut at) = (Vec::new(), 0);
+        let mut held = Vec::new();
+        let mut at = 0;
         self.index.read().held_pages(|page| {
             if (first..first + HELD_TOGETHER).contains(&at) {
                 held.push(Live::Held(page));

@@ -223,7 +223,8 @@ impl Store {
         // Over a heal, any number of such writes may follow each other, and they count as the heal's do.
         let is_large = self.head().is_some() || self.must_reopen();
         self.maintenance.set_writes_large_block(is_large);
-        let (mut debts, no_gaps) = (Vec::new(), Gaps::default());
+        let mut debts = Vec::new();
+        let no_gaps = Gaps::default();
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
             // A root is worked out from all changes, also those to accounts that are still to be fetched.

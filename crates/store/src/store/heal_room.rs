@@ -57,7 +57,8 @@ impl Store {
         if !self.is_in_large_heal() || self.maintenance.can_wait_for(&self.writer, bytes) {
             return Ok(false);
         }
-        let (version, end) = (self.writer.version(), self.base_end());
+        let version = self.writer.version();
+        let end = self.base_end();
         if self.position().is_provisional() {
             self.maintenance.pin_base(&mut self.writer, end)?;
         } else if self.maintenance.has_disk_for(&self.writer, bytes) {

@@ -25,7 +25,8 @@ impl Store {
     /// Durably notes that the base has been declared, and keeps the `blocks` that have led there: none
     /// after a heal. Those that there is no room for are left out, since the store does not depend on them.
     pub fn save_applied(&self, blocks: &[SavedBlock]) -> Result<()> {
-        let (limit_bytes, mut bytes) = (self.writer.options().saved_blocks_bytes(), 0);
+        let limit_bytes = self.writer.options().saved_blocks_bytes();
+        let mut bytes = 0;
         let too_old = blocks.iter().rposition(|saved| {
             bytes += saved.block.len();
             // After a restart no headers below the base are known, so their access lists could not be served.
@@ -82,7 +83,8 @@ impl Store {
     /// Up to `count` saved blocks that parent hashes lead to from `last`, with its own, oldest first.
     pub fn blocks_up_to(&self, last: &TrustedHeader, count: u64) -> Result<Vec<SavedBlock>> {
         let first = last.number.saturating_sub(count.saturating_sub(1));
-        let (mut line, mut hash) = (Vec::new(), last.hash());
+        let mut line = Vec::new();
+        let mut hash = last.hash();
         for saved in self.saved_blocks(first..=last.number)?.into_iter().rev() {
             if saved.signed.header.hash() != hash {
                 break;

@@ -92,7 +92,8 @@ impl Store {
     /// The smallest write takes kilobytes of that.
     fn is_heal_too_large(&self) -> bool {
         let Some((_, newest)) = self.reader.latest() else { return false };
-        let (options, index) = (self.writer.options(), self.writer.shared().index.read());
+        let options = self.writer.options();
+        let index = self.writer.shared().index.read();
         self.heal_bytes > options.heal_bytes
             || newest.version() < index.oldest_within(options.undo_bytes())
     }

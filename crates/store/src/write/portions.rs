@@ -243,7 +243,8 @@ fn order<B: BlockChanges>(blocks: &[B], count: usize) -> Vec<(u32, u32)> {
     }
     // Each block's ascend already, and this sort merges such runs.
     changes.sort_by(|a, b| {
-        let (a, b) = (key(blocks, *a), key(blocks, *b));
+        let a = key(blocks, *a);
+        let b = key(blocks, *b);
         head(a).cmp(&head(b)).then_with(|| a.cmp(b))
     });
     changes

@@ -251,7 +251,8 @@ impl Walk<'_> {
     ) -> Result<Top> {
         let shares = shares(changes, at.clone(), path.depth());
         let child = |(nibble, share): &(u8, Range<usize>)| {
-            let (path, old) = (path.child(*nibble), old(*nibble));
+            let path = path.child(*nibble);
+            let old = old(*nibble);
             if let Old::Cell(cell) = &old
                 && let Some(node) = cell.node().filter(|_| share.is_empty())
             {

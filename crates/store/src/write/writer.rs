@@ -306,7 +306,8 @@ impl Writer {
     /// record, since a crash may have taken the first.
     pub(crate) fn adopt_again(&mut self, changes: &Changes, start: Position, commit: Commit) {
         let write = LoggedWrite { changes, start, before: &self.meta, commit: &commit };
-        let (oldest, log_bytes) = (*self.versions[0], self.space.bytes());
+        let oldest = *self.versions[0];
+        let log_bytes = self.space.bytes();
         self.undo_log.append(&self.shared.index.read(), write, oldest, log_bytes);
         self.adopt(changes, start, commit);
     }

@@ -14,7 +14,8 @@ use super::{Chain, Source};
 impl Chain {
     /// Whether `header`, which was not taken in, may be once it is stale.
     pub(super) fn is_early(&self, header: &TrustedHeader) -> bool {
-        let (validators, unix_ms) = (&self.known.validators, self.known.unix_ms);
+        let validators = &self.known.validators;
+        let unix_ms = self.known.unix_ms;
         let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
         self.freshness.admits(header, unix_ms)
             && header.epoch < validators.newest_epoch()

@@ -97,7 +97,8 @@ impl Fetcher {
 
     /// Wants the first of the blocks with these `numbers`, and as many after it as may wait in memory.
     pub(crate) fn want(&mut self, numbers: Range<u64>, chain: &Chain) {
-        let (next, oldest) = (numbers.start, chain.headers().oldest_number());
+        let next = numbers.start;
+        let oldest = chain.headers().oldest_number();
         self.blocks.trim(oldest, next, self.max_bytes);
         self.wanted = next..next;
         self.lacking.clear();
@@ -189,7 +190,9 @@ impl Fetcher {
             let header = Assignment::new(Task::Blocks(first..first + 1), Pivot::default(), 0, 0);
             return Some(Assignment { expected_bytes: HEADER_BYTES, ..header });
         }
-        let (mut numbers, mut bytes, mut largest) = (first..first, 0, 0);
+        let mut numbers = first..first;
+        let mut bytes = 0;
+        let mut largest = 0;
         for number in (first..self.wanted.end).take(MAX_BLOCKS).take_while(is_free) {
             let size = self.size(number);
             largest = size.max(largest);

@@ -40,7 +40,8 @@ impl Chain {
 
     /// Whether `header` is worth checking even if it is too old to be of any other use.
     pub(super) fn may_show_two_chains(&self, header: &Header) -> bool {
-        let (validators, head) = (&self.known.validators, self.headers().newest());
+        let validators = &self.known.validators;
+        let head = self.headers().newest();
         let ends_our_epoch = header.is_handover()
             && header.epoch == validators.newest_epoch()
             && head.is_some_and(|head| header.number < head.number);

@@ -86,7 +86,9 @@ impl Engine {
         let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);
         let quiet = self.config.network.root_interval * QUIET_ROOTS;
         let is_behind = is_stale || waited > quiet;
-        let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
+        let chain = &self.chain;
+        let peers = &self.peers;
+        let requests = &self.requests;
         let context = Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() };
         let is_catching_up = || chain.head_age() <= quiet && syncer.is_catching_up(context);
         let needs_peers =

@@ -62,7 +62,8 @@ impl Engine {
         let state_bytes = self.syncer.as_ref().and_then(Syncer::state_bytes);
         let blocks = self.offered_blocks().map(|it| self.chain.blocks().with_old(it));
         let offer = Offer { roots, blocks, state_bytes };
-        let (headers, now) = (self.chain.headers(), self.clock.now());
+        let headers = self.chain.headers();
+        let now = self.clock.now();
         let mut messages = self.announcer.announce(headers, &offer, &self.offered_chunks(), now);
         for equivocation in self.chain.take_equivocations() {
             messages.extend(self.announcer.announce_equivocation(&equivocation));

@@ -20,7 +20,9 @@ impl Engine {
         }
         self.peers.review_allowances(now);
         self.requests.expire(&mut self.peers, now);
-        let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
+        let chain = &self.chain;
+        let peers = &self.peers;
+        let requests = &self.requests;
         let context = Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() };
         syncer.advance(context);
         if let Some(pivot) = syncer.take_pivot_to_share(context) {

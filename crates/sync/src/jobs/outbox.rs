@@ -64,7 +64,8 @@ impl Outbox {
             backlog.begin_write(0, Some(pivot), now);
         }
         let empty = OpenWrite { pivot, proven: Vec::new(), bytes: 0, since: now };
-        let (open, bytes) = (self.open.get_or_insert(empty), proven.bytes());
+        let open = self.open.get_or_insert(empty);
+        let bytes = proven.bytes();
         backlog.add_to_last_write(bytes);
         let rate = if self.has_rolled_forward {
             ROLLED_FLOOD_BYTES_PER_SECOND

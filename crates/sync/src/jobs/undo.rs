@@ -73,7 +73,8 @@ impl<'a> Walk<'a> {
             return Ok(None);
         }
         let working = reader.working();
-        let (mut ours, mut held) = (working.cursor(), self.held.cursor());
+        let mut ours = working.cursor();
+        let mut held = self.held.cursor();
         while self.spans.len() < SPANS_PER_WRITE
             && let Some((tree, path, node)) = self.open.pop()
         {

@@ -68,7 +68,8 @@ impl Conduct {
     }
 
     pub(crate) fn on_success(&mut self) {
-        (self.failures, self.backoff_until) = (0, Duration::ZERO);
+        self.failures = 0;
+        self.backoff_until = Duration::ZERO;
         self.rest = Duration::ZERO;
     }
 
@@ -94,7 +95,8 @@ impl Conduct {
     pub(crate) fn on_failure(&mut self, sent: Duration, now: Duration) {
         if self.failures == 0 || sent > self.failed_at {
             let backoff = FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.failures));
-            (self.failed_at, self.backoff_until) = (now, now + backoff.min(MAX_BACKOFF));
+            self.failed_at = now;
+            self.backoff_until = now + backoff.min(MAX_BACKOFF);
             self.failures = self.failures.saturating_add(1);
         }
     }

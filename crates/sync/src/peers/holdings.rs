@@ -162,7 +162,9 @@ impl Holdings {
     ) {
         self.first_root = self.first_root.or(roots.as_ref().map(|roots| *roots.start()));
         self.earlier_roots.on_announced(self.roots.take(), roots.as_ref());
-        (self.roots, self.blocks, self.state_bytes) = (roots, blocks, state_bytes);
+        self.roots = roots;
+        self.blocks = blocks;
+        self.state_bytes = state_bytes;
     }
 
     /// A peer that speaks only snap/1 cannot say what it holds. It is taken to hold the `window`,

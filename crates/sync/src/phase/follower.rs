@@ -88,7 +88,8 @@ impl Follower {
 
     /// How far the tip is behind, if it is.
     fn lag(&self, Context { chain, now, .. }: Context<'_>) -> Option<Lag> {
-        let (tip, newest) = (self.tip.as_ref()?, chain.headers().newest()?);
+        let tip = self.tip.as_ref()?;
+        let newest = chain.headers().newest()?;
         // While no root is fresh, a misdated header can be the newest. If every node left its base
         // for that one, none could take the chain's next block.
         let is_behind = newest.number > tip.number && !chain.is_misdated(newest, tip);
@@ -233,7 +234,8 @@ impl Follower {
 
     /// Whether there is any point in waiting for the block after number `tip`.
     fn can_use_block_after(&self, tip: u64, Context { chain, peers, .. }: Context<'_>) -> bool {
-        let (next, headers) = (tip + 1, chain.headers());
+        let next = tip + 1;
+        let headers = chain.headers();
         let is_offered = || peers.all().any(|peer| peer.holdings().will_offer_block(next));
         // Other clients have an access list as soon as they have its root, or never.
         let may_come = headers.newest().is_some_and(TrustedHeader::is_signed) || is_offered();

@@ -131,7 +131,9 @@ impl Submission {
 
     /// Its outcome, unless it is still to be applied to `target`.
     fn settle(&self, target: &Target<'_>, chain: &Chain) -> Option<Result<(), Rejection>> {
-        let (header, number, base) = (&self.header, self.header.number, target.base);
+        let header = &self.header;
+        let number = self.header.number;
+        let base = target.base;
         let known = chain.headers().get(number).filter(|known| known.is_signed());
         let known = if number == base.number { Some(base) } else { known }.map(TrustedHeader::hash);
         let is_next = base.number.checked_add(1) == Some(number);

@@ -78,7 +78,8 @@ impl Recorder {
     /// Counts a reply that has been accepted.
     pub(crate) fn on_accepted(&mut self, reply: &Reply, contents: Contents, snap: &SnapSync) {
         let Contents { span, bytes, accounts, slots, codes } = contents;
-        let (assignment, pivot) = (reply.assignment(), reply.assignment().pivot);
+        let assignment = reply.assignment();
+        let pivot = reply.assignment().pivot;
         if snap.heal().pivot().is_some() && matches!(assignment.task, Task::AccountRange(_)) {
             self.on_healed(reply.bytes());
         }
@@ -215,7 +216,8 @@ impl Recorder {
     /// The least, the likely and the most bytes that are left: what is owed, and what the accounts
     /// still to come will bring. `state_bytes` is what peers say that the whole is.
     fn remaining_bytes(&self, snap: &SnapSync, state_bytes: Option<u64>) -> Option<[u64; 3]> {
-        let (open, owed) = (snap.accounts().open().share(), snap.debts().free_bytes());
+        let open = snap.accounts().open().share();
+        let owed = snap.debts().free_bytes();
         let claimed = state_bytes.and_then(|whole| whole.checked_sub(snap.stored_bytes()));
         if snap.is_downloading()
             && let Some(left) = claimed

@@ -64,7 +64,8 @@ impl ActivePeerLimit {
         let steady = rate.min(std::mem::replace(&mut self.last_rate, rate));
         self.best_rate = if self.limit.is_some() { self.best_rate.max(steady) } else { rate };
         let may_try = steady > rate / 2.0 && now >= self.next_trial;
-        let (each, patience) = (rate / peers as f64, ROUND * PATIENCE_ROUNDS);
+        let each = rate / peers as f64;
+        let patience = ROUND * PATIENCE_ROUNDS;
         if rate < self.best_rate * AS_GOOD {
             self.limit = Some(peers * 2);
             self.failed_trials += 1;

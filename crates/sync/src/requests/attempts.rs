@@ -164,7 +164,8 @@ impl Attempts {
         now: Duration,
         deadline: Duration,
     ) -> AttemptId {
-        let (assignment, holders) = (Arc::new(assignment), Vec::new());
+        let assignment = Arc::new(assignment);
+        let holders = Vec::new();
         self.last_id += 1;
         self.by_id
             .insert(self.last_id, Attempt { assignment, earlier, started: now, deadline, holders });

@@ -28,8 +28,11 @@ impl Downlink {
         let add = |rate, period: Duration| {
             self.fade(rate, period, now) + bytes as f64 / period.as_secs_f64()
         };
-        (self.recent, self.sustained) = (add(self.recent, RECENT), add(self.sustained, SUSTAINED));
-        (self.best, self.updated_at) = (self.best.max(self.sustained), now);
+        let recent = add(self.recent, RECENT);
+        self.sustained = add(self.sustained, SUSTAINED);
+        self.recent = recent;
+        self.best = self.best.max(self.sustained);
+        self.updated_at = now;
     }
 
     /// Whether replies have lately filled it, and the `expected_bytes` still to come will keep it so

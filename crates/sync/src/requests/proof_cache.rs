@@ -28,7 +28,8 @@ pub(super) struct ProofCache {
 impl ProofCache {
     pub(super) fn insert(&mut self, hash: B256, node: Bytes) {
         if self.newer_bytes >= GENERATION_BYTES {
-            (self.older, self.newer_bytes) = (std::mem::take(&mut self.newer), 0);
+            self.older = std::mem::take(&mut self.newer);
+            self.newer_bytes = 0;
         }
         let bytes = node.len() + NODE_OVERHEAD_BYTES;
         if self.newer.insert(hash, node).is_none() {
@@ -52,7 +53,8 @@ impl ProofCache {
 
     /// The nodes from `root` towards `key`, up to the first that is missing or embedded.
     fn path(&self, kind: Kind, root: B256, key: &B256) -> Vec<(B256, Bytes)> {
-        let (mut nodes, mut next) = (Vec::new(), Some((Path::ROOT, root)));
+        let mut nodes = Vec::new();
+        let mut next = Some((Path::ROOT, root));
         while let Some((path, hash)) = next.take()
             && let Some(node) = self.newer.get(&hash).or_else(|| self.older.get(&hash))
         {

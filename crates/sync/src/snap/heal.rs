@@ -346,7 +346,8 @@ impl Heal {
     /// Nodes for `peer`. A pass that `is_hurried` hands them out in small pieces, and spends
     /// what the peer has to spare on saving round trips.
     pub(super) fn take(&mut self, peer: &Capacity, is_hurried: bool) -> Option<Assignment> {
-        let (pass, size) = (self.pass.as_mut()?, peer.urgent_bytes);
+        let pass = self.pass.as_mut()?;
+        let size = peer.urgent_bytes;
         let piece = if is_hurried { peer.hurried_bytes } else { size };
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let (count, each) = fit(&self.node_bytes, peer, piece);
@@ -368,7 +369,8 @@ impl Heal {
 
     /// Nodes that `picker` allows. A fellow has every node above the leaves that it offers.
     pub(super) fn pick(&mut self, picker: &Picker<'_>, debts: &DebtQueue) -> Option<Assignment> {
-        let (pass, size) = (self.pass.as_mut()?, picker.peer.urgent_bytes);
+        let pass = self.pass.as_mut()?;
+        let size = picker.peer.urgent_bytes;
         let pivot = pass.pivot;
         let piece = |(tree, path): Place| -> Piece {
             let tree = tree.account().map(|account| debts.item(&account, pivot));

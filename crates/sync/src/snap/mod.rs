@@ -106,7 +106,8 @@ impl SnapSync {
         config: &Config,
         nodes: VerifiedNodes,
     ) -> Self {
-        let (mut accounts, mut debts) = (Ranges::default(), DebtQueue::default());
+        let mut accounts = Ranges::default();
+        let mut debts = DebtQueue::default();
         gaps.spans().iter().for_each(|gap| accounts.add(*gap));
         for (account, debt) in open {
             debts.update(DebtChange { account, debt: Some(debt), proven: false }, None, 0);
@@ -504,7 +505,8 @@ impl SnapSync {
     /// levels. Without `lead_bytes`, blocks are about to be applied, and only debts are looked at.
     /// No debt can put a pass off for good, since each is kept confirmed: payable, or found void.
     fn scope_due(&self, pivot: Pivot, lead_bytes: Option<f64>, backlog: &Backlog) -> Option<Scope> {
-        let (accounts, trees) = (self.accounts.open(), self.debts.large_tree_bytes());
+        let accounts = self.accounts.open();
+        let trees = self.debts.large_tree_bytes();
         let accounts_in = accounts.is_empty() && backlog.is_written(self.last_accounts_write);
         let share_left = accounts.share() + trees / self.stored_bytes.max(1) as f64;
         match lead_bytes.filter(|_| self.root != pivot.root || self.debts.needs_healing()) {
@@ -547,7 +549,8 @@ impl SnapSync {
         // that can pay none. It cannot be stopped, since it is what confirms debts at a new pivot.
         let is_heals_turn = self.is_heals_turn && !self.debt_limit.is_reached(self.debts.payable());
         let is_hurried = self.is_hurried();
-        let (heal, debts) = (&mut self.heal, &mut self.debts);
+        let heal = &mut self.heal;
+        let debts = &mut self.debts;
         if is_hurried && !peer.sends_diffs {
             heal.give_up_small_trees(debts);
         }

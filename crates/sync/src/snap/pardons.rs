@@ -53,7 +53,8 @@ impl Pardons {
         if self.charges.iter().all(|charge| charge.pivot != assignment.pivot) {
             return Vec::new();
         }
-        let (afresh, mut cleared) = (premises(&assignment.task), Vec::new());
+        let afresh = premises(&assignment.task);
+        let mut cleared = Vec::new();
         for charge in std::mem::take(&mut self.charges) {
             match charge.mistake(assignment.pivot, &afresh) {
                 Some((place, hash)) => {

@@ -110,7 +110,8 @@ impl Picker<'_> {
             let cell = self.draw(item, if begun.is_empty() { cells } else { begun })?;
             return Some(within(free, Cells::span(cell..cell + 1)).next()?.cut(share));
         }
-        let (cell, width) = (self.draw(item, cells)?, 1 << count.ilog2());
+        let cell = self.draw(item, cells)?;
+        let width = 1 << count.ilog2();
         let block = cell - cell % width;
         let first = (block..=cell).rev().take_while(|at| cells.contains(*at)).last()?;
         let last = (cell..block + width).take_while(|at| cells.contains(*at)).last()?;

@@ -36,7 +36,8 @@ impl Fingerprints {
         salt: u8,
         may_read: impl FnMut() -> bool,
     ) -> Result<Diff, R::Error> {
-        let (theirs, entries) = (&self.parts[..], Vec::new());
+        let theirs = &self.parts[..];
+        let entries = Vec::new();
         let mut walk = Walk { trie, tree, theirs, salt, may_read, entries };
         if !(self.parts.is_empty() && walk.add_leaves(self.path, FEW_NEW_LEAVES)?) {
             walk.open(self.path)?;

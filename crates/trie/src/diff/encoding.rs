@@ -114,7 +114,8 @@ impl Part for Entry {
             SAME => Ok(Self::Same),
             HASH => Ok(Self::Hash(B256::from_slice(take_bytes(32, input)?))),
             LEAVES => {
-                let (mut unpacker, mut leaves) = (Unpacker::default(), Leaves::default());
+                let mut unpacker = Unpacker::default();
+                let mut leaves = Leaves::default();
                 for _ in 0..take_byte(input)? {
                     let (key, value) = unpacker.unpack(kind, input)?;
                     leaves.push_value(key, value);
@@ -212,7 +213,8 @@ fn put_path(path: &Path, ancestor: &Path, out: &mut Vec<u8>) {
 }
 
 fn take_path(ancestor: &Path, input: &mut &[u8]) -> Result<Path, Malformed> {
-    let (depth, mut key) = (usize::from(take_byte(input)?), *ancestor.first_key());
+    let depth = usize::from(take_byte(input)?);
+    let mut key = *ancestor.first_key();
     let own = key.0.get_mut(ancestor.depth() / 2..depth.div_ceil(2)).ok_or(Malformed)?;
     own.copy_from_slice(take_bytes(own.len(), input)?);
     let path = Path::new(&key, depth);

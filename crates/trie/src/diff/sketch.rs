@@ -61,7 +61,8 @@ impl Sketch {
 
     /// Has one part for each leaf, at the depth where its key parts from its neighbours'.
     fn of_leaves(kind: Kind, leaves: &Leaves, path: Path) -> Self {
-        let (keys, mut hasher) = (leaves.keys(), Hasher::with_capacity(leaves.len()));
+        let keys = leaves.keys();
+        let mut hasher = Hasher::with_capacity(leaves.len());
         let mut paths = Vec::with_capacity(keys.len());
         for (index, key) in keys.iter().enumerate() {
             let neighbours = [index.wrapping_sub(1), index + 1].map(|other| keys.get(other));

@@ -38,7 +38,8 @@ impl<'a> DiffVerifier<'a> {
 
     /// Adds the answer for `target`.
     pub fn add(&mut self, target: &'a Target, diff: &Diff) -> Result<(), Forgery> {
-        let (kind, (leaves, subtrees)) = (target.tree.kind(), target.parts(diff)?);
+        let kind = target.tree.kind();
+        let (leaves, subtrees) = target.parts(diff)?;
         let whole = Parts { subtrees: &subtrees, ..Parts::of(kind, &leaves) };
         self.hasher.add(whole, target.path.depth());
         let mut replaced = Vec::new();
@@ -104,7 +105,8 @@ impl Target {
     /// A diff may not spell out what the sketch covers. A true one that did would cost us bytes,
     /// and send healing down subtrees that are right already.
     fn parts(&self, diff: &Diff) -> Result<(Leaves, Vec<Subtree>), Forgery> {
-        let (mut leaves, mut subtrees) = (Leaves::default(), Vec::with_capacity(diff.0.len()));
+        let mut leaves = Leaves::default();
+        let mut subtrees = Vec::with_capacity(diff.0.len());
         let mut previous: Option<Path> = None;
         for &(path, ref entry) in &diff.0 {
             let follows = previous.replace(path).is_none_or(|it| it < path && !it.leads_to(&path));
@@ -160,7 +162,8 @@ impl Target {
     /// Whether `truth` shows that `disputed`, for which [`DiffVerifier::finish`] gave `None`, is a
     /// lie. It is, unless a fingerprint under `salt` has matched by chance where it says "same".
     pub fn refutes(&self, disputed: &Diff, salt: u8, truth: &ProvenDiff) -> bool {
-        let (kind, opened) = (self.tree.kind(), self.paths_to_judge(disputed));
+        let kind = self.tree.kind();
+        let opened = self.paths_to_judge(disputed);
         let ProvenNode { subtrees, leaves } = &truth.known.contents;
         let may_collide = |path: &Path| {
             if let Some((above, _)) =

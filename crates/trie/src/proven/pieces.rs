@@ -83,7 +83,8 @@ pub fn verify_named_nodes(
     keys: &[B256],
     items: &[Bytes],
 ) -> Result<Vec<(NodeName, Bytes)>, Forgery> {
-    let (mut sent, mut verified) = (Sent::new(items)?, Vec::new());
+    let mut sent = Sent::new(items)?;
+    let mut verified = Vec::new();
     let mut find = |name: &NodeName| {
         let Some(node) = sent.take(&name.hash) else { return Ok::<_, Forgery>(None) };
         verified.push((*name, node.clone()));
@@ -116,7 +117,8 @@ pub fn prove_piece<E>(
     let edges = [asked.first, last_key, if end == asked.last { end } else { last_key }];
     let covered = Span { last: end, ..asked };
     let is_needed = |path: &Path| path.covers_any(&edges) && !covered.encloses(&path.span());
-    let (mut proof, mut is_whole) = (Vec::new(), true);
+    let mut proof = Vec::new();
+    let mut is_whole = true;
     if is_needed(&name.path) {
         name.descend(&is_needed, &mut |name| {
             let found = find(name)?;

@@ -32,8 +32,10 @@ pub(super) fn read(most_bytes: usize, input: &mut Input) -> Result<Leaves, Malfo
     let count = input.bits.number(u32::MAX)?;
     let mut coder = KeyCoder::begin_reading(count, input)?;
     let room = (count as usize).min(most_bytes / size_of::<B256>());
-    let (mut keys, mut ends) = (Vec::with_capacity(room), Vec::with_capacity(room));
-    let (mut values, mut code_hashes) = (Vec::with_capacity(room * USUAL_BYTES), Vec::new());
+    let mut keys = Vec::with_capacity(room);
+    let mut ends = Vec::with_capacity(room);
+    let mut values = Vec::with_capacity(room * USUAL_BYTES);
+    let mut code_hashes = Vec::new();
     let mut rest = *input;
     for _ in 0..count {
         let flags = coder.read(FLAG_BITS, &mut rest, &mut keys)?;
@@ -89,7 +91,8 @@ impl<'a> Fields<'a> {
         let length = numbers_length(fields)?;
         let mut rest = fields.get(length..)?;
         let numbers = Value::within(slim.with_rest(), header..header + length);
-        let (storage_root, code_hash) = (split_hash(&mut rest)?, split_hash(&mut rest)?);
+        let storage_root = split_hash(&mut rest)?;
+        let code_hash = split_hash(&mut rest)?;
         rest.is_empty().then_some(Self { numbers, storage_root, code_hash })
     }
 

@@ -34,7 +34,8 @@ impl BitWriter {
         }
         self.bytes[self.len..self.len + 8].copy_from_slice(&word.to_le_bytes());
         self.len += width as usize / 8;
-        (self.pending, self.pending_width) = (word >> (width & !7), width % 8);
+        self.pending = word >> (width & !7);
+        self.pending_width = width % 8;
     }
 
     #[inline(always)]

@@ -58,7 +58,8 @@ pub(crate) fn read(
     counts: impl Iterator<Item = u32> + Clone,
     fields: &mut Reader,
 ) -> Result<(Leaves, Leaves), Malformed> {
-    let (bytes, bits) = (fields.string()?, fields.string()?);
+    let bytes = fields.string()?;
+    let bits = fields.string()?;
     // A refusal need not say that it has no accounts.
     let bits = if size == 0 && bits.is_empty() { NO_ACCOUNTS } else { bits };
     let mut input = Input { bytes, bits: BitReader::new(bits) };

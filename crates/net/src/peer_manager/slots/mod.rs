@@ -179,7 +179,8 @@ impl<'a> PeerSlots<'a> {
 
     /// The pools that `newcomer` belongs in. Its address is that of its connection, so it cannot claim to be near.
     fn pools_of(&self, newcomer: Newcomer) -> impl Iterator<Item = Pool> + Clone {
-        let (is_near, is_server) = (self.table.is_near(newcomer.host), newcomer.node.holds_state());
+        let is_near = self.table.is_near(newcomer.host);
+        let is_server = newcomer.node.holds_state();
         // A joiner that could turn into a server during our dial would get a server's slot out of turn.
         let is_fellow =
             (!is_server || newcomer.node.is_dialled_as_joiner()) && !self.demand.has_synced;

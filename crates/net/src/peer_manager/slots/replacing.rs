@@ -30,7 +30,8 @@ impl<'a> PeerSlots<'a> {
     }
 
     fn replace_server(&self, newcomer: Newcomer) -> Option<Room> {
-        let (pool, node) = (Pool::Servers, newcomer.node);
+        let pool = Pool::Servers;
+        let node = newcomer.node;
         let is_on_probation =
             self.count(pool) > self.demand.size(pool).most && self.is_probation_running();
         if is_on_probation || !(node.holds_state() || self.starving) {
@@ -56,7 +57,8 @@ impl<'a> PeerSlots<'a> {
 
     /// Swaps a useless server, or else the oldest, if that leaves the subnets' shares no less even.
     fn swap_server(&self, newcomer: Newcomer) -> Option<Room> {
-        let (pool, now) = (Pool::Servers, self.now);
+        let pool = Pool::Servers;
+        let now = self.now;
         // A slow dial holds up no other, so a far node would lose every swap to one that was dialled after it.
         let overtaken = (newcomer.dialled_at)
             .filter(|at| self.demand.needs_peers && self.draw.swapped_at(pool) > *at);
@@ -92,7 +94,8 @@ impl<'a> PeerSlots<'a> {
 
     /// A new subnet takes the slot of an idle caller at once. Any other gets the next swap, or waits its turn.
     fn replace_caller(&self, newcomer: Newcomer) -> Option<Room> {
-        let (pool, needs_peers) = (Pool::Callers, self.demand.needs_peers);
+        let pool = Pool::Callers;
+        let needs_peers = self.demand.needs_peers;
         if let Some(room) = self.most_crowded(pool, newcomer) {
             return Some(room);
         }
@@ -160,7 +163,8 @@ impl<'a> PeerSlots<'a> {
 
     /// Whether its subnet has `margin` more of its pool than that of `host`. Within one subnet, hosts are compared.
     fn has_more(&self, slot: &Slot, host: Host, margin: u64) -> bool {
-        let (its, other) = (self.share_of(slot), self.share(slot.connection.pool, host));
+        let its = self.share_of(slot);
+        let other = self.share(slot.connection.pool, host);
         if slot.connection.host.subnet() == host.subnet() {
             its.host >= other.host + margin
         } else {

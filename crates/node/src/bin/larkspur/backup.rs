@@ -24,7 +24,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let (state, name) = (DataDir::from(&args.to).state(), args.to.display());
+    let state = DataDir::from(&args.to).state();
+    let name = args.to.display();
     ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
     let head = args.source.with(|store| {
         ensure_has_confirmed(store)?;
@@ -55,7 +56,8 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
     let _lock = to.lock()?;
     ensure!(!to.state().exists(), "it has just been given a store");
-    let (draft, validators) = (to.state_draft(), to.validators());
+    let draft = to.state_draft();
+    let validators = to.validators();
     // Beside a draft, the file is what a backup that was killed has left.
     let is_taken = validators.exists() && !draft.exists();
     ensure!(!is_taken, "it has a node's {}; name a new folder with --to", validators.display());

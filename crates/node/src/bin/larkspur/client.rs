@@ -46,7 +46,8 @@ struct TargetFlags {
 impl FromArgMatches for Target {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let mut flags = TargetFlags::from_arg_matches(matches)?;
-        let (datadir, http) = (matches.value_source("datadir"), matches.value_source("http"));
+        let datadir = matches.value_source("datadir");
+        let http = matches.value_source("http");
         if datadir > http {
             flags.http = None;
         }
@@ -73,7 +74,8 @@ impl Target {
     pub(crate) fn client(&self) -> Result<Client> {
         match (self.flags.http, &self.flags.datadir) {
             (Some(addr), Some(datadir)) if self.must_agree => {
-                let (Client(found), name) = (Client::of_folder(datadir)?, datadir.display());
+                let Client(found) = Client::of_folder(datadir)?;
+                let name = datadir.display();
                 ensure!(
                     found == reachable(addr),
                     "the node in {name} is at {found}, and --http names {addr}; give only one of the two"

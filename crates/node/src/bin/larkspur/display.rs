@@ -168,10 +168,12 @@ fn fit(text: &str) -> String {
 
 /// The lines under the bar: the pace, counts, then a small bar for each large storage tree or for the heal pass.
 fn details(report: &Report) -> String {
-    let (status, progress) = (&report.status, &report.status.progress);
+    let status = &report.status;
+    let progress = &report.status.progress;
     let stored = progress.stored_bytes.map_or("?".into(), units::size);
     let [healed, served] = [progress.heal_bytes, status.served_bytes].map(units::size);
-    let (pivots, lies) = (progress.pivots, status.lies);
+    let pivots = progress.pivots;
+    let lies = status.lies;
     let mut text = String::new();
     if let Some(pace) = report.pace() {
         text += &format!("{pace}\n");

@@ -62,7 +62,8 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 
 /// Appends the table, so that the file's comments and order stay as they are.
 fn add_genesis(path: &Path, header: &Header) -> Result<()> {
-    let (name, Header { genesis, timestamp_ms, .. }) = (path.display(), header);
+    let name = path.display();
+    let Header { genesis, timestamp_ms, .. } = header;
     let table = format!("\n[genesis]\nhash = \"{genesis}\"\ntimestamp_ms = {timestamp_ms}\n");
     append(path, &table).with_context(|| {
         format!("the state is loaded, but you must add this to {name}:\n{table}")

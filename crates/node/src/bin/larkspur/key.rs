@@ -56,7 +56,8 @@ pub(crate) fn read(path: &Path) -> Result<SecretKey> {
 }
 
 fn create(path: &Path) -> Result<SecretKey> {
-    let (key, name) = (larkspur_net::random_key(), path.display());
+    let key = larkspur_net::random_key();
+    let name = path.display();
     let mut file = match File::options().write(true).create_new(true).mode(0o600).open(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             bail!("{name} exists, and a key is never overwritten")

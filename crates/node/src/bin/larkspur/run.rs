@@ -183,7 +183,8 @@ impl Launcher {
     }
 
     fn start_first_server(&self) -> Result<(Server, Starting)> {
-        let (listener, access) = (self.listener.try_clone()?, self.access.clone());
+        let listener = self.listener.try_clone()?;
+        let access = self.access.clone();
         let memory_bytes = self.settings.memory_bytes;
         Ok(Server::start_without_node(listener, access, memory_bytes, &self.probes)?)
     }
@@ -233,7 +234,8 @@ impl Launcher {
         network: Network,
         waiting: Option<(Server, Starting)>,
     ) -> Result<Running> {
-        let (status, node) = (node.status(), Arc::new(node));
+        let status = node.status();
+        let node = Arc::new(node);
         // If the system chose the port, the next node must have the one that peers know.
         self.settings.listen = status.listen.unwrap_or(self.settings.listen);
         let monitor = Monitor::start(node.clone(), &self.datadir, &self.settings)?;
@@ -251,7 +253,8 @@ impl Launcher {
         } else {
             Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?
         };
-        let (version, commit) = (status.version, crate::COMMIT);
+        let version = status.version;
+        let commit = crate::COMMIT;
         info!("{version} (commit {commit}) on network {} as {}", network.id, status.enode);
         info!("node record: {}", status.enr);
         info!("status and JSON-RPC: http://{}/", server.addr());

@@ -43,7 +43,8 @@ impl Signals {
     pub(crate) fn start() -> io::Result<Self> {
         let signals = iterator::Signals::new([SIGTERM, SIGINT, SIGHUP])?;
         let asked = Arc::<Asked>::default();
-        let (shared, caller) = (asked.clone(), thread::current());
+        let shared = asked.clone();
+        let caller = thread::current();
         thread::Builder::new()
             .name("signals".into())
             .spawn(move || watch(signals, &shared, &caller))?;

@@ -65,7 +65,8 @@ fn describe_pinned(pinned: &PinnedStatus) -> String {
 }
 
 fn rows(report: &Report) -> Vec<(&'static str, String)> {
-    let (status, progress) = (&report.status, &report.status.progress);
+    let status = &report.status;
+    let progress = &report.status.progress;
     let mut rows = Vec::new();
     rows.extend(report.advice.iter().map(|advice| ("what to do", advice.clone())));
     rows.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));

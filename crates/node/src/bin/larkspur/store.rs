@@ -36,7 +36,8 @@ impl Source {
 
     /// Runs `look` on the store.
     pub(crate) fn with<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
-        let (state, name) = (self.datadir().state(), self.datadir.display());
+        let state = self.datadir().state();
+        let name = self.datadir.display();
         let owner =
             fs::metadata(&state).with_context(|| format!("found no store in {name}"))?.uid();
         // A backup made by another user could not be opened by the node.

@@ -114,7 +114,8 @@ impl AsyncRead for Socket {
             ready!(self.stream.poll_read_ready(cx))?;
             // The kernel still hands out what had arrived before the shutdown.
             self.tracker.check_open()?;
-            let (room, mut read) = (buf.remaining(), 0);
+            let room = buf.remaining();
+            let mut read = 0;
             // A read that leaves room has emptied the socket. Saying so saves the call that would find that out.
             let outcome = self.stream.try_io(Interest::READABLE, || {
                 read = self.stream.try_read_buf(buf)?;

@@ -11,7 +11,8 @@ use crate::http::site::Site;
 
 /// Takes a signed header in RLP, its block and any signatures of its chunks. Returns the header's hash.
 pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Error> {
-    let (header, block) = (params.bytes("header")?, params.bytes("block")?);
+    let header = params.bytes("header")?;
+    let block = params.bytes("block")?;
     let header: SignedHeader = alloy_rlp::decode_exact(header)
         .map_err(|error| Error::Params(format!("the header is no signed header: {error}")))?;
     let signatures = params.object("the list of the chunks' signatures")?.unwrap_or_default();

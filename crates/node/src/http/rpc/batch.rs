@@ -102,7 +102,8 @@ impl Batch {
         mut self: Box<Self>,
         waits: Waits,
     ) -> Result<(Box<Self>, Option<Need>), Error> {
-        let (rpc, caller) = (self.rpc.clone(), self.caller.clone());
+        let rpc = self.rpc.clone();
+        let caller = self.caller.clone();
         let run = move || {
             let need = self.run_slice(waits);
             (self, need)
@@ -139,7 +140,8 @@ impl Batch {
 
     /// Answers the next call, unless that needs something first.
     fn run_next(&mut self) -> Option<Need> {
-        let (call, source) = (self.calls.front()?, &self.rpc.source);
+        let call = self.calls.front()?;
+        let source = &self.rpc.source;
         let answer = match self.rpc.methods.find(call) {
             _ if !self.caller.is_connected() => Err(Error::Interrupted),
             Some(method) => Params::new(call.params(), self.caller.client)

@@ -75,7 +75,8 @@ fn changed_accounts(
 ) -> larkspur_store::Result<(Vec<Value>, Option<Start>)> {
     let mut cursors = [old.cursor(), new.cursor()];
     let mut accounts = Differences::new(Tree::Accounts, start.account);
-    let (mut page, mut leaves) = (Vec::new(), 0);
+    let mut page = Vec::new();
+    let mut leaves = 0;
     while let Some((key, [before, after])) = accounts.next(&mut cursors)? {
         if leaves + 1 >= PAGE_LEAVES {
             return Ok((page, Some(Start { account: key, slot: B256::ZERO })));
@@ -84,7 +85,8 @@ fn changed_accounts(
         let decode = |slim: Option<Vec<u8>>| slim.map(|slim| Account::from_slim(&slim)).transpose();
         let old_root = decode(before)?.map_or(EMPTY_ROOT, |account| account.storage_root);
         let account = decode(after)?;
-        let (mut storage, mut next) = (BTreeMap::new(), None);
+        let mut storage = BTreeMap::new();
+        let mut next = None;
         // An account that is gone takes its slots with it, however many those are.
         if account.is_some_and(|account| account.storage_root != old_root) {
             let first = if key == start.account { start.slot } else { B256::ZERO };
@@ -151,7 +153,8 @@ impl Differences {
             self.found.retain(|key, [before, after]| *key >= self.first && before != after);
             return Ok(());
         }
-        let (before, after) = (self.children(old, path)?, self.children(new, path)?);
+        let before = self.children(old, path)?;
+        let after = self.children(new, path)?;
         for nibble in (0..16).rev() {
             let child = path.child(nibble);
             let under =

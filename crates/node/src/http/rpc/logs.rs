@@ -127,7 +127,8 @@ pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answe
         let number = |block: Option<BlockId>| {
             number_of(params.tags.resolve(block.unwrap_or(BlockId::Latest)), &head, source)
         };
-        let (first, last) = (number(query.from_block)?, number(query.to_block)?);
+        let first = number(query.from_block)?;
+        let last = number(query.to_block)?;
         if last.checked_sub(first).is_none_or(|more| more >= MAX_BLOCKS) {
             return Err(Error::Params(format!(
                 "invalid block range: it must have 1 to {MAX_BLOCKS} blocks"
@@ -209,7 +210,8 @@ pub(super) fn steps(
         hash: it.hash(),
         parent_hash: it.parent,
     };
-    let (mut old, mut new) = (link(from), link(to));
+    let mut old = link(from);
+    let mut new = link(to);
     let mut steps = Vec::new();
     while old.hash != new.hash {
         let is_removed = old.number >= new.number;

@@ -47,7 +47,8 @@ pub(super) fn accounts(source: &dyn StateSource, params: &mut Params) -> Result<
     })?;
 
     let mut page = json!({ "root": hex::encode(header.root) });
-    let (mut accounts, mut code_bytes) = (Map::new(), 0);
+    let mut accounts = Map::new();
+    let mut code_bytes = 0;
     for (key, account) in found {
         let account = account.map_err(larkspur_store::Error::from)?;
         let mut json = json!({
@@ -95,7 +96,8 @@ pub(super) fn slots(source: &dyn StateSource, params: &mut Params) -> Result<Val
     if view.account(&account)?.is_none_or(|account| account.storage_root == EMPTY_ROOT) {
         return Ok(json!({ "storage": null, "nextKey": null }));
     }
-    let (mut storage, mut next) = (Map::new(), None);
+    let mut storage = Map::new();
+    let mut next = None;
     view.cursor().scan(Tree::Storage(account), &start, |key, value| {
         if storage.len() == count {
             next = Some(*key);

@@ -126,7 +126,8 @@ impl Subscription {
             let step = Step { hash: to.hash(), is_removed: false };
             return self.send_logs_of(&step, filter, rpc, client).await;
         };
-        let (key, to) = ((from.hash(), to.hash()), to.clone());
+        let key = (from.hash(), to.hash());
+        let to = to.clone();
         let turn = client.caller.take_source_turn(AnswerSize::Small);
         let make = |turn| ask(rpc, turn, move |source| logs::steps(source, &from, &to));
         for step in rpc.news.steps.get(key, turn, make).await?.as_deref()? {

@@ -185,7 +185,8 @@ impl Connection {
 
     /// The reply to `call`, if that is to `eth_subscribe` or `eth_unsubscribe`.
     fn manage_subscriptions(&mut self, call: &Call) -> Option<String> {
-        let (started, client) = (Instant::now(), self.client.caller.client);
+        let started = Instant::now();
+        let client = self.client.caller.client;
         let params = || Params::new(call.params(), client);
         let mut reply = String::new();
         let (method, answer) = match call.method.as_deref()? {

@@ -151,7 +151,8 @@ impl Workers {
         if let Some(worker) = idle {
             return worker.unpark();
         }
-        let (this, runtime) = (self.clone(), Handle::try_current());
+        let this = self.clone();
+        let runtime = Handle::try_current();
         let work = move || {
             let _context = runtime.as_ref().map(Handle::enter);
             this.work();
@@ -210,7 +211,8 @@ fn deliver(state: &mut MutexGuard<State>) {
 
 /// Sleeps until this worker is woken, and returns false if it is to end instead.
 fn rest(state: &mut MutexGuard<State>) -> bool {
-    let (me, since) = (thread::current(), Instant::now());
+    let me = thread::current();
+    let since = Instant::now();
     state.awake -= 1;
     state.idle.push(me.clone());
     MutexGuard::unlocked(state, || thread::park_timeout(RELEASE_AFTER));

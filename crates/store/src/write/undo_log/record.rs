@@ -114,7 +114,8 @@ impl<'a> Undoing<'a> {
             self.bytes.push(TREE);
             put_tree(tree, &mut self.bytes);
         }
-        let (mut cell, mut depth) = (self.index.root(tree), 0);
+        let mut cell = self.index.root(tree);
+        let mut depth = 0;
         while depth < path.depth()
             && let Cell::Branch { id, .. } = cell
         {
@@ -202,7 +203,8 @@ impl<'a> Record<'a> {
         locate: Locate<'_>,
     ) -> Result<Vec<(Tree, Path, Earlier<'a>)>, Malformed> {
         let input = &mut self.rest;
-        let (mut changes, mut tree) = (Vec::new(), Tree::Accounts);
+        let mut changes = Vec::new();
+        let mut tree = Tree::Accounts;
         while let Ok(tag) = take_byte(input) {
             if tag == TREE {
                 tree = take_tree(input)?;

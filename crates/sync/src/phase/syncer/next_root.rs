@@ -27,7 +27,8 @@ impl Syncer {
             return self.rewind(ancestor, context);
         }
         self.follower.review_tip(head.as_ref(), context);
-        let (tip, complete) = (self.follower.tip().map(|tip| tip.number), head.is_some());
+        let tip = self.follower.tip().map(|tip| tip.number);
+        let complete = head.is_some();
         // A store that has left its tip may have to heal back to it, if a root source returns there.
         let lowest = tip.map_or(0, |tip| tip.saturating_add(complete.into())).max(chain.floor());
         let reached = self.reached(lowest, chain);
@@ -141,8 +142,8 @@ impl Syncer {
             first_held = first_held.max(newest.saturating_sub(single_blocks));
         }
         let may_skip = |header: &TrustedHeader| header.number < first_held || is_unwanted(header);
-        let (tip, fetched) =
-            (self.follower.tip(), self.follower.next_blocks(chain.blocks(), may_skip));
+        let tip = self.follower.tip();
+        let fetched = self.follower.next_blocks(chain.blocks(), may_skip);
         let is_coming = || {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))

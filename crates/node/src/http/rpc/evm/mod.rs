@@ -65,7 +65,8 @@ impl Evm {
             state: params.object("the state override")?.unwrap_or_default(),
             block: params.object("the block override")?.unwrap_or_default(),
         };
-        let (source, state) = (&*self.hot.source, self.hot.open(block)?);
+        let source = &*self.hot.source;
+        let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
         let state = HeldState::new(source, state);
         let deadline = Instant::now() + TIMEOUT;
