@@ -30,7 +30,10 @@ pub(crate) fn slot(
     let len = value.as_slice().len();
     assert!(len <= 32 && depth <= 64);
     out[VALUE_AT..][..2].copy_from_slice(&[STRING + len as u8 + 1, STRING + len as u8]);
-    let at = VALUE_AT + 2 * usize::from((len > 1) | (value.as_slice()[0] >= STRING));
+    let at = VALUE_AT
+        + 2 * usize::from(
+            len << 8 | usize::from(value.as_slice()[0]) >= 1 << 8 | usize::from(STRING),
+        );
     value.copy_to(&mut out[at..]);
     leaf(key, depth, at + len, out)
 }
@@ -67,10 +70,20 @@ fn leaf(key: &B256, depth: usize, end: usize, out: &mut LeafBuffer) -> Range<usi
     out[CONTENTS_AT..VALUE_AT].copy_from_slice(&key.0);
     // The hex-prefix encoding: a byte with the flags and any odd nibble, and then whole bytes.
     let flags = CONTENTS_AT + depth.div_ceil(2) - 1;
-    out[flags] = select_unpredictable(depth % 2 == 1, 0x30 | key[depth / 2 % 32] & 0x0f, 0x20);
-    let path_len = VALUE_AT - flags;
-    out[flags - 1] = STRING + path_len as u8;
-    list(flags - usize::from(path_len > 1)..end, out)
+    let odd = (depth % 2) as u8;
+    let first_byte = 0x20 | (0x10 | key[depth / 2 % 32] & 0x0f) & odd.wrapping_neg();
+    if flags == VALUE_AT - 1 {
+        out[flags] = first_byte;
+        return list(flags..end, out);
+    }
+    // The list's header, that of the path, and its first byte are stored as one word.
+    let len = (end - (flags - 1)) as u8;
+    let is_long = len >= 56;
+    let header = select_unpredictable(is_long, len, LIST | len);
+    let path_header = STRING + (VALUE_AT - flags) as u8;
+    let word = u32::from_le_bytes([LONG_LIST, header, path_header, first_byte]);
+    out[flags - 3..flags + 1].copy_from_slice(&word.to_le_bytes());
+    flags - 2 - usize::from(is_long)..end
 }
 
 /// The extension that leads from `depth` to `child`, which is at `path`.
@@ -112,21 +125,20 @@ impl Branch {
         at as u16 + 1
     }
 
-    /// Adds a child whose reference is known, and returns where that is.
+    /// Adds a child whose reference is known.
     #[inline(always)]
-    pub(crate) fn add(&mut self, nibble: u8, child: &NodeRef, out: &mut Buffer) -> u16 {
+    pub(crate) fn add(&mut self, nibble: u8, child: &NodeRef, out: &mut Buffer) {
         let (bytes, len) = child.padded();
         if len == 32 {
             let at = self.reserve(nibble, out);
             out[at.into()..][..32].copy_from_slice(bytes);
-            return at;
+            return;
         }
         let at = usize::from(self.base) + usize::from(nibble);
         out[at..][..32].copy_from_slice(bytes);
         out[at + len..][..16].fill(STRING);
         self.base += len as u16;
         self.base -= 1;
-        at as u16
     }
 
     /// Ends it with the value that no branch here has. It must have a child.

@@ -86,7 +86,7 @@ impl Packer {
         // Copies of fixed length are inlined, where one that varies would be a call.
         out[0] = (shared << 5 | length) as u8;
         out[1..9].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
-        out[9 - shared..KEY_ROOM - shared].copy_from_slice(&key[8..]);
+        out[9 - shared..][..24].copy_from_slice(&key.0[8..]);
         KEY_ROOM - shared
     }
 }

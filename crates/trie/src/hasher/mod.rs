@@ -1,27 +1,25 @@
 //! Hashing trees, many nodes at a time.
 //!
-//! Leaves are encoded and hashed a few dozen at a time, whatever trees they are in. Their hashes then go
-//! to the `builder`, which makes the nodes above them. So all stays in the processor's first cache, and
-//! its lanes are full even when each tree has three leaves.
+//! Leaves are encoded a few dozen at a time, whatever trees they are in. The `builder` makes the nodes
+//! above them, with room for their hashes, and then the batch hashes all that it can. So all stays in the
+//! processor's first cache, and its lanes are full even when each tree has three leaves.
 
 mod builder;
+mod subtrees;
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 
-use self::builder::{Builder, Part};
+use self::builder::{Builder, Depths};
 use crate::encode;
-use crate::keccak::LeafBatch;
-use crate::path::{precedes, shared_nibbles};
+use crate::keccak::{Leaf, TURN_LEAVES, with_newer_instructions};
+use crate::path::precedes;
 use crate::{EMPTY_ROOT, Kind, Leaves, NodeRef, Path};
 
 /// The most leaves of a *small subtree*, which is rehashed from its leaves whenever one of them
 /// changes. The store keeps the hash of each, which costs about 5 bytes a leaf.
 pub const SMALL_SUBTREE: usize = 32;
-
-/// Leaves and given subtrees that go to the builder together.
-const TURN_PARTS: usize = 32;
 
 /// The root of the tree of these leaves, which must be well formed and in ascending order.
 pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
@@ -61,24 +59,12 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// Where the top node of a part is.
-#[derive(Clone, Copy, Debug)]
-enum Source {
-    /// At this number of the batch of leaves.
-    Batch(u8),
-    /// At this index of [`Hasher::others`].
-    Other(u8),
-}
-
 /// Hashes any number of trees together.
 #[derive(Debug, Default)]
 pub struct Hasher {
-    leaves: LeafBatch,
-    /// The parts that the builder has yet to be given.
-    parts: Vec<(Part, Source)>,
-    /// The nodes of those that are not in the batch, and the depth of each that is a given subtree.
-    others: Vec<(NodeRef, Option<usize>)>,
     builder: Builder,
+    /// Room for what [`Run::encode`] finds.
+    partings: [Depths; TURN_LEAVES],
     /// The builder's number for each tree that is not empty, and how many those are.
     trees: Vec<Option<u32>>,
     built_trees: u32,
@@ -87,8 +73,7 @@ pub struct Hasher {
 impl Hasher {
     /// A hasher with room for trees of about this many leaves.
     pub fn with_capacity(leaves: usize) -> Self {
-        let parts = Vec::with_capacity(TURN_PARTS);
-        Self { builder: Builder::with_capacity(leaves), parts, ..Self::default() }
+        Self { builder: Builder::with_capacity(leaves), ..Self::default() }
     }
 
     /// A hasher that also remembers every node, for [`Hashed::nodes`].
@@ -106,102 +91,72 @@ impl Hasher {
         }
         self.trees.push(Some(self.built_trees));
         self.built_trees += 1;
-        let top_depth = depth as u8;
-        let mut last_subtree = None::<&Subtree>;
-        loop {
-            let subtree = subtrees.split_off_first();
-            let next_key = subtree.map(|it| it.path.first_key());
-            let keys = &leaves.keys()[rest.clone()];
-            let len =
-                next_key.map_or(keys.len(), |next| keys.partition_point(|key| precedes(key, next)));
-            let mut before = 0;
-            if let Some(Subtree { path, node }) = last_subtree {
-                let key = *path.first_key();
-                before = parting(&key, keys[..len].first().or(next_key));
-                let source = self.add_other(*node, Some(path.depth()));
-                self.push(
-                    Part { key, leaf: rest.start as u32, parting: before, top_depth },
-                    source,
-                );
+        self.builder.top_depth = depth;
+        self.builder.first_leaf = rest.start as u32;
+        let keys = &leaves.keys()[..rest.end];
+        while let Some(subtree) = subtrees.split_off_first() {
+            let key = subtree.path.first_key();
+            if keys.get(rest.start).is_some_and(|next| precedes(next, key)) {
+                let end = rest.start + keys[rest.start..].partition_point(|it| precedes(it, key));
+                self.add_leaves(kind, leaves, rest.start..end, Some(key));
+                rest.start = end;
             }
-            let run = Run { leaves, at: rest.start..rest.start + len, before, next_key, top_depth };
-            match kind {
-                Kind::Slot => self.add_leaves::<false>(run),
-                Kind::Account => self.add_leaves::<true>(run),
-            }
-            rest.start += len;
-            last_subtree = subtree;
-            if subtree.is_none() {
-                return;
-            }
+            let next = match (keys.get(rest.start), subtrees.first().map(|it| it.path.first_key()))
+            {
+                (Some(leaf), Some(subtree)) if precedes(leaf, subtree) => Some(leaf),
+                (leaf, subtree) => subtree.or(leaf),
+            };
+            self.builder.add_subtree(subtree, Depths::parting(key, next));
+            self.builder.batch.hash_if_due();
         }
+        self.add_leaves(kind, leaves, rest, None);
     }
 
     /// Computes all hashes.
     pub fn finish(mut self) -> Hashed {
-        self.build();
         self.builder.batch.flush();
         Hashed { builder: self.builder, trees: self.trees }
     }
 
-    #[inline(never)]
-    fn add_leaves<const ARE_ACCOUNTS: bool>(&mut self, run: Run<'_>) {
-        let Run { leaves, at, mut before, next_key, top_depth } = run;
-        let keys = &leaves.keys()[..at.end];
-        for (index, value) in at.clone().zip(leaves.values_within(at)) {
-            let key = &keys[index];
-            let parting = parting(key, keys.get(index + 1).or(next_key));
-            let depth = usize::from(before.max(parting).max(top_depth));
-            before = parting;
-            let (number, encoded) = self.leaves.push(|out| match ARE_ACCOUNTS {
-                true => encode::account(key, value, depth, out),
-                false => encode::slot(key, value, depth, out),
-            });
-            if let Some(trace) = &mut self.builder.trace {
-                trace.push((Path::new(key, depth), self.builder.batch.keep_copy(encoded)));
-            }
-            let source = match number {
-                Some(number) => Source::Batch(number as u8),
-                None => {
-                    let node = NodeRef::to(encoded);
-                    self.add_other(node, None)
-                }
+    /// Adds neighbouring leaves. `next_key` is the first of the subtree after them, if there is one.
+    #[inline]
+    fn add_leaves(
+        &mut self,
+        kind: Kind,
+        leaves: &Leaves,
+        mut rest: Range<usize>,
+        next_key: Option<&B256>,
+    ) {
+        let Self { builder, partings, .. } = self;
+        let keys = &leaves.keys()[..rest.end];
+        while !rest.is_empty() {
+            let first = builder.batch.leaves.len();
+            let out = builder.batch.leaves.add(rest.len());
+            let at = rest.start..rest.start + out.len();
+            rest.start = at.end;
+            let run = Run {
+                leaves,
+                at: at.clone(),
+                open: builder.open,
+                next_key: keys.get(at.end).or(next_key),
+                top_depth: builder.top_depth,
             };
-            self.push(Part { key: *key, leaf: index as u32, parting, top_depth }, source);
-        }
-    }
-
-    #[cold]
-    fn add_other(&mut self, node: NodeRef, subtree_depth: Option<usize>) -> Source {
-        self.others.push((node, subtree_depth));
-        Source::Other(self.others.len() as u8 - 1)
-    }
-
-    #[inline(always)]
-    fn push(&mut self, part: Part, source: Source) {
-        self.parts.push((part, source));
-        if self.parts.len() == TURN_PARTS {
-            self.build();
-        }
-    }
-
-    /// Hands the parts so far to the builder.
-    #[inline(never)]
-    fn build(&mut self) {
-        self.leaves.flush();
-        for (part, source) in &self.parts {
-            match *source {
-                Source::Batch(number) => {
-                    self.builder.add_hashed_leaf(part, self.leaves.hash(number.into()))
-                }
-                Source::Other(index) => {
-                    let (node, subtree_depth) = &self.others[usize::from(index)];
-                    self.builder.add(part, node, *subtree_depth);
-                }
+            match kind {
+                Kind::Slot => with_newer_instructions(
+                    #[inline(always)]
+                    || run.encode::<false>(out, partings),
+                ),
+                Kind::Account => with_newer_instructions(
+                    #[inline(always)]
+                    || run.encode::<true>(out, partings),
+                ),
             }
+            with_newer_instructions(
+                #[inline(always)]
+                || builder.add_leaves(first, &keys[at], partings),
+            );
+            builder.batch.hash_if_due();
         }
-        self.parts.clear();
-        self.others.clear();
     }
 }
 
@@ -209,16 +164,37 @@ impl Hasher {
 struct Run<'a> {
     leaves: &'a Leaves,
     at: Range<usize>,
-    /// The [`Part::parting`] of the subtree before them, or zero, and the first key of the one after.
-    before: u8,
+    /// The branches that the first shares with what is before it, and the key after the last.
+    open: Depths,
     next_key: Option<&'a B256>,
-    top_depth: u8,
+    top_depth: usize,
 }
 
-/// See [`Part::parting`].
-#[inline(always)]
-fn parting(key: &B256, next: Option<&B256>) -> u8 {
-    next.map_or(0, |next| shared_nibbles(key, next) as u8 + 1)
+impl Run<'_> {
+    /// Encodes each, and finds its [`Depths::parting`].
+    #[inline(always)]
+    fn encode<const ARE_ACCOUNTS: bool>(self, out: &mut [Leaf], partings: &mut [Depths]) {
+        let keys = &self.leaves.keys()[self.at.clone()];
+        let mut depths = [0; TURN_LEAVES];
+        let mut before = self.open;
+        for (index, (key, (parting, depth))) in
+            keys.iter().zip(partings.iter_mut().zip(&mut depths)).enumerate()
+        {
+            *parting = Depths::parting(key, keys.get(index + 1).or(self.next_key));
+            *depth = before.and(*parting).below().max(self.top_depth) as u8;
+            before = *parting;
+        }
+        let values = self.leaves.values_within(self.at);
+        for (((key, value), leaf), depth) in keys.iter().zip(values).zip(out).zip(&depths) {
+            leaf.fill(
+                #[inline(always)]
+                |out| match ARE_ACCOUNTS {
+                    true => encode::account(key, value, (*depth).into(), out),
+                    false => encode::slot(key, value, (*depth).into(), out),
+                },
+            );
+        }
+    }
 }
 
 /// What a [`Hasher`] found.
@@ -251,7 +227,7 @@ impl Hashed {
 
     /// About how many subtrees a tree of `leaves` may show, at most.
     pub(crate) fn most_subtrees(&self, leaves: usize) -> usize {
-        self.builder.noted_count().min(leaves / 2) + 1
+        (16 * self.builder.large.len()).min(leaves / 2) + 1
     }
 
     /// Every node that a [`Hasher::tracing`] built, children first.

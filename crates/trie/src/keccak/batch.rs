@@ -1,13 +1,15 @@
-//! Hashing inner nodes as they are encoded, while they are still in the processor's first cache.
+//! Hashing nodes as they are encoded, while they are still in the processor's first cache.
 //!
 //! A node's length is known before its children's hashes are. So it is encoded with room for them,
-//! and each hash is written straight into its parent. A node is *ready* once it has them all. Ready
-//! nodes wait until eight have the same number of blocks, and then fill the lanes in step.
+//! and each hash is written straight into its parent. Each turn hashes the leaves first, so an inner
+//! node is *ready* once it has the hashes of the others. Ready nodes wait until enough have the same number
+//! of blocks, and then fill the lanes in step.
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 
+use super::leaves::{LeafBatch, TURN_LEAVES};
 use super::{LANES, RATE, keccak_each, keccak_padded};
 use crate::NodeRef;
 
@@ -17,8 +19,8 @@ const MAX_BLOCKS: usize = 4;
 /// Nodes that are sealed between two turns of hashing. Their buffers fit the first cache.
 const TURN_NODES: usize = 32;
 
-/// More than can be ready: those of one turn, and the few that earlier turns have left.
-const MAX_READY: usize = 2 * TURN_NODES;
+/// About the most nodes that wait at once: those of one turn, and what earlier turns have left.
+const USUAL_NODES: usize = TURN_NODES + MAX_BLOCKS * LANES;
 
 /// A node is encoded anywhere in the first 540 bytes. The rest is for its padding.
 pub(crate) type Buffer = [u8; 680];
@@ -52,38 +54,36 @@ struct Node {
 }
 
 impl Node {
+    #[inline(always)]
+    fn put(&mut self, at: u16, hash: &B256) {
+        self.bytes[usize::from(at)..usize::from(at) + 32].copy_from_slice(&hash.0);
+    }
+
     fn encoded(&self) -> &[u8] {
         &self.bytes[self.start.into()..][..self.len.into()]
     }
 }
 
 /// The ready nodes, by their number of blocks, less one.
-#[derive(Debug)]
-struct Ready {
-    nodes: [[NodeId; MAX_READY]; MAX_BLOCKS],
-    counts: [usize; MAX_BLOCKS],
-}
-
-impl Default for Ready {
-    fn default() -> Self {
-        Self { nodes: [[NodeId(0); _]; _], counts: [0; _] }
-    }
-}
+#[derive(Debug, Default)]
+struct Ready([Vec<NodeId>; MAX_BLOCKS]);
 
 impl Ready {
     /// Notes that `node` misses one thing less. Whether that was the last cannot be predicted, so this has no branch.
     #[inline(always)]
     fn count_down(&mut self, id: NodeId, node: &mut Node) {
         node.missing -= 1;
-        let queue = usize::from(node.queue) % MAX_BLOCKS;
-        self.nodes[queue][self.counts[queue]] = id;
-        self.counts[queue] += usize::from(node.missing == 0);
+        let queue = &mut self.0[usize::from(node.queue) % MAX_BLOCKS];
+        let len = queue.len() + usize::from(node.missing == 0);
+        queue.push(id);
+        queue.truncate(len);
     }
 }
 
 /// The nodes that have been begun and not yet hashed.
 #[derive(Debug, Default)]
 pub(crate) struct NodeBatch {
+    pub leaves: LeafBatch,
     nodes: Vec<Node>,
     free: Vec<NodeId>,
     ready: Ready,
@@ -94,9 +94,11 @@ pub(crate) struct NodeBatch {
 }
 
 impl NodeBatch {
-    pub(crate) fn with_capacity(nodes: usize) -> Self {
-        let nodes = nodes.min(MAX_READY);
+    pub(crate) fn with_capacity(leaves: usize, nodes: usize) -> Self {
+        let nodes = nodes.min(USUAL_NODES);
         Self {
+            leaves: LeafBatch::with_capacity(leaves),
+            ready: Ready(std::array::from_fn(|_| Vec::with_capacity(nodes))),
             nodes: Vec::with_capacity(nodes),
             free: Vec::with_capacity(nodes),
             ..Self::default()
@@ -173,16 +175,16 @@ impl NodeBatch {
         NodeRef::from_slice(&self.buffer(id)[encoded])
     }
 
-    /// Ends a node that has no parent, and returns the index of its reference.
-    #[inline(never)]
-    pub(crate) fn seal_top(&mut self, id: NodeId, encoded: Range<usize>) -> u32 {
+    /// Ends a node that has no parent, and adds its reference.
+    pub(crate) fn seal_top(&mut self, id: NodeId, encoded: Range<usize>) {
         if encoded.len() < 32 {
             let embedded = self.embed(id, encoded);
-            return self.push_ref(embedded);
+            self.push_ref(embedded);
+        } else {
+            let index = self.push_ref(B256::ZERO.into());
+            self.seal(id, encoded, Place::Ref(index));
+            self.hash_if_due();
         }
-        let index = self.push_ref(B256::ZERO.into());
-        self.seal(id, encoded, Place::Ref(index));
-        index
     }
 
     /// Ends a node of 32 bytes or more, which is `encoded` at these offsets of its buffer.
@@ -202,31 +204,51 @@ impl NodeBatch {
         node.bytes[end] = if usize::from(node.len) % RATE == RATE - 1 { 0x81 } else { 0x01 };
         self.ready.count_down(id, node);
         self.sealed_in_turn += 1;
-        if self.sealed_in_turn == TURN_NODES {
-            self.hash_full_lanes();
+    }
+
+    /// Hashes what it can, if enough has been added. Every leaf must have been given its place.
+    #[inline(always)]
+    pub(crate) fn hash_if_due(&mut self) {
+        if self.leaves.len() == TURN_LEAVES || self.sealed_in_turn >= TURN_NODES {
+            self.hash_leaves();
+            self.hash_alike(LANES);
         }
     }
 
-    /// Hashes ready nodes for as long as eight are alike.
     #[inline(never)]
-    fn hash_full_lanes(&mut self) {
+    fn hash_leaves(&mut self) {
+        let (nodes, refs) = (&mut self.nodes[..], &mut self.refs[..]);
+        self.leaves.flush(|place, hash| match place {
+            Place::Ref(index) => refs[index as usize] = (*hash).into(),
+            Place::Parent(id, at) => nodes[id.0 as usize].put(at, hash),
+        });
+    }
+
+    /// Hashes ready nodes for as long as `count` are alike.
+    #[inline(never)]
+    fn hash_alike(&mut self, count: usize) {
         self.sealed_in_turn = 0;
-        let mut hashes = [B256::ZERO; LANES];
-        while let Some(queue) = self.ready.counts.iter().position(|count| *count >= LANES) {
-            self.ready.counts[queue] -= LANES;
-            let ids: [NodeId; LANES] = *self.ready.nodes[queue][self.ready.counts[queue]..]
-                .first_chunk()
-                .expect("there are eight");
-            let mut padded = [&[][..]; LANES];
-            for (message, id) in padded.iter_mut().zip(ids) {
+        while let Some(queue) = self.ready.0.iter().position(|queue| queue.len() >= count) {
+            let first = self.free.len();
+            let ready = &mut self.ready.0[queue];
+            self.free.extend_from_slice(&ready[ready.len() - count..]);
+            ready.truncate(ready.len() - count);
+            let mut padded = [&[0; MAX_BLOCKS * RATE][..]; LANES];
+            for (message, id) in padded.iter_mut().zip(&self.free[first..]) {
                 let node = &self.nodes[id.0 as usize];
                 *message = &node.bytes[node.start.into()..];
             }
-            keccak_padded(&padded, queue + 1, &mut hashes);
-            for (id, hash) in ids.into_iter().zip(&hashes) {
-                self.deliver(id, hash);
-            }
-            self.free.extend_from_slice(&ids);
+            let mut hashes = [B256::ZERO; LANES];
+            keccak_padded(&padded, count, queue + 1, &mut hashes);
+            self.deliver_all(first, &hashes);
+        }
+    }
+
+    /// Delivers the hashes of the nodes that have been freed from the index `first` on.
+    #[inline(always)]
+    fn deliver_all(&mut self, first: usize, hashes: &[B256]) {
+        for (index, hash) in (first..self.free.len()).zip(hashes) {
+            self.deliver(self.free[index], hash);
         }
     }
 
@@ -241,34 +263,32 @@ impl NodeBatch {
             Place::Ref(index) => self.refs[index as usize] = (*hash).into(),
             Place::Parent(id, at) => {
                 let parent = &mut self.nodes[id.0 as usize];
-                parent.bytes[usize::from(at)..usize::from(at) + 32].copy_from_slice(&hash.0);
+                parent.put(at, hash);
                 self.ready.count_down(id, parent);
             }
         }
     }
 
-    /// Hashes all nodes that have been sealed.
+    /// Hashes all leaves, and all nodes that have been sealed.
     pub(crate) fn flush(&mut self) {
-        let mut hashes = [B256::ZERO; MAX_BLOCKS * LANES];
+        self.hash_leaves();
+        self.hash_alike(LANES);
+        let mut hashes = [B256::ZERO; MAX_BLOCKS * LANES / 2];
         loop {
-            self.hash_full_lanes();
-            if self.ready.counts == [0; MAX_BLOCKS] {
-                return;
-            }
+            self.hash_alike(LANES / 2);
             // The longest go first, so that the lanes finish together.
             let first = self.free.len();
-            for (queue, count) in
-                self.ready.nodes.iter().zip(std::mem::take(&mut self.ready.counts)).rev()
-            {
-                self.free.extend_from_slice(&queue[..count]);
+            for queue in self.ready.0.iter_mut().rev() {
+                self.free.append(queue);
+            }
+            if self.free.len() == first {
+                return;
             }
             keccak_each(
                 self.free[first..].iter().map(|id| self.nodes[id.0 as usize].encoded()),
                 &mut hashes,
             );
-            for (index, hash) in (first..self.free.len()).zip(&hashes) {
-                self.deliver(self.free[index], hash);
-            }
+            self.deliver_all(first, &hashes);
         }
     }
 }

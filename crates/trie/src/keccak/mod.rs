@@ -9,13 +9,13 @@ use alloy_primitives::B256;
 use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
 pub(crate) use self::batch::{Buffer, NodeBatch, NodeId, Place};
-pub(crate) use self::leaves::{LeafBatch, LeafBuffer};
+pub(crate) use self::leaves::{Leaf, LeafBuffer, TURN_LEAVES};
 
 /// The bytes that one permutation absorbs.
 const RATE: usize = 136;
 
 /// The most messages that any processor hashes at once.
-const LANES: usize = 8;
+const LANES: usize = 16;
 
 /// Messages that have been padded, all to the same number of blocks. Other bytes may follow those.
 type Padded<'a> = [&'a [u8]; LANES];
@@ -24,6 +24,16 @@ type Padded<'a> = [&'a [u8]; LANES];
 #[inline(always)]
 fn block(message: &[u8], index: usize) -> &[u8; RATE] {
     message[index * RATE..index * RATE + RATE].as_array().expect("that is one block")
+}
+
+/// Runs `work`. What is inlined into it is compiled a second time for AVX2 and its contemporaries, with which
+/// a key is copied by one instruction and a shift by one. That copy runs if the processor has them.
+#[inline(always)]
+pub fn with_newer_instructions<T>(work: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    return wide::with_avx2(work);
+    #[cfg(not(target_arch = "x86_64"))]
+    work()
 }
 
 /// The hash of each message.
@@ -40,25 +50,25 @@ pub(crate) fn keccak_each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: 
     portably(messages, hashes);
 }
 
-/// The hash of each message. Nothing is decided lane by lane, which makes this the faster way.
+/// The hashes of the first `count` messages. Nothing is decided lane by lane, which makes this the faster way.
 #[inline]
-fn keccak_padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
+fn keccak_padded(messages: &Padded<'_>, count: usize, blocks: usize, hashes: &mut [B256; LANES]) {
     #[cfg(target_arch = "x86_64")]
-    if wide::try_padded_avx512(messages, blocks, hashes)
-        || wide::try_padded_avx2(messages, blocks, hashes)
+    if wide::try_padded_avx512(messages, count, blocks, hashes)
+        || wide::try_padded_avx2(messages, count, blocks, hashes)
     {
         return;
     }
-    padded_portably(messages, blocks, hashes);
+    padded_portably(&messages[..count], blocks, hashes);
 }
 
 #[inline(never)]
-fn padded_portably(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
+fn padded_portably(messages: &[&[u8]], blocks: usize, hashes: &mut [B256; LANES]) {
     Keccak::new().with_backend(InStep { messages, blocks, hashes });
 }
 
 struct InStep<'a> {
-    messages: &'a Padded<'a>,
+    messages: &'a [&'a [u8]],
     blocks: usize,
     hashes: &'a mut [B256; LANES],
 }
@@ -148,30 +158,32 @@ fn squeeze(state: &State1600) -> B256 {
 
 #[cfg(test)]
 mod tests {
-    use super::RATE;
+    use super::{LANES, RATE};
 
     #[test]
-    fn padded_messages_hash_as_they_do_alone() {
-        for len in 0..600 {
-            let messages = [1, 2, 3, 4, 5, 6, 7, 8].map(|byte| vec![byte; len]);
-            let padded = messages.clone().map(|mut message| {
-                message.push(0x01);
+    fn any_number_of_padded_messages_hash_as_they_do_alone() {
+        let noise = (0..400u32).flat_map(|at| alloy_primitives::keccak256(at.to_le_bytes()).0);
+        let noise = Vec::from_iter(noise);
+        for (len, count) in (0..600).flat_map(|len| [(len, LANES), (len, 1 + len % LANES)]) {
+            let messages: [_; LANES] =
+                std::array::from_fn(|lane| &noise[lane * 701 + len..][..len]);
+            let padded = messages.map(|message| {
+                let mut message = [message, &[0x01]].concat();
                 message.resize(message.len().next_multiple_of(RATE), 0);
                 *message.last_mut().unwrap() |= 0x80;
                 message
             });
             let padded = padded.each_ref().map(|message| &message[..]);
-            let alone = messages.map(alloy_primitives::keccak256);
+            let alone = &messages.map(alloy_primitives::keccak256)[..count];
             let blocks = len / RATE + 1;
-            let mut hashes = [[Default::default(); 8]; 3];
-            super::keccak_padded(&padded, blocks, &mut hashes[0]);
-            super::padded_portably(&padded, blocks, &mut hashes[1]);
-            assert_eq!(hashes[..2], [alone; 2]);
+            let mut hashes = [[Default::default(); LANES]; 3];
+            super::keccak_padded(&padded, count, blocks, &mut hashes[0]);
+            super::padded_portably(&padded[..count], blocks, &mut hashes[1]);
+            assert_eq!([&hashes[0][..count], &hashes[1][..count]], [alone; 2]);
             #[cfg(target_arch = "x86_64")]
-            assert!(
-                !super::wide::try_padded_avx2(&padded, blocks, &mut hashes[2])
-                    || hashes[2] == alone
-            );
+            if super::wide::try_padded_avx2(&padded, count, blocks, &mut hashes[2]) {
+                assert_eq!(&hashes[2][..count], alone);
+            }
         }
     }
 

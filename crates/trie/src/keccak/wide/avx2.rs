@@ -1,19 +1,20 @@
 //! Keccak-256 on the four lanes of AVX2. The `keccak` crate has the same permutation, but keeps each
 //! state apart, and moving them into the lanes and out again adds a fifth to its time.
+//! It is for when there are too few messages for `sliced`.
 
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
 use alloy_primitives::B256;
 
-use super::{ROUND_CONSTANTS, round};
-use crate::keccak::{LANES, Padded, RATE, block};
+use super::{ROUND_CONSTANTS, round, with_rows};
+use crate::keccak::{LANES, RATE, block};
 
 /// Each word of the state, for all lanes.
 type State = [__m256i; 25];
 
 #[target_feature(enable = "avx2")]
-pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
+pub(super) fn padded(messages: &[&[u8]], blocks: usize, hashes: &mut [B256; LANES]) {
     for ([a, b, c, d], hashes) in messages.as_chunks::<4>().0.iter().zip(hashes.as_chunks_mut().0) {
         let mut state = [_mm256_setzero_si256(); 25];
         for index in 0..blocks {
@@ -49,7 +50,7 @@ fn absorb(state: &mut State, blocks: [&[u8; RATE]; 4]) {
 /// Turns four words of each lane into each word of the four lanes, and back.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+pub(super) fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
     let even = [_mm256_unpacklo_epi64(a, b), _mm256_unpacklo_epi64(c, d)];
     let odd = [_mm256_unpackhi_epi64(a, b), _mm256_unpackhi_epi64(c, d)];
     let low = |[ab, cd]: [__m256i; 2]| _mm256_permute2x128_si256::<0x20>(ab, cd);

@@ -4,14 +4,16 @@ use std::arch::x86_64::*;
 
 use alloy_primitives::B256;
 
-use super::{ROUND_CONSTANTS, round};
-use crate::keccak::{LANES, Padded, RATE, block};
+use super::{ROUND_CONSTANTS, round, with_rows};
+use crate::keccak::{RATE, block};
+
+pub(super) const LANES: usize = 8;
 
 /// Each word of the state, for all lanes.
 type State = [__m512i; 25];
 
 #[target_feature(enable = "avx512f")]
-pub(super) fn padded(messages: &Padded<'_>, blocks: usize, hashes: &mut [B256; LANES]) {
+pub(super) fn padded(messages: &[&[u8]; LANES], blocks: usize, hashes: &mut [B256; LANES]) {
     let mut state = [_mm512_setzero_si512(); 25];
     for index in 0..blocks {
         let mut halves = [[_mm512_setzero_si512(); LANES]; 2];

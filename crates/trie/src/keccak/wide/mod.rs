@@ -7,6 +7,7 @@
 
 mod avx2;
 mod avx512;
+mod sliced;
 
 use alloy_primitives::B256;
 
@@ -40,14 +41,18 @@ pub(super) fn try_each<'a, I: Iterator<Item = &'a [u8]>>(
 #[inline]
 pub(super) fn try_padded_avx512(
     messages: &Padded<'_>,
+    count: usize,
     blocks: usize,
     hashes: &mut [B256; LANES],
 ) -> bool {
     if !has_avx512() {
         return false;
     }
-    // SAFETY: the processor has the instructions that `padded` is compiled for.
-    unsafe { avx512::padded(messages, blocks, hashes) };
+    let groups = messages.as_chunks().0.iter().zip(hashes.as_chunks_mut().0);
+    for (messages, hashes) in groups.take(count.div_ceil(avx512::LANES)) {
+        // SAFETY: the processor has the instructions that `padded` is compiled for.
+        unsafe { avx512::padded(messages, blocks, hashes) };
+    }
     true
 }
 
@@ -55,21 +60,64 @@ pub(super) fn try_padded_avx512(
 #[inline]
 pub(super) fn try_padded_avx2(
     messages: &Padded<'_>,
+    count: usize,
     blocks: usize,
     hashes: &mut [B256; LANES],
 ) -> bool {
     if !is_x86_feature_detected!("avx2") {
         return false;
     }
-    // SAFETY: the processor has the instructions that `padded` is compiled for.
-    unsafe { avx2::padded(messages, blocks, hashes) };
+    let lanes = count.next_multiple_of(4);
+    // SAFETY: the processor has the instructions that both are compiled for.
+    unsafe {
+        if lanes == LANES {
+            sliced::padded(messages, blocks, hashes);
+        } else {
+            avx2::padded(&messages[..lanes], blocks, hashes);
+        }
+    }
     true
+}
+
+/// See [`super::with_newer_instructions`].
+#[inline(always)]
+pub(super) fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
+    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,movbe")]
+    fn compiled<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    if is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("lzcnt")
+        && is_x86_feature_detected!("movbe")
+    {
+        // SAFETY: the processor has the instructions that it is compiled for.
+        unsafe { compiled(work) }
+    } else {
+        work()
+    }
 }
 
 #[inline]
 fn has_avx512() -> bool {
     is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
 }
+
+/// Calls a macro with these arguments, and then the words that pi puts in each row, and by how much rho rotates each.
+macro_rules! with_rows {
+    ($callback:ident, $($arguments:tt)*) => {
+        $callback! {
+            $($arguments)*,
+            [0 by 0, 6 by 44, 12 by 43, 18 by 21, 24 by 14],
+            [3 by 28, 9 by 20, 10 by 3, 16 by 45, 22 by 61],
+            [1 by 1, 7 by 6, 13 by 25, 19 by 8, 20 by 18],
+            [4 by 27, 5 by 36, 11 by 10, 17 by 15, 23 by 56],
+            [2 by 62, 8 by 55, 14 by 39, 15 by 41, 21 by 2]
+        }
+    };
+}
+use with_rows;
 
 /// The state after a round of Keccak-f[1600], as FIPS 202 gives it, but without the round's constant.
 /// Words are indexed by `x + 5 * y`. It is spelled out, without a loop or a closure, because
@@ -78,15 +126,7 @@ macro_rules! round {
     ($a:ident, $xor3:ident, $rotate:ident, $chi:ident) => {{
         let parity = round!(@parity $a, $xor3, 0 1 2 3 4);
         let turned = round!(@turned parity, $rotate, 0 1 2 3 4);
-        // The words that pi puts in each row, and by how much rho rotates each.
-        let rows = round! {
-            @rows $a, parity, turned, $xor3, $rotate, $chi,
-            [0 by 0, 6 by 44, 12 by 43, 18 by 21, 24 by 14],
-            [3 by 28, 9 by 20, 10 by 3, 16 by 45, 22 by 61],
-            [1 by 1, 7 by 6, 13 by 25, 19 by 8, 20 by 18],
-            [4 by 27, 5 by 36, 11 by 10, 17 by 15, 23 by 56],
-            [2 by 62, 8 by 55, 14 by 39, 15 by 41, 21 by 2]
-        };
+        let rows = with_rows!(round, @rows $a, parity, turned, $xor3, $rotate, $chi);
         *rows.as_flattened().as_array().expect("five rows of five")
     }};
     (@parity $a:ident, $xor3:ident, $($x:literal)*) => {
