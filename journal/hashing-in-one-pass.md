@@ -1,6 +1,6 @@
 # Hashing a tree in one pass, each hash straight into its parent
 
-**Status: stands.** It replaces [hashing by depth](hashing-by-depth.md).
+**Status: stands**, but for its last paragraph and its separate pass for leaves: see [Keccak in slices](keccak-in-slices.md). It replaces [hashing by depth](hashing-by-depth.md).
 
 **Problem.** In a join's profile, building and encoding nodes took as long as Keccak: 76 ns a leaf beside 80. Hashing by depth copied every key, kept a reference
 to every node, and walked those lists again for each level. For one reply that is 2.5 MB, more than the second cache.

@@ -12,7 +12,8 @@ use crate::account::Fields;
 use crate::keccak::{Buffer, LeafBuffer};
 use crate::leaves::copy_exactly;
 use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
-use crate::{NodeRef, Path, Value, encode_extension};
+use crate::path::hex_prefix;
+use crate::{NodeRef, Path, Value};
 
 /// Where a branch's children start, and a leaf's whole key: after room for the headers.
 const CONTENTS_AT: usize = 8;
@@ -30,10 +31,7 @@ pub(crate) fn slot(
     let len = value.as_slice().len();
     assert!(len <= 32 && depth <= 64);
     out[VALUE_AT..][..2].copy_from_slice(&[STRING + len as u8 + 1, STRING + len as u8]);
-    let at = VALUE_AT
-        + 2 * usize::from(
-            len << 8 | usize::from(value.as_slice()[0]) >= 1 << 8 | usize::from(STRING),
-        );
+    let at = VALUE_AT + 2 * usize::from((len > 1) | (value.as_slice()[0] >= STRING));
     value.copy_to(&mut out[at..]);
     leaf(key, depth, at + len, out)
 }
@@ -93,10 +91,18 @@ pub(crate) fn extension(
     child: &NodeRef,
     out: &mut Buffer,
 ) -> Range<usize> {
-    let mut encoded = Vec::with_capacity(80);
-    encode_extension(depth, path, child, &mut encoded);
-    out[..encoded.len()].copy_from_slice(&encoded);
-    0..encoded.len()
+    let mut end = CONTENTS_AT;
+    for byte in hex_prefix(path.first_key(), depth, path.depth()) {
+        out[end] = byte;
+        end += 1;
+    }
+    let path_len = end - CONTENTS_AT;
+    out[CONTENTS_AT - 1] = STRING + path_len as u8;
+    let (bytes, len) = child.padded();
+    out[end] = HASH;
+    end += usize::from(len == 32);
+    out[end..][..32].copy_from_slice(bytes);
+    list(CONTENTS_AT - usize::from(path_len > 1)..end + len, out)
 }
 
 /// A branch that is given its children in ascending order. Each is followed at once by empty slots,

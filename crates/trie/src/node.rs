@@ -3,9 +3,8 @@
 use std::fmt;
 
 use alloy_primitives::{B256, keccak256};
-use alloy_rlp::{Encodable, Header, PayloadView};
+use alloy_rlp::{Header, PayloadView};
 
-use crate::path::hex_prefix;
 use crate::{Account, Kind, Malformed, Path};
 
 /// The first byte of an RLP string or list of up to 55 bytes, less its length.
@@ -123,11 +122,9 @@ pub fn encode_branch(children: &[Option<NodeRef>; 16], out: &mut Vec<u8>) {
 
 /// Appends the encoding of the extension that leads from `depth` to the branch at `path`.
 pub fn encode_extension(depth: usize, path: &Path, branch: &NodeRef, out: &mut Vec<u8>) {
-    let mut nibbles = Vec::new();
-    hex_prefix(path.first_key(), depth, path.depth(), &mut nibbles);
-    Header { list: true, payload_length: nibbles[..].length() + branch.encoded_len() }.encode(out);
-    nibbles[..].encode(out);
-    branch.encode(out);
+    let mut buffer = [0; _];
+    let encoded = crate::encode::extension(depth, path, branch, &mut buffer);
+    out.extend_from_slice(&buffer[encoded]);
 }
 
 /// A decoded node.

@@ -68,11 +68,12 @@ pub fn precedes(a: &B256, b: &B256) -> bool {
     head(a) < head(b) || (head(a) == head(b) && a < b)
 }
 
-/// Appends the nibbles `from..to` of `key` in Ethereum's hex-prefix encoding, as an extension has them.
-pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize, out: &mut Vec<u8>) {
+/// The nibbles `from..to` of `key` in Ethereum's hex-prefix encoding, as an extension has them.
+pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize) -> impl Iterator<Item = u8> {
     let odd = (to - from) % 2;
-    out.push(if odd == 1 { 0x10 | nibble(key, from) } else { 0 });
-    out.extend((from + odd..to).step_by(2).map(|at| nibble(key, at) << 4 | nibble(key, at + 1)));
+    let flags = if odd == 1 { 0x10 | nibble(key, from) } else { 0 };
+    let pairs = (from + odd..to).step_by(2).map(|at| nibble(key, at) << 4 | nibble(key, at + 1));
+    std::iter::once(flags).chain(pairs)
 }
 
 impl Path {
@@ -146,9 +147,7 @@ impl Path {
 
     /// Its hex-prefix encoding, by which snap/1 names a node.
     pub fn to_compact(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(self.depth() / 2 + 1);
-        hex_prefix(&self.bits, 0, self.depth(), &mut out);
-        out
+        hex_prefix(&self.bits, 0, self.depth()).collect()
     }
 
     /// This path followed by hex-prefix encoded nibbles, and whether those are flagged as a leaf's.

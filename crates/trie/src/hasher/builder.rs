@@ -92,7 +92,7 @@ impl Builder {
     }
 
     /// Adds the leaves that the batch has from the number `first` on. Each comes with its [`Depths::parting`].
-    #[inline(always)]
+    #[inline(never)]
     pub(super) fn add_leaves(&mut self, first: usize, keys: &[B256], partings: &[Depths]) {
         let mut open = self.open;
         let is_tracing = self.trace.is_some();

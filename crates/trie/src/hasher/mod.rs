@@ -13,7 +13,7 @@ use alloy_primitives::B256;
 
 use self::builder::{Builder, Depths};
 use crate::encode;
-use crate::keccak::{Leaf, TURN_LEAVES, with_newer_instructions};
+use crate::keccak::{Leaf, TURN_LEAVES};
 use crate::path::precedes;
 use crate::{EMPTY_ROOT, Kind, Leaves, NodeRef, Path};
 
@@ -142,19 +142,10 @@ impl Hasher {
                 top_depth: builder.top_depth,
             };
             match kind {
-                Kind::Slot => with_newer_instructions(
-                    #[inline(always)]
-                    || run.encode::<false>(out, partings),
-                ),
-                Kind::Account => with_newer_instructions(
-                    #[inline(always)]
-                    || run.encode::<true>(out, partings),
-                ),
+                Kind::Slot => run.encode::<false>(out, partings),
+                Kind::Account => run.encode::<true>(out, partings),
             }
-            with_newer_instructions(
-                #[inline(always)]
-                || builder.add_leaves(first, &keys[at], partings),
-            );
+            builder.add_leaves(first, &keys[at], partings);
             builder.batch.hash_if_due();
         }
     }
@@ -172,7 +163,7 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Encodes each, and finds its [`Depths::parting`].
-    #[inline(always)]
+    #[inline(never)]
     fn encode<const ARE_ACCOUNTS: bool>(self, out: &mut [Leaf], partings: &mut [Depths]) {
         let keys = &self.leaves.keys()[self.at.clone()];
         let mut depths = [0; TURN_LEAVES];

@@ -32,7 +32,7 @@ impl Child {
     }
 
     fn has_given(self) -> bool {
-        (self.0 >> 32) % NAME_UNIT != 0
+        !(self.0 >> 32).is_multiple_of(NAME_UNIT)
     }
 
     /// Its index among the large branches.

@@ -26,16 +26,6 @@ fn block(message: &[u8], index: usize) -> &[u8; RATE] {
     message[index * RATE..index * RATE + RATE].as_array().expect("that is one block")
 }
 
-/// Runs `work`. What is inlined into it is compiled a second time for AVX2 and its contemporaries, with which
-/// a key is copied by one instruction and a shift by one. That copy runs if the processor has them.
-#[inline(always)]
-pub fn with_newer_instructions<T>(work: impl FnOnce() -> T) -> T {
-    #[cfg(target_arch = "x86_64")]
-    return wide::with_avx2(work);
-    #[cfg(not(target_arch = "x86_64"))]
-    work()
-}
-
 /// The hash of each message.
 pub fn keccak_all(messages: &[&[u8]]) -> Vec<B256> {
     let mut hashes = vec![B256::ZERO; messages.len()];

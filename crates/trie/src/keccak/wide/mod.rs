@@ -79,26 +79,6 @@ pub(super) fn try_padded_avx2(
     true
 }
 
-/// See [`super::with_newer_instructions`].
-#[inline(always)]
-pub(super) fn with_avx2<T>(work: impl FnOnce() -> T) -> T {
-    #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,movbe")]
-    fn compiled<T>(work: impl FnOnce() -> T) -> T {
-        work()
-    }
-    if is_x86_feature_detected!("avx2")
-        && is_x86_feature_detected!("bmi1")
-        && is_x86_feature_detected!("bmi2")
-        && is_x86_feature_detected!("lzcnt")
-        && is_x86_feature_detected!("movbe")
-    {
-        // SAFETY: the processor has the instructions that it is compiled for.
-        unsafe { compiled(work) }
-    } else {
-        work()
-    }
-}
-
 #[inline]
 fn has_avx512() -> bool {
     is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
