@@ -66,3 +66,9 @@ The joiners hardly traded, since their links were full without.
 All joiners were audited, and 482,214 reads were right. Each joiner that took over 325 s had a full core, of which the host withheld 13 to 15%. The nodes themselves took 120 to 182 s of processor time.
 
 So the network does recover where it has time to spare. Since the code and the cores both changed, these runs do not say whether sharing now holds up when servers are short. Eight peers on one core have not been run again.
+
+## A thousand joiners
+
+**D. Do a thousand joiners reach their bound from ten servers?** The simulator is too slow for so many. As processes on 28 idle cores, 250 joiners at 12 Mbit/s took 1.30 times the bound at the median and 1.38 at the slowest 1%,
+where a hundred take 1.0 and 1.15. But the cores were 93% busy, so that run cannot tell a design that slows with the size of the crowd from a full machine. Four times as many joiners, at 15 Mbit/s and with the tunnels, need about 200 busy cores.
+So it takes 42 machines of eight cores (`fleet/thousand.toml`).
