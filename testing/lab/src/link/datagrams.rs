@@ -34,6 +34,9 @@ struct Relay {
     stand_ins: Mutex<HashMap<SocketAddr, Arc<UdpSocket>>>,
     /// When each node behind NAT last wrote to each other node.
     written: Mutex<HashMap<(usize, usize), Instant>>,
+    /// The second socket from which one node has tried another's port. A door hides which socket is
+    /// answered, so the next datagram back goes to both.
+    probes: Mutex<HashMap<(usize, usize), SocketAddr>>,
 }
 
 pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
@@ -46,6 +49,7 @@ pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
         tunnel: routes.tunnel().map(bind_tunnel).transpose()?,
         stand_ins: Mutex::default(),
         written: Mutex::default(),
+        probes: Mutex::default(),
     });
     for node in 0..routes.nodes() {
         tokio::spawn(relay.clone().serve_door(node));
@@ -92,6 +96,11 @@ impl Relay {
         loop {
             let (datagram, source) = receive(&self.doors[node]).await;
             let envelope = self.routes.at_door(source.ip(), node);
+            if let Some(from) = envelope.from
+                && source != self.routes.addresses.listen(from)
+            {
+                self.probes.lock().insert((from, node), source);
+            }
             tokio::spawn(self.clone().forward(envelope, source, datagram));
         }
     }
@@ -121,7 +130,13 @@ impl Relay {
         travel(&leg, datagram.len()).await?;
         let node = self.routes.addresses.listen(envelope.to);
         let sent = match (next, envelope.from) {
-            (Next::Node, Some(from)) => self.doors[from].send_to(&datagram, node).await,
+            (Next::Node, Some(from)) => {
+                let probe = self.probes.lock().remove(&(envelope.to, from));
+                if let Some(probe) = probe {
+                    self.doors[from].send_to(&datagram, probe).await.ok();
+                }
+                self.doors[from].send_to(&datagram, node).await
+            }
             (Next::Node, None) => self.stand_in(source)?.send_to(&datagram, node).await,
             (Next::Tunnel(address, envelope), _) => {
                 self.tunnel.as_ref()?.send_to(&[&envelope[..], &datagram].concat(), address).await

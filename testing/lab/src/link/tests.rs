@@ -154,6 +154,15 @@ fn datagrams_come_from_the_senders_door_and_outsiders_get_their_replies() {
 }
 
 #[test]
+fn a_node_that_tries_anothers_port_from_a_second_socket_gets_the_answer_there() {
+    let (_links, addresses) = start(&[Shape::default(); 2]);
+    let (probe, far) = (udp((addresses.listen(0).ip(), 0).into()), udp(addresses.listen(1)));
+    probe.send_to(b"ping", addresses.door(1)).unwrap();
+    far.send_to(b"pong", source_of_next(&far)).unwrap();
+    assert_eq!(source_of_next(&probe), addresses.door(1));
+}
+
+#[test]
 fn traffic_between_machines_passes_both_links() {
     let addresses = Addresses::new(rand::random());
     let shapes =

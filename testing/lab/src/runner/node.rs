@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -474,7 +475,9 @@ impl Node {
 
 fn lay_key(member: &Member, datadir: &Path) -> io::Result<()> {
     fs::create_dir_all(datadir)?;
-    fs::write(datadir.join("node.key"), hex::encode(member.key.to_secret_bytes()))
+    let path = datadir.join("node.key");
+    fs::write(&path, hex::encode(member.key.to_secret_bytes()))?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o600))
 }
 
 /// The disk that a member needs. Most need none but the machine's own, which costs nothing.
