@@ -2,8 +2,9 @@
 //!
 //! This is a model of flows, and none of the node's code runs in it. Its costs were measured on
 //! one-core machines, and `docs/results/scale.md` holds it against those runs. A joiner keeps the peers that
-//! it drew, bad ones too, and a share that it leaves unused is lost. Round trips, disks, faults and
-//! the differences between machines are left out.
+//! it drew, bad ones too, and a share that it leaves unused is lost. What its servers leave of its
+//! downlink, other joiners fill as far as their uplinks go. Round trips, disks, faults and the
+//! differences between machines are left out.
 
 mod join;
 
@@ -23,6 +24,11 @@ use join::{Join, World};
 
 /// What a link with no limit is taken to carry, in bytes a second: 1 Gbit/s.
 const OPEN_LINK: f64 = 125e6;
+
+/// How long a joiner takes to find fellows that have something to pass on, and the share of a link
+/// that they then fill with state. Both are fitted to `testing/scenarios/fleet/thousand.toml`.
+const TIME_TO_TRADE: Duration = Duration::from_secs(14);
+const TRADED_SHARE: f64 = 0.9;
 
 /// Works out how long a scenario's joins would take.
 #[derive(Debug, clap::Args)]
@@ -78,6 +84,13 @@ struct Joiner<'a> {
     seconds: Option<f64>,
 }
 
+/// What a joiner can get in one interval, in bytes a second.
+struct Offer {
+    by_servers: f64,
+    /// How much more it could take from fellows.
+    room: f64,
+}
+
 struct Projection<'a> {
     scenario: &'a Scenario,
     world: World,
@@ -116,16 +129,29 @@ impl<'a> Projection<'a> {
         projection
     }
 
-    /// One root interval, in which each server divides its uplink evenly among its joiners.
+    /// One root interval, in which each server divides its uplink evenly among its joiners,
+    /// and the joiners divide theirs by need.
     fn step(&mut self, now: Duration) {
         let Self { world, servers, joiners, .. } = self;
         let interval = world.chain.root_interval.as_secs_f64();
+        let trades = |joiner: &Joiner| now >= joiner.start + TIME_TO_TRADE;
+        let uplinks: f64 =
+            joiners.iter().filter(|it| trades(it)).map(|it| rate(it.group.uplink)).sum();
         let mut busy: Vec<_> =
             joiners.iter_mut().filter(|it| it.start <= now && it.seconds.is_none()).collect();
         busy.iter().flat_map(|it| &it.servers).for_each(|at| servers[*at].guests += 1);
         let share = |server: &Server| server.uplink / f64::from(server.guests);
-        for joiner in &mut busy {
-            let offered: f64 = joiner.servers.iter().map(|at| share(&servers[*at])).sum();
+        // Only the servers bring anything new into the crowd.
+        let inflow: f64 = servers.iter().filter(|it| it.guests > 0).map(|it| it.uplink).sum();
+        let offers = Vec::from_iter(busy.iter().map(|joiner| {
+            let by_servers: f64 = joiner.servers.iter().map(|at| share(&servers[*at])).sum();
+            let room = (rate(joiner.group.downlink).min(inflow) - by_servers).max(0.0);
+            Offer { by_servers, room: if trades(joiner) { room } else { 0.0 } }
+        }));
+        let all_room: f64 = offers.iter().map(|it| it.room).sum();
+        let filled = TRADED_SHARE * if all_room > uplinks { uplinks / all_room } else { 1.0 };
+        for (joiner, offer) in busy.iter_mut().zip(offers) {
+            let offered = offer.by_servers + filled * offer.room;
             let bytes = joiner.join.step(world, offered.min(rate(joiner.group.downlink)));
             for at in &joiner.servers {
                 servers[*at].sending += share(&servers[*at]) / offered * bytes / interval;
@@ -184,7 +210,7 @@ mod tests {
             state = {{ accounts = 200_000_000 }}
             chain = {{ {chain} }}
             peers = [{{ count = 10, uplink = "{uplink}" }}]
-            joiners = [{{ count = {joiners}, downlink = "10MB", args = ["--roll-forward", "{roll_forward}"] }}]"#
+            joiners = [{{ count = {joiners}, downlink = "10MB", uplink = "2MB", args = ["--roll-forward", "{roll_forward}"] }}]"#
         );
         let scenario = Scenario::parse(&text, 1.0).unwrap();
         let world = World { leaves: 2e8, flat_bytes: 1e10, chain: scenario.chain.clone() };
@@ -195,7 +221,14 @@ mod tests {
     fn a_state_that_stands_still_takes_as_long_as_its_packed_bytes_over_the_narrower_side() {
         let still = |uplink| median(uplink, 4, "changes_per_root = 0", "always");
         assert!((890.0..910.0).contains(&still("10MB")));
-        assert!((1780.0..1820.0).contains(&still("2MB")));
+        // Each gets 5 MB a second from the servers, and 1.8 from its fellows.
+        assert!((1310.0..1340.0).contains(&still("2MB")));
+    }
+
+    #[test]
+    fn a_crowd_waits_for_the_servers_to_send_one_copy() {
+        let seconds = median("100kB", 50, "changes_per_root = 0", "always");
+        assert!((8_980.0..10_000.0).contains(&seconds), "{seconds}");
     }
 
     #[test]
