@@ -5,11 +5,13 @@
 # turns on the features that tests need.
 ALL := --release --locked --workspace
 
+CLIENTS := testing/interop/clients
+
 # For `larkspur --version`. Set it yourself to build from an archive.
 BUILD_COMMIT ?= $(shell git describe --always --dirty --abbrev=10 --exclude '*' 2>/dev/null || echo unknown)
 export BUILD_COMMIT := $(BUILD_COMMIT)
 
-.PHONY: build demo test test-tutorial test-ops package test-package image test-image interop outside bench-geth bench-follow bench-reads lint doc reference fuzz setup setup-go setup-js
+.PHONY: build build-tests demo test test-quick test-tutorial test-ops package test-package image test-image interop outside bench-geth bench-follow bench-reads lint doc reference fuzz setup setup-go setup-js
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -21,13 +23,21 @@ demo: setup
 	target/release/larkspur-lab run testing/scenarios/demo.toml
 
 ## test: every test; the one that builds a network in namespaces needs root, and otherwise says so
-test: build
-	@scripts/need xz-utils
+test: build-tests
+	@scripts/need jq xz-utils
 	@[ "$$(id -u)" != 0 ] || scripts/need iproute2 nftables strace
-	cargo test $(ALL) -- --skip link::tests
-	@# These watch how a link is shared in real time, which the simulator would disturb.
-	cargo test $(ALL) --lib link::tests
+	scripts/test all
+	cargo test $(ALL) --doc
 	target/release/examples/embed
+
+## test-quick: the tests that are worth running after each edit; under a minute once built
+test-quick: build-tests
+	@scripts/need jq xz-utils
+	scripts/test quick
+
+# In one command, since the programs and the tests each end with a few large crates on a few cores.
+build-tests: setup
+	cargo build $(ALL) --bins --examples --tests
 
 ## test-tutorial: the commands of docs/running/tutorial.md and the README's fork, as they are written
 test-tutorial: build setup-js
@@ -98,10 +108,16 @@ reference: build
 fuzz: setup
 	scripts/fuzz $(FUZZ_SECONDS)
 
-## lint: the documents' links, formatting, clippy and the API documents, with warnings denied
-lint: setup doc
-	@scripts/need python3
+# The scripts whose first line names this interpreter.
+scripts_in = $(shell grep -rlE '^.!/.*$(1)$$' .ci ops packaging scripts)
+
+## lint: the documents' links, the API documents, and each language's linter, with warnings denied
+lint: setup setup-js doc
+	@scripts/need flake8 python3 shellcheck
 	scripts/links
+	shellcheck --severity=warning --external-sources $(call scripts_in,sh) ops/checks.sh
+	flake8 --max-line-length=130 $(call scripts_in,python3)
+	$(CLIENTS)/node_modules/.bin/eslint --config $(CLIENTS)/eslint.config.js --max-warnings 0 crates $(CLIENTS)
 	cargo fmt --all --check
 	cargo clippy $(ALL) --all-targets -- -D warnings
 	cp Cargo.lock testing/fuzz/ && cd testing/fuzz && cargo fmt --check && cargo clippy --release -- -D warnings
@@ -116,8 +132,8 @@ setup:
 setup-go:
 	@command -v go >/dev/null || scripts/need golang-go
 
-setup-js: testing/interop/clients/node_modules/.package-lock.json
+setup-js: $(CLIENTS)/node_modules/.package-lock.json
 
-testing/interop/clients/node_modules/.package-lock.json: testing/interop/clients/package-lock.json
+$(CLIENTS)/node_modules/.package-lock.json: $(CLIENTS)/package-lock.json
 	@command -v npm >/dev/null || scripts/need nodejs npm
-	cd testing/interop/clients && npm ci --no-audit --no-fund --ignore-scripts
+	cd $(CLIENTS) && npm ci --no-audit --no-fund --ignore-scripts

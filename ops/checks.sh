@@ -1,4 +1,5 @@
 # What the tests in shell share. They keep their logs in $work, and a network's process in $lab.
+# shellcheck shell=bash disable=SC2154 # the tests set those two
 passed=0
 
 # check CLAIM COMMAND...: ends the test unless the command succeeds.
