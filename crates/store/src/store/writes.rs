@@ -29,7 +29,7 @@ impl Store {
         self.write_packed(0, &Vec::from_iter(proven.iter().map(pack)))
     }
 
-    /// Does the same for what has been [packed](Reader::pack) on other threads, and notes the number of that root
+    /// Does the same for what has been [packed](crate::Reader::pack) on other threads, and notes the number of that root
     /// as a [target](Progress::highest_target).
     pub fn write_packed(&mut self, pivot: u64, packed: &[Packed]) -> Result<Written> {
         let set = WriteSet::of_packed(packed).with_layout(self.layout());
