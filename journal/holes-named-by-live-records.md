@@ -30,7 +30,11 @@ The empty paths have left the deletions record, and a tree that gets pages again
 
 A folder that `c6ddbc0f` wrote, and that loses `index` and both inventories before this version has maintained it once. Its dead pages are byte for byte what they were when they were live, and cleaning has removed the clear records.
 The only bytes that depend on which pages were deleted are the tree's root hash, the hashes above it, and the flat size, which is one sum. A hash says only whether a whole choice is right. In `aged` there are 235 choose 15 choices, about 10^23.
-So the search stays for such folders, and finds a few dead pages. The released program loses the same roots. It is reported, no read is wrong, and a peer or a backup brings the root back.
+So the search stays for such folders. It finds a few dead pages, or one run of neighbours, which is what a deleted range leaves. `aged` has four such runs. The released program loses the same roots. It is reported, no read is wrong, and a peer or a backup brings the root back.
+When it fails, no page of that tree is dropped, and the repair names the tree and says that it needs one of those.
+
+What is left of the three damaged lists could propose a choice for the root to judge. That was not built: it would be a fourth way to find the live pages, made of bytes that have failed their checksums,
+and it does nothing once their sectors are gone. One bad sector in any live page costs the root as well, and this takes three.
 
 ## Test
 

@@ -4,6 +4,8 @@
 //! tell then: the last commit has that of the accounts, and each account that of its storage. Pages are
 //! dropped only if the rest of their tree has that hash, so this can fail, but cannot be wrong.
 
+use std::iter;
+
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
@@ -12,7 +14,7 @@ use crate::Result;
 use crate::index::{Cell, Undo, Without, pages_under};
 use crate::shared::Shared;
 
-/// So many choices are tried for a tree. That is every choice among 20 pages, or any one among a million.
+/// So many choices of scattered pages are tried for a tree. That is every choice among 20 pages, or any one among a million.
 const MAX_TRIES: usize = 1 << 20;
 
 /// A try hashes every branch above the chosen pages, which chosen keys can make hundreds. So this bounds it too.
@@ -38,7 +40,7 @@ impl Search<'_> {
         Ok(true)
     }
 
-    /// Tries the choices among the older pages of `tree`, the smallest first.
+    /// Tries choices among the older pages of `tree`.
     fn find(&self, tree: Tree, root: B256) -> Result<Option<Vec<Path>>> {
         let index = self.shared.index.read();
         let mut older = Vec::new();
@@ -48,34 +50,41 @@ impl Search<'_> {
             }
         });
         let mut without = Without::new(&index, tree);
-        let mut choice = Vec::new();
-        for _ in 0..MAX_TRIES {
+        for choice in choices(older.len()) {
             let steps = without.hashes / STEP_HASHES;
             let paths = Vec::from_iter(choice.iter().map(|at| older[*at]));
             if without.root(&paths) == Some(root) {
                 return Ok(Some(paths));
             }
-            if choice.len() == older.len() || without.hashes >= MAX_HASHES {
+            if without.hashes >= MAX_HASHES {
                 break;
             }
             if without.hashes / STEP_HASHES > steps && !(self.go_on)() {
                 return Err(interrupted());
             }
-            next_choice(&mut choice, older.len());
         }
         Ok(None)
     }
 }
 
-/// Goes on to the next ascending choice among `count` indexes: one of the same size, or else the first that is larger.
-fn next_choice(choice: &mut Vec<usize>, count: usize) {
+/// Choices among `count` indexes, the smallest first. Then every run of neighbours, which is what deleting a
+/// range of keys empties.
+fn choices(count: usize) -> impl Iterator<Item = Vec<usize>> {
+    let any = iter::successors(Some(Vec::new()), move |choice| {
+        (choice.len() < count).then(|| next_choice(choice, count))
+    });
+    let runs_of = move |len| (0..=count - len).map(move |first| Vec::from_iter(first..first + len));
+    any.take(MAX_TRIES).chain((2..=count).flat_map(runs_of))
+}
+
+/// The next ascending choice among `count` indexes: one of the same size, or else the first that is larger.
+fn next_choice(choice: &[usize], count: usize) -> Vec<usize> {
     let size = choice.len();
     match (0..size).rfind(|at| choice[*at] + size - at < count) {
         Some(at) => {
             let first = choice[at] + 1;
-            choice.truncate(at);
-            choice.extend(first..first + size - at);
+            choice[..at].iter().copied().chain(first..first + size - at).collect()
         }
-        None => *choice = Vec::from_iter(0..=size),
+        None => Vec::from_iter(0..=size),
     }
 }

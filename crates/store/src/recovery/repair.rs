@@ -159,8 +159,11 @@ fn drop_damage(
     go_on: &dyn Fn() -> bool,
 ) -> Result<(Replayed, Repair)> {
     let mut replayed = replay(folder, options, OnDamage::GoOn, Until::LastWholeWrite)?;
-    if replayed.snapshot.bytes == 0 && replayed.pinned_base().is_none() {
-        unless_damaged(drop_unnamed(&replayed, go_on))?;
+    if replayed.snapshot.bytes == 0
+        && replayed.pinned_base().is_none()
+        && let Some(Some(tree)) = unless_damaged(drop_unnamed(&replayed, go_on))?
+    {
+        replayed.damage.insert(0, doubt_about(tree));
     }
     let Replayed { shared, damage, torn, unreadable, meta, .. } = &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
@@ -197,6 +200,15 @@ fn drop_damage(
         }
     }
     Ok((replayed, repair))
+}
+
+/// What an operator has to know if the pages of `tree` do not have its root, and some may be deleted ones.
+fn doubt_about(tree: Tree) -> String {
+    let name = tree.account().map_or("the accounts".into(), |it| format!("the slots of {it}"));
+    format!(
+        "nothing that can be read says which pages of {name} had been deleted, so all are kept, \
+         and the store needs a peer or a backup to have its root again"
+    )
 }
 
 /// When much that is there cannot be read, the fault is more likely in the machine or in this

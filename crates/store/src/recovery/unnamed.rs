@@ -17,14 +17,14 @@ use crate::shared::Shared;
 
 /// Does that if the accounts have the root of the last commit. If they do not, some are lost, and what those
 /// named must be kept for them. If the newest deletions are lost, each tree is first [searched](Search) for
-/// the pages that they hid.
-pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Result<()> {
+/// the pages that they hid. Returns the tree for which that has failed, if any.
+pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Result<Option<Tree>> {
     let Replayed { shared, meta, noted_base, has_other_codes, doubtful_before, .. } = replayed;
     let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
     prune(&mut shared.index.write());
     let search = Search { shared, doubtful_before: *doubtful_before, go_on };
     if !search.settle(Tree::Accounts, root)? {
-        return Ok(());
+        return Ok(doubtful_before.map(|_| Tree::Accounts));
     }
     let index = shared.index.read();
     let mut trees = B256Set::from_iter(index.trees(Tree::Accounts).filter_map(|it| it.0.account()));
@@ -37,7 +37,7 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
     drop(index);
 
     // It stops at the first tree for which it fails, since only a heal can make the store complete then.
-    let mut is_searching = doubtful_before.is_some();
+    let mut unsettled = None;
     let mut walk = Walk::accounts(B256::ZERO);
     while !walk.is_done() {
         if !go_on() {
@@ -47,7 +47,13 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
         for named in shared.map_pages(&mut walk, of_page)? {
             for (account, root) in &named.trees {
                 trees.remove(account);
-                is_searching = is_searching && search.settle(Tree::Storage(*account), *root)?;
+                let tree = Tree::Storage(*account);
+                if doubtful_before.is_some()
+                    && unsettled.is_none()
+                    && !search.settle(tree, *root)?
+                {
+                    unsettled = Some(tree);
+                }
             }
             for code in &named.codes {
                 codes.remove(code);
@@ -61,7 +67,7 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
     for code in codes {
         index.set_code(code, None);
     }
-    Ok(())
+    Ok(unsettled)
 }
 
 /// What some accounts need.

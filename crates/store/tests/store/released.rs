@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, FORMAT, FileSystem, Gaps, Options, Store};
@@ -334,6 +334,31 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
         }
     }
     assert!(lost.is_empty(), "pages that were deleted have come back in {lost:?}");
+}
+
+#[test]
+fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_needs() {
+    let released = Released::unpack();
+    let (disk, sound) = (released.disk("aged"), open("aged", &released.disk("aged")));
+    damage_inventories(&disk);
+    disk.replace(Path::new("/state/index"), None);
+    let report = disk.repair_store(options()).unwrap().to_string();
+    let mut store = disk.open_store(options()).unwrap();
+    while store.maintain().unwrap() {}
+
+    let giant = keccak256(Address::with_last_byte(1));
+    assert!(report.contains(&format!("the slots of {giant} had been deleted")), "{report}");
+    assert!(report.contains("needs a peer or a backup"), "{report}");
+    assert_eq!((store.base(), store.reader().held()), (Some(released.header(4)), Vec::new()));
+    let (ours, right) = (store.reader().working(), sound.reader().working());
+    for key in (0..700u64).map(|slot| keccak256(B256::from(U256::from(slot)))) {
+        let value = right.slot(&giant, &key).unwrap();
+        assert!(value.is_zero() || ours.slot(&giant, &key).unwrap() == value);
+    }
+
+    World::sized(0, 0, 0).finish(&sound, &mut store);
+    released.follow(&mut store);
+    assert_eq!(store.audit(|_| {}).unwrap().header, released.header(6));
 }
 
 #[test]

@@ -215,6 +215,11 @@ fn a_search_finds_two_deleted_pages_among_hundreds_where_no_record_names_holes()
     assert!(finds_deleted_after(2, |disk| without_deletions(&without_holes(disk), |_, _| true)));
 }
 
+#[test]
+fn a_search_finds_a_deleted_range_of_many_pages_where_no_record_names_holes() {
+    assert!(finds_deleted_after(40, |disk| without_deletions(&without_holes(disk), |_, _| true)));
+}
+
 /// A repair asks whether to go on once for each equal share of a search's work.
 #[test]
 fn a_search_for_deleted_pages_gives_up_no_later_in_a_deep_tree() {
