@@ -121,7 +121,7 @@ Read by someone who wrote neither the code nor the changes.
 | `a_message_that…has_an_unknown_code…` | The unknown code of snap is 10, and was 8. | As strict. `p2p.rs` still asserts that 8 is a breach under snap/1. |
 | `TestWeGetToEachNewBranchByItsAccessListsAlone` | The same forks. No byte may be healed, and the disk is verified. | Stricter. The heal after a reorganisation, which it used to reach, is in `snap2_test.go` and `access_lists.rs`. |
 
-**A false alarm, not changed.** With many nodes, the simulator counts a pause as time in which a block should have become durable (`many/node/mod.rs` passes zero to `on_stopped`).
+**A false alarm, since corrected:** only the time of the pause itself is now left out. With many nodes, the simulator counts a pause as time in which a block should have become durable (`many/node/mod.rs` passes zero to `on_stopped`).
 So a power loss at the end of a pause can seem to break promise 3. One of 600 random scenarios appears to be this. Eight others broke it truly, by fetching blocks again for the header of their fellows' pivot, which is fixed.
 
 ## The ageing story's codes

@@ -75,7 +75,7 @@ impl World {
         env.figures.nodes[place].is_steady = false;
         env.figures.nodes[place].recovery = fault.is_none().then_some((env.clock(), None));
         node.is_down = is_down;
-        node.is_paused = is_paused;
+        node.set_paused(is_paused, env.time.now());
         if is_down {
             node.kill(env);
         }

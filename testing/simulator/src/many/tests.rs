@@ -80,6 +80,22 @@ fn a_network_with_bad_peers_joins_and_faults_repeats_by_its_seed_and_all_its_nod
 }
 
 #[test]
+fn a_node_that_loses_power_at_the_end_of_a_pause_has_had_no_time_for_a_checkpoint() {
+    for millis in (0..400).step_by(20) {
+        let slow = Machine { cores: 0.01, ..peer(15_000) };
+        let plan = Plan::new(1, state(2_000), chain(1, 128, 100), vec![slow, peer(15_000)]);
+        run(plan, |world| {
+            world.run_until(seconds(3) + Duration::from_millis(millis));
+            world.strike(0, Fault::Pause, Some(seconds(3)));
+            world.strike(0, Fault::PowerLoss, Some(seconds(1)));
+            world.run_until(seconds(8));
+            run_until_synced(world, 0..2, seconds(60));
+            assert_eq!(synced(world, 0..2), 2);
+        });
+    }
+}
+
+#[test]
 fn a_hundred_nodes_apply_each_block_before_the_next_and_fetch_about_one_copy() {
     let plan = Plan::new(1, state(4_000), chain(2, 128, 20), vec![peer(15_000); 100]);
     let figures = run(plan, |world| world.run_until(seconds(20)));

@@ -66,6 +66,13 @@ impl Refetch {
         Ok(())
     }
 
+    /// Its threads have stood still from `since` until now, which gave no block time to become durable.
+    pub(crate) fn on_resumed(&mut self, since: Duration, now: Duration) {
+        for at in self.received.values_mut() {
+            *at += now - since.max(*at);
+        }
+    }
+
     /// Its store has failed. No reply to an earlier request is verified any more.
     pub(crate) fn on_store_closed(&mut self, now: Duration) {
         self.asked.clear();

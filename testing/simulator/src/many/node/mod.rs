@@ -44,9 +44,9 @@ pub(super) enum NodeEvent {
 pub(super) struct Node {
     place: usize,
     pub(super) disk: SimFs,
-    /// Whether a fault keeps it from starting, or from running.
+    /// Whether a fault keeps it from starting.
     pub(super) is_down: bool,
-    pub(super) is_paused: bool,
+    paused_since: Option<Duration>,
     running: Option<Running>,
     /// While it is down, what it had fetched.
     refetch: Refetch,
@@ -81,7 +81,7 @@ pub(super) struct Running {
 impl Node {
     pub(super) fn new(place: usize, disk: SimFs) -> Self {
         let refetch = Refetch::default();
-        Self { place, disk, is_down: false, is_paused: false, running: None, refetch }
+        Self { place, disk, is_down: false, paused_since: None, running: None, refetch }
     }
 
     pub(super) fn running(&self) -> Option<&Running> {
@@ -100,7 +100,7 @@ impl Node {
             return;
         };
         match event {
-            NodeEvent::Tick if self.is_paused => {}
+            NodeEvent::Tick if self.paused_since.is_some() => {}
             NodeEvent::Tick => running.tick(env),
             NodeEvent::Poll => running.poll(env),
             NodeEvent::Send => running.sender.on_alarm(env),
@@ -108,7 +108,7 @@ impl Node {
             NodeEvent::Read(socket, message) => running.unread.push((socket, message)),
             NodeEvent::Writable(peer) => running.sender.on_writable(peer, env),
         }
-        if !self.is_paused {
+        if self.paused_since.is_none() {
             running.dispatch(env);
         }
     }
@@ -151,6 +151,14 @@ impl Node {
             heal_passes: 0,
             refetch: std::mem::take(&mut self.refetch),
         })
+    }
+
+    /// Stops its threads, or lets them go on.
+    pub(super) fn set_paused(&mut self, is_paused: bool, now: Duration) {
+        if let Some((since, running)) = self.paused_since.zip(self.running.as_mut()) {
+            running.refetch.on_resumed(since, now);
+        }
+        self.paused_since = is_paused.then_some(now);
     }
 
     /// Ends its process, if it has one.
