@@ -124,6 +124,29 @@ fn damage_to_the_undo_log_costs_only_the_roots_before_it() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_frame_or_at_either_end_of_a_record_costs_exactly_the_roots_before_it() {
+    let (mut story, mut store) = Story::new(0, options());
+    let mut blocks_of_records = Vec::new();
+    for number in 1..=5 {
+        story.follow(&mut store, 1).unwrap();
+        let records = StoreFile::read(&story.disk, &undo_files(&story.disk)[0]).records;
+        blocks_of_records.resize(records.len(), number);
+    }
+    drop(store);
+    let [path] = &undo_files(&story.disk)[..] else { panic!("one file has room for all") };
+    let records = StoreFile::read(&story.disk, path).records;
+    records.par_iter().zip(blocks_of_records).for_each(|(record, number)| {
+        // Its length, the check of that, its checksum, its kind, and its body.
+        for offset in [0, 4, 8, 16, 17, record.at.len() - 1] {
+            let disk = story.disk.copy();
+            disk.flip_bit(path, record.at.start + offset);
+            let held = story.read_held(&disk.open_store(options()).unwrap());
+            assert_eq!(held, Vec::from_iter(number..=5), "byte {offset} of {:?}", record.at);
+        }
+    });
+}
+
+#[test]
 fn the_undo_log_of_a_copy_with_the_same_roots_and_other_pages_is_not_used() {
     let (mut story, store) = Story::new(0, options());
     drop(store);
@@ -230,6 +253,10 @@ fn damage_in_a_heal_over_restored_roots_costs_the_base_only_if_that_needs_the_re
             let Err(error) = store.mend() else {
                 let held = open_checked(&disk.copy()).unwrap().reader().held();
                 assert!(held.iter().all(|header| store.is_complete_at(header.root)));
+                let copy = story.disk.copy();
+                let base = copy.open_store(Options { read_only: true, ..options() }).unwrap();
+                copy.flip_bit(&path, record.at.end - 1);
+                assert!(base.audit(|_| {}).is_err(), "the base did not need that record");
                 return false;
             };
             assert!(matches!(error, Error::Damaged(_)), "{error}");
