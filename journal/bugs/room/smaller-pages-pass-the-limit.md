@@ -40,3 +40,6 @@ None.
 `known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` in `testing/simulator/src/tests.rs`.
 
 Seeds 403799912, 403803610 and 403806786 have pages of 4,000 bytes too. When they failed, the snapshot, its draft and the reserve took 31%, 28% and 22% of the folder.
+
+The engine has changed since, and at `35f5056a` only the second of those fails. It passes if the limit is 15% higher, and not at 12%; the validator's seed needs under 2%.
+`pages_smaller_than_a_nodes_take_those_folders_at_most_a_fifth_past_their_limit` bounds all four, and `pages_of_a_nodes_size_keep_those_folders_within_their_limit` runs them as a node would.

@@ -26,6 +26,17 @@ These came with the fix that [lets such a block be taken back](../blocks/uncheck
 
 A wrong block that does not fit under the limit needs a peer's heal. Each such block is planned twice, and the disk is asked for room.
 
+## What is left
+
+Both tests that still fail have a slack of 100 kB, and proportions that a node does not have.
+
+| test | over the limit | cause |
+|---|--:|---|
+| small blocks | 14% | The state was loaded as one file of 100 kB, and compacting a file takes its room twice. The same blocks on a state that was written in small steps keep the limit. A node loads 4 MiB at a time. |
+| large blocks | 79% | Two blocks of 173 kB are in the block log for a moment, since the one that waits must be durable before the other goes. A real block is at most a sixteenth of the slack. |
+
+We had blamed the first on a block that rewrote every page. Loading a 32nd of the slack at a time would remove that file, and was not kept: it changes nothing in a node, and lays out the stores of many fault tests anew.
+
 ## Test
 
 `unchecked_blocks_that_change_every_page_keep_within_the_size_limit`, `many_small_unchecked_blocks_share_a_file` and `a_wrong_block_is_taken_back_on_a_disk_that_is_full`,

@@ -71,6 +71,8 @@ pub(crate) struct Setup {
     /// The share of the numbers for which it is first handed a block with a wrong root.
     pub(crate) wrong_roots: f64,
     pub(crate) store: Options,
+    /// By how much the folder may pass its size limit. Only the test of a known issue allows any.
+    pub(crate) excess_percent: usize,
     pub(crate) block_cache_bytes: usize,
     pub(crate) checkpoint_bytes: usize,
     pub(crate) checkpoint_interval: Duration,
@@ -278,6 +280,7 @@ impl Setup {
     /// A run that is timed, with a real node's settings. It has yet to be given peers and a joiner.
     pub(crate) fn timed(seed: u64, timed: Timed) -> Self {
         Self {
+            excess_percent: 0,
             seed,
             features: Vec::new(),
             shape: Shape::EMPTY,
@@ -339,6 +342,7 @@ impl Setup {
         let peers = 0..spread(1..12, rng);
         let max_request_bytes = spread(400..40_000, rng) as usize;
         let mut setup = Self {
+            excess_percent: 0,
             seed,
             features: Vec::new(),
             submits: false,

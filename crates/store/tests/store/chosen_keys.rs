@@ -258,5 +258,6 @@ fn known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can() {
     let logs = disk.files().into_iter().filter(|path| is_log(path));
     let records = logs.flat_map(|path| StoreFile::read(&disk, &path).records);
     let bytes = records.map(|record| record.at.len()).max().unwrap();
+    assert!(bytes <= 860_000, "it has become worse: {bytes} bytes");
     assert!(bytes <= 256 << 10, "a change has to read a page of {bytes} bytes");
 }

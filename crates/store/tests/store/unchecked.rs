@@ -196,11 +196,20 @@ fn a_wrong_block_that_changes_every_page_is_replaced_whether_or_not_it_would_fit
 }
 
 /// Hands a store that was healed toward the last of them the blocks that add and change so many slots, and
-/// shows `check` the disk at every moment.
-fn catch_up(options: &Options, changes: &[(usize, usize)], check: impl Fn(&Store, &SimFs)) {
+/// shows `check` the disk at every moment. Of its first 2,000 slots so many are `loaded` in one write.
+fn catch_up(
+    options: &Options,
+    loaded: usize,
+    changes: &[(usize, usize)],
+    check: impl Fn(&Store, &SimFs),
+) {
     let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
-    world.large_block(2_000, 0, 0);
+    world.large_block(loaded, 0, 0);
     let mut store = world.import(&disk, options.clone());
+    for _ in (loaded..2_000).step_by(100) {
+        let block = [world.large_block(100, 0, 0)];
+        world::apply(&mut store, &block, world.header()).unwrap();
+    }
     let mut missed = Vec::new();
     for (new, changed) in changes.iter().chain(&[(1, 0)]) {
         missed.push(([world.large_block(*new, *changed, 0)], world.header()));
@@ -218,7 +227,7 @@ fn catch_up(options: &Options, changes: &[(usize, usize)], check: impl Fn(&Store
 #[test]
 fn many_small_unchecked_blocks_share_a_file() {
     let options = Options { network: 1, ..Options::default() };
-    catch_up(&options, &[(1, 0); 150], |_, disk| assert!(disk.files().len() < 10));
+    catch_up(&options, 2_000, &[(1, 0); 150], |_, disk| assert!(disk.files().len() < 10));
 }
 
 fn little_slack() -> Options {
@@ -230,9 +239,9 @@ const LARGE_BLOCKS: [(usize, usize); 5] =
     [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
 
 /// The most that the files for which `counts` holds take at any moment, in percent of the size limit.
-fn most_percent(changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
+fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
     let most = Cell::new(0);
-    catch_up(&little_slack(), changes, |store, disk| {
+    catch_up(&little_slack(), loaded, changes, |store, disk| {
         let others = disk.files().into_iter().filter(|path| !counts(path));
         let bytes = disk.used_bytes() - others.map(|path| disk.size(&path) as u64).sum::<u64>();
         let limit_bytes = little_slack().disk_limit_bytes(store.stored_bytes());
@@ -243,15 +252,22 @@ fn most_percent(changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u
 
 #[test]
 fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let percent = most_percent(&LARGE_BLOCKS, |path| !is_block_log(path));
+    let percent = most_percent(2_000, &LARGE_BLOCKS, |path| !is_block_log(path));
     assert!(percent <= 100, "{percent}%");
 }
 
-/// One of them has about the whole state written again before any of that is compacted.
+#[test]
+fn small_unchecked_blocks_keep_within_the_size_limit_while_files_are_smaller_than_the_slack() {
+    let percent = most_percent(100, &[(0, 150); 30], |_| true);
+    assert!(percent <= 100, "{percent}%");
+}
+
+/// The state is in one file as large as the slack, and compacting a file takes its room twice. A node loads
+/// a 32nd of its slack at a time.
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let percent = most_percent(&[(0, 150); 30], |_| true);
+    let percent = most_percent(2_000, &[(0, 150); 30], |_| true);
     assert!(percent <= 120, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }
@@ -259,7 +275,7 @@ fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_siz
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit() {
-    let percent = most_percent(&LARGE_BLOCKS, |_| true);
+    let percent = most_percent(2_000, &LARGE_BLOCKS, |_| true);
     assert!(percent <= 185, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }

@@ -41,7 +41,7 @@ pub(super) fn is_within_bound(
     let files = files_in(disk, SimFs::STORE);
     let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
     let limit = states * (setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
-    if bytes > limit {
+    if bytes > limit + limit * setup.excess_percent / 100 {
         let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
         return Err(Violation::Bound(format!(
             "its files have {bytes} bytes, of {limit}: {sizes:?}"
