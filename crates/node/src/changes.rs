@@ -104,7 +104,11 @@ impl Changes {
             if accounts.insert(account.key, account).is_some() {
                 return Err(Error::RepeatedAccount(change.address));
             }
-            codes.extend(change.code.clone().filter(|code| !code.is_empty()));
+            if let Some(code) = &change.code
+                && !code.is_empty()
+            {
+                codes.insert(code.clone());
+            }
         }
         Ok(Block { accounts: accounts.into_values().collect(), codes: codes.into_iter().collect() })
     }

@@ -27,7 +27,7 @@ use crate::{Advertised, units};
 pub struct Settings {
     /// Where peers reach us: one port for TCP and UDP; `[::]:30303` serves IPv4 and IPv6
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:30303")]
-    #[arg(value_parser = units::parse_address)]
+    #[arg(value_parser = units::parse_socket_address)]
     pub listen: SocketAddr,
 
     /// The address that peers are told: an IP address, or a name that is looked up at the start.

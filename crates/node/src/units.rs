@@ -38,7 +38,7 @@ pub fn parse_time(text: &str) -> Result<Duration, String> {
 }
 
 /// Parses an IP address with a port.
-pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
+pub fn parse_socket_address(text: &str) -> Result<SocketAddr, String> {
     text.parse().map_err(|_| "expected an IP address and a port, such as 127.0.0.1:8545".to_owned())
 }
 

@@ -2,10 +2,9 @@
 
 use std::sync::{Arc, PoisonError, RwLock};
 
-use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes, keccak256};
 
-use crate::{EMPTY_ROOT, Node, NodeRef, Path, Span, Tree};
+use crate::{Generations, Node, NodeRef, Path, Span, Tree};
 
 /// Each of the two generations holds about 12,000 branches: the paths to 2,000 debts in a tree of a
 /// billion accounts.
@@ -79,14 +78,7 @@ impl Anchor {
 ///
 /// They are found by hash, from a trusted one down, so a node of another root is never taken for one of this.
 #[derive(Clone, Default)]
-pub struct VerifiedNodes(Arc<RwLock<Generations>>);
-
-#[derive(Default)]
-struct Generations {
-    newer: B256Map<Bytes>,
-    older: B256Map<Bytes>,
-    newer_bytes: usize,
-}
+pub struct VerifiedNodes(Arc<RwLock<Generations<B256, Bytes, GENERATION_BYTES>>>);
 
 impl std::fmt::Debug for VerifiedNodes {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -100,22 +92,15 @@ impl VerifiedNodes {
         for node in nodes {
             let hash = keccak256(&node);
             let node = Bytes::copy_from_slice(node.as_ref());
-            let all = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
-            if all.newer_bytes >= GENERATION_BYTES {
-                all.older = std::mem::take(&mut all.newer);
-                all.newer_bytes = 0;
-            }
             let bytes = node.len() + NODE_OVERHEAD_BYTES;
-            if all.newer.insert(hash, node).is_none() {
-                all.newer_bytes += bytes;
-            }
+            self.0.write().unwrap_or_else(PoisonError::into_inner).insert(hash, node, bytes);
         }
     }
 
     /// The node with this hash. One that has been damaged in memory is not found.
     pub fn get(&self, hash: &B256) -> Option<Bytes> {
         let all = self.0.read().unwrap_or_else(PoisonError::into_inner);
-        let node = all.newer.get(hash).or_else(|| all.older.get(hash))?.clone();
+        let node = all.get(hash)?.clone();
         drop(all);
         (keccak256(&node) == *hash).then_some(node)
     }
@@ -136,18 +121,6 @@ impl VerifiedNodes {
             at = (path, node);
         }
         anchor
-    }
-
-    /// The value that `key` has under `root`, if any, or else the first node that is lacking on its path.
-    pub fn lookup(&self, tree: Tree, root: B256, key: &B256) -> Result<Option<Vec<u8>>, NodeName> {
-        let mut next = (root != EMPTY_ROOT).then_some((Path::ROOT, NodeRef::from(root)));
-        while let Some(at @ (path, node)) = next {
-            match self.open(tree, at).ok_or_else(|| NodeName { tree, path, hash: node.hash() })? {
-                Node::Leaf(found, value) => return Ok((found == *key).then_some(value)),
-                Node::Inner(children) => next = children.into_iter().find(|it| it.0.covers(key)),
-            }
-        }
-        Ok(None)
     }
 
     fn open(&self, tree: Tree, (path, node): (Path, NodeRef)) -> Option<Node> {
@@ -172,14 +145,14 @@ mod tests {
             }
             assert!(nodes.get(&keccak256(renewed)).is_some());
             let all = nodes.0.read().unwrap();
-            assert!((all.newer.len() + all.older.len()) * renewed.len() < 2 * GENERATION_BYTES);
+            assert!(all.entry_count() * renewed.len() < 2 * GENERATION_BYTES);
         }
     }
 
     #[test]
     fn a_node_that_is_damaged_in_memory_is_not_passed_on() {
         let (nodes, hash) = (VerifiedNodes::default(), keccak256([7; 40]));
-        nodes.0.write().unwrap().newer.insert(hash, [6; 40].into());
+        nodes.0.write().unwrap().insert(hash, [6; 40].into(), 40);
         assert_eq!(nodes.get(&hash), None);
     }
 }

@@ -127,7 +127,9 @@ fn set_filter(socket: &UdpSocket, blocked: &mut Vec<(Prefix, Instant)>) -> io::R
 async fn sample(socket: &UdpSocket) -> Vec<IpAddr> {
     let mut senders = Vec::new();
     for _ in 0..SAMPLES {
-        senders.extend(socket.try_peek_sender().map(|addr| addr.ip()));
+        if let Ok(addr) = socket.try_peek_sender() {
+            senders.push(addr.ip());
+        }
         sleep(SAMPLE_INTERVAL).await;
     }
     senders

@@ -6,13 +6,30 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_serve::{RecentPieces, answer_while_joining};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{
-    Anchor, Kind, NodeName, Path, Proven, Span, Tree, VerifiedNodes, verify_named_nodes,
+    Anchor, Kind, Node, NodeName, Path, Proven, Span, Tree, VerifiedNodes, verify_named_nodes,
     verify_piece, verify_storage_piece, verify_trees,
 };
 use larkspur_wire::{Encoding, Request, Response};
 use tempfile::TempDir;
 
 use crate::world::{CODES, RETAINED_ROOTS, ROOMY, World};
+
+/// The first node that `nodes` lack on the way from `name` to the account `key`, which must exist.
+fn first_lacking(nodes: &VerifiedNodes, mut name: NodeName, key: &B256) -> Option<NodeName> {
+    while let Some(encoded) = nodes.get(&name.hash) {
+        match Node::decode(Kind::Account, name.path, &encoded).unwrap() {
+            Node::Leaf(found, _) => {
+                assert_eq!(found, *key);
+                return None;
+            }
+            Node::Inner(children) => {
+                let (path, child) = children.into_iter().find(|it| it.0.covers(key)).unwrap();
+                name = NodeName { path, hash: child.hash(), ..name };
+            }
+        }
+    }
+    Some(name)
+}
 
 trait Server {
     fn serve(&self, request: &Request) -> Response;
@@ -218,9 +235,9 @@ fn after_a_roll_a_joiner_serves_the_old_pivot_and_of_the_new_all_but_its_owed_ac
     first.learn(&world, top, &owed[..2]);
     let short = second.piece(&first, top, sixteenth(0), ROOMY).unwrap();
     assert!((owed[1]..owed[2]).contains(&short.last));
-    let lacking = first.nodes.lookup(Tree::Accounts, top.hash, &owed[2]).unwrap_err();
+    let lacking = first_lacking(&first.nodes, top, &owed[2]).unwrap();
     first.learn(&world, lacking, &owed);
-    assert!(matches!(first.nodes.lookup(Tree::Accounts, top.hash, &owed[2]), Ok(Some(_))));
+    assert!(first_lacking(&first.nodes, top, &owed[2]).is_none());
     assert_eq!(second.piece(&first, top, sixteenth(0), ROOMY), Some(sixteenth(0)));
 }
 

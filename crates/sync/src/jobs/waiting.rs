@@ -6,7 +6,7 @@
 //!
 //! If the earlier one leaves the window, the node turns to later blocks. But a validator can still bring
 //! it, so those that wait for it stay saved, as far as there is room. So do those that were replayed over
-//! a heal which can still be taken back.
+//! a heal which can still be rolled back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,7 +23,7 @@ use crate::held::Held;
 pub(crate) struct WaitingBlocks {
     blocks: Blocks,
     /// When each block of the window arrived that is not saved. One that is not needed now may be again,
-    /// since a heal can end before its pivot, or be taken back.
+    /// since a heal can end before its pivot, or be rolled back.
     unsaved: BTreeMap<u64, Duration>,
     /// The number of the last block that is saved, if any is.
     last_saved: Option<u64>,

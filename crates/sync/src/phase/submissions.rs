@@ -231,7 +231,7 @@ impl Submissions {
     /// Finishes those that cannot be applied, and returns the write of the next block of `target`, or of one that
     /// has only to be saved. The caller must make it. `next_is_coming` says whether a peer has that block.
     ///
-    /// A block that did not fit is not tried again while a `heal_is_served`. Each try would take that heal back,
+    /// A block that did not fit is not tried again while a `heal_is_served`. Each try would roll that heal back,
     /// and the heal may be the only way past the block.
     pub(super) fn next(
         &mut self,

@@ -41,7 +41,7 @@ const ROLL_TIME_DIVISOR: u32 = 8;
 ///  Partial ──declare──▶ Committing ──▶ Complete ──blocks──▶ Committing
 ///     ▲     or blocks                   │                       │
 ///     └────── the first healed write ───┘                       ▼
-///                                                           TakingBack
+///                                                           RollingBack
 /// ```
 #[derive(Debug)]
 enum Mode {
@@ -56,7 +56,7 @@ enum Mode {
         was_complete: bool,
     },
     /// A validator's block has met a heal, and the store is about to be opened again without that.
-    TakingBack,
+    RollingBack,
 }
 
 /// What the engine keeps from one opening of the store for the next.
@@ -165,7 +165,7 @@ impl Syncer {
 
     /// Ends it. After a failure nothing is carried, and whoever waits is told to submit again.
     pub(crate) fn close(self) -> Carried {
-        if !matches!(self.mode, Mode::TakingBack) {
+        if !matches!(self.mode, Mode::RollingBack) {
             return Carried::default();
         }
         Carried { submissions: self.submissions }

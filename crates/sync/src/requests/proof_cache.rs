@@ -4,9 +4,8 @@
 //! part of each reply. Nodes are found by hash, from the trusted root down, so a node of another
 //! root, or one that a liar slipped in, is never taken for one of this tree.
 
-use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Kind, Node, Path};
+use larkspur_trie::{Generations, Kind, Node, Path};
 
 use crate::task::{Assignment, Task};
 
@@ -19,22 +18,12 @@ const NODE_OVERHEAD_BYTES: usize = 128;
 
 /// Encoded nodes, by their hashes.
 #[derive(Debug, Default)]
-pub(super) struct ProofCache {
-    newer: B256Map<Bytes>,
-    older: B256Map<Bytes>,
-    newer_bytes: usize,
-}
+pub(super) struct ProofCache(Generations<B256, Bytes, GENERATION_BYTES>);
 
 impl ProofCache {
     pub(super) fn insert(&mut self, hash: B256, node: Bytes) {
-        if self.newer_bytes >= GENERATION_BYTES {
-            self.older = std::mem::take(&mut self.newer);
-            self.newer_bytes = 0;
-        }
         let bytes = node.len() + NODE_OVERHEAD_BYTES;
-        if self.newer.insert(hash, node).is_none() {
-            self.newer_bytes += bytes;
-        }
+        self.0.insert(hash, node, bytes);
     }
 
     /// The nodes that the proof for `assignment` starts with, as far as they are here, each with
@@ -56,7 +45,7 @@ impl ProofCache {
         let mut nodes = Vec::new();
         let mut next = Some((Path::ROOT, root));
         while let Some((path, hash)) = next.take()
-            && let Some(node) = self.newer.get(&hash).or_else(|| self.older.get(&hash))
+            && let Some(node) = self.0.get(&hash)
         {
             nodes.push((hash, node.clone()));
             if let Ok(Node::Inner(children)) = Node::decode(kind, path, node) {
@@ -83,7 +72,7 @@ mod tests {
                 cache.insert(B256::ZERO, node.clone());
             }
             assert_eq!(cache.path(Kind::Slot, B256::ZERO, &B256::ZERO).len(), 1);
-            assert!((cache.newer.len() + cache.older.len()) * node.len() < 2 * GENERATION_BYTES);
+            assert!(cache.0.entry_count() * node.len() < 2 * GENERATION_BYTES);
         }
     }
 }

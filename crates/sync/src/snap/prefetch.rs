@@ -125,7 +125,9 @@ impl Prefetcher {
     pub(super) fn answer(&mut self, target: &Target) -> Option<ProvenDiff> {
         let answered_by = self.answered.remove(&(target.tree, target.path));
         let Some((node, from)) = self.nodes.remove(&target.node.hash()) else {
-            self.results.missed.extend(answered_by);
+            if let Some(peer) = answered_by {
+                self.results.missed.insert(peer);
+            }
             return None;
         };
         let mut sent = NodeSet::new(std::slice::from_ref(&node), 1).ok()?;

@@ -39,7 +39,7 @@ struct TargetFlags {
     datadir: Option<PathBuf>,
 
     /// The node's HTTP address [default: the data folder's node, or else 127.0.0.1:8545]
-    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address)]
+    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_socket_address)]
     http: Option<SocketAddr>,
 }
 

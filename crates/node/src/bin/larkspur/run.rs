@@ -57,11 +57,11 @@ pub(crate) struct Args {
 
     /// The node's HTTP address: JSON-RPC, the status page and metrics
     #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_HTTP, help_heading = "HTTP")]
-    #[arg(value_parser = units::parse_address)]
+    #[arg(value_parser = units::parse_socket_address)]
     http: SocketAddr,
 
     /// Another address, which answers only /health, /ready and /metrics [default: none]
-    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address, help_heading = "HTTP")]
+    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_socket_address, help_heading = "HTTP")]
     metrics: Option<SocketAddr>,
 
     #[command(flatten, next_help_heading = "HTTP")]

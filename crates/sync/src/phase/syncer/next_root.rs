@@ -19,7 +19,7 @@ impl Syncer {
             Mode::Committing { was_complete: true } => {
                 return self.fetcher.want_after(self.follower.tip().map(|tip| tip.number), chain);
             }
-            Mode::Committing { .. } | Mode::TakingBack => return,
+            Mode::Committing { .. } | Mode::RollingBack => return,
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
         };

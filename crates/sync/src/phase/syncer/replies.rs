@@ -52,7 +52,7 @@ impl Syncer {
     ) -> bool {
         self.follower.on_served(self.held.position.has_lost_records(), now);
         // The write that is under way may make the store complete, and nothing may follow that.
-        if matches!(self.mode, Mode::Committing { .. } | Mode::TakingBack) {
+        if matches!(self.mode, Mode::Committing { .. } | Mode::RollingBack) {
             return false;
         }
         // Leaves from before the tip would undo blocks that are never replayed again.

@@ -127,7 +127,7 @@ impl Syncer {
             Applied::MustReopen => {
                 self.backlog.end_write(true);
                 self.submissions.try_again(now);
-                self.mode = Mode::TakingBack;
+                self.mode = Mode::RollingBack;
             }
         }
     }
