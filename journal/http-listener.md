@@ -32,7 +32,7 @@ A request now reaches the router when it is whole, and waits there for a turn in
 - A client that hangs up ends its request, but not the read that it started. The turn is held until the
   answer is ready, or hanging up would be a way around the limit.
 
-The three tests in `crates/node/tests/http.rs` that stall connections failed before the change: two
+The three tests in `crates/node/tests/http/` that stall connections failed before the change: two
 still had their connections open after 60 s, and the third was refused.
 
 One of them at first expected the flood's first connection to be closed, and failed under load. The test was

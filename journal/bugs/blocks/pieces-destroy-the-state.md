@@ -20,7 +20,7 @@ A submitted block in pieces needs room for all of its writes at once, and is not
 
 ## Test
 
-`a_disk_that_fills_during_the_pieces_leaves_the_state_before_them` in `crates/sync/tests/traps/all_or_nothing.rs`. All of `crates/store/tests/store/trials.rs`, which crashes, fails and damages every step.
+`a_disk_that_fills_during_the_pieces_leaves_the_state_before_them` in `crates/sync/tests/traps/all_or_nothing.rs`. All of `crates/store/tests/store/rollbacks.rs`, which crashes, fails and damages every step.
 
 The first case waited for the disk to fill, which it no longer does: the block is refused for lack of room. With that wait taken out, block 1 is whole afterwards, at small and at default settings.
 Since a delta can reshape its page that block fits, and is taken and whole. So is one that also deletes a seventh of the slots of most contracts.

@@ -24,4 +24,4 @@ Such damage during a heal costs a repair, which reads the whole store.
 ## Test
 
 `a_trial_does_not_outlast_the_mending_of_a_read_that_failed_only_once` and `damage_during_a_heal_costs_the_base_only_if_that_needs_the_record`
-in `crates/store/tests/store/trials.rs`. The store's fuzzer now has trials, and finds the first.
+in `crates/store/tests/store/rollbacks.rs`. The store's fuzzer now has trials, and finds the first.

@@ -21,5 +21,5 @@ None.
 
 ## Test
 
-`pieces_are_taken_back_without_a_repair_on_a_disk_that_stays_full_whenever_it_crashes` in `crates/store/tests/store/trials.rs`, and
+`pieces_are_taken_back_without_a_repair_on_a_disk_that_stays_full_whenever_it_crashes` in `crates/store/tests/store/rollbacks.rs`, and
 `whatever_is_tried_and_taken_back_every_held_root_reads_as_the_model_does` in the fuzzer.

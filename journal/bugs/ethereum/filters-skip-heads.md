@@ -12,4 +12,4 @@ After a reorganisation from A2 to B2 and B3 it gave only B3.
 **Cost.** Up to 4 KiB for each filter and each subscribed connection.
 
 **Test.** `a_filter_gives_every_readable_head_of_the_new_branch` in `crates/node/tests/cli/source_faults/`.
-`a_filter_that_is_installed_while_the_node_is_syncing_gives_every_head_from_then_on` in `crates/node/tests/http.rs`.
+`a_filter_that_is_installed_while_the_node_is_syncing_gives_every_head_from_then_on` in `crates/node/tests/http/`.

@@ -13,4 +13,4 @@ gets at most half of those. A WebSocket's message has the 30 s that a POST has.
 **Cost.** A thread is started for each such call. A WebSocket whose message takes over 30 s is closed.
 
 **Test.** `calls_that_wait_for_the_source_keep_no_read_waiting` in `crates/node/tests/cli/source_faults/`.
-`a_websocket_whose_call_is_not_answered_in_time_is_closed` in `crates/node/tests/http.rs`.
+`a_websocket_whose_call_is_not_answered_in_time_is_closed` in `crates/node/tests/http/`.

@@ -24,4 +24,4 @@ while the node or its source was down, if its block has transactions.
 
 **Test.** `a_refusal_of_any_shape_is_never_passed_on_as_not_mined`, `a_pinned_block_does_not_deny_a_transaction_that_it_lists`,
 `a_backup_of_a_running_node_has_its_whole_transactions_unless_they_rot` and
-`a_base_fee_of_null_is_zero_and_leaves_the_other_fields_as_they_are` in `crates/node/tests/cli/source_faults/`. `a_malformed_call_is_told_what_is_wrong` in `crates/node/tests/http.rs`.
+`a_base_fee_of_null_is_zero_and_leaves_the_other_fields_as_they_are` in `crates/node/tests/cli/source_faults/`. `a_malformed_call_is_told_what_is_wrong` in `crates/node/tests/http/`.

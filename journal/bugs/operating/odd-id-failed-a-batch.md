@@ -20,4 +20,4 @@ Such a request, and its reply, are copied once more.
 
 ## Test
 
-`no_call_that_json_rpc_allows_goes_unanswered` in `crates/node/tests/http.rs`, which expected the error, now expects each answer.
+`no_call_that_json_rpc_allows_goes_unanswered` in `crates/node/tests/http/`, which expected the error, now expects each answer.

@@ -25,4 +25,4 @@ A network cannot be dated more than one root interval ahead. A small request is 
 ## Test
 
 `a_genesis_in_the_future_is_refused_since_its_validators_trust_would_never_end`, `no_block_is_made_that_no_node_could_take` and the list of wrong flags in `crates/node/tests/cli/bad_input.rs`;
-`a_wrong_file_is_refused_with_what_is_wrong` in `crates/node/tests/dump.rs`; `no_call_that_json_rpc_allows_goes_unanswered` in `crates/node/tests/http.rs`.
+`a_wrong_file_is_refused_with_what_is_wrong` in `crates/node/tests/dump.rs`; `no_call_that_json_rpc_allows_goes_unanswered` in `crates/node/tests/http/`.
