@@ -5,6 +5,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
+use tokio::sync::watch;
 
 use crate::{Reason, Status};
 
@@ -40,6 +41,12 @@ pub trait Backend: Send + Sync {
 
     /// Its newest root if it is synced at this very moment, and otherwise why it is not.
     fn readable(&self) -> Result<(TrustedHeader, View), Reason>;
+
+    /// Wakes its holder when another root has become [readable](Self::readable). Without that, whoever waits
+    /// for one has to keep asking.
+    fn head_moves(&self) -> Option<watch::Receiver<()>> {
+        None
+    }
 
     /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
     /// store may also hold roots of a branch that the chain has abandoned.

@@ -9,6 +9,7 @@ use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Rejection, TICK};
+use tokio::sync::watch;
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
@@ -112,6 +113,10 @@ impl Backend for Node {
             }
             Some(synced) => Ok(synced),
         }
+    }
+
+    fn head_moves(&self) -> Option<watch::Receiver<()>> {
+        Some(self.shared.head_moved.subscribe())
     }
 
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {

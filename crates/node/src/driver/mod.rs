@@ -188,7 +188,10 @@ impl Node {
         let trust = node.trust.clone();
         let saver = node
             .spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
-        node.spawn("sync-loop", move |shared, net| sync_loop::run(&shared, &net, engine, &saver))?;
+        let trust = node.trust.clone();
+        node.spawn("sync-loop", move |shared, net| {
+            sync_loop::run(&shared, &net, engine, &trust, &saver)
+        })?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| {
             known_peers::save_periodically(&peers, &shared, &net)

@@ -8,6 +8,7 @@ use alloy_primitives::B256;
 use larkspur_chain::{Header, Network};
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::clock::ClockCheck;
 use super::config::large_block_bytes;
@@ -45,6 +46,8 @@ pub(super) struct Shared {
     /// A head of the root source that may not descend from the engine's. Only the roots that
     /// are known to lead to it are read.
     pub awaited_head: Mutex<Option<B256>>,
+    /// Told when the root at which the node is synced has changed.
+    pub head_moved: watch::Sender<()>,
     started: Instant,
     stopping: AtomicBool,
 }
@@ -79,6 +82,7 @@ impl Shared {
             lead_over_source: Mutex::default(),
             source_trouble: Mutex::default(),
             awaited_head: Mutex::default(),
+            head_moved: watch::Sender::new(()),
             started: Instant::now(),
             stopping: AtomicBool::new(false),
         }

@@ -6,43 +6,58 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::Thread;
 use std::time::Instant;
 
+use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_net::{NetworkHandle, PeerId};
-use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
+use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::inbox::{Input, StoreChannels};
 use super::own_delay::SLOW;
 use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
+use crate::supervisor::Trust;
 
 /// Any number of replies can be verified at once, but only one write is made at a time. So when the
 /// processor is full, verifying yields to the writer and to the engine. Serving yields to all three.
 const CHECKER_NICENESS: i32 = 7;
 
-/// Runs the engine until the node stops. It wakes the `saver` of the validators for each equivocation.
-pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &Thread) {
+/// Runs the engine until the node stops. It wakes the `saver` of `trust` whenever a save is due.
+pub(super) fn run(
+    shared: &Shared,
+    net: &NetworkHandle,
+    engine: Engine,
+    trust: &Trust,
+    saver: &Thread,
+) {
     let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
     let checkers = checkers.thread_name(|_| "checker".into());
     // On Linux this applies to the calling thread alone.
     #[cfg(target_os = "linux")]
     let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
     let checkers = checkers.build().expect("threads can start");
-    let mut sync_loop =
-        SyncLoop { shared, net, engine, checkers, sketching: Arc::default(), store: None };
+    let mut sync_loop = SyncLoop {
+        shared,
+        net,
+        engine,
+        checkers,
+        sketching: Arc::default(),
+        store: None,
+        readable: None,
+    };
     let mut was_idle = false;
     while !shared.is_stopping() {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
         let events = batch.map(|input| to_event(input, &mut sync_loop.store));
-        let equivocations = shared.chain.equivocation_count();
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
-        if shared.chain.equivocation_count() > equivocations {
+        if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }
         for action in actions {
             sync_loop.act(action);
         }
+        sync_loop.tell_if_head_moved();
         let is_idle = sync_loop.engine.next_step_in() > TICK;
         let became_idle = is_idle && !was_idle;
         was_idle = is_idle;
@@ -64,6 +79,8 @@ struct SyncLoop<'a> {
     sketching: Arc<()>,
     /// Present while the store is open.
     store: Option<StoreChannels>,
+    /// The root at which the node was synced after the last step.
+    readable: Option<B256>,
 }
 
 /// The engine's event for `input`. Notes on the way whether the store is open.
@@ -82,6 +99,13 @@ fn to_event(input: Input, store: &mut Option<StoreChannels>) -> Event {
 }
 
 impl SyncLoop<'_> {
+    fn tell_if_head_moved(&mut self) {
+        let readable = self.shared.store.synced(Now::unix_ms()).map(|(header, _)| header.hash());
+        if mem::replace(&mut self.readable, readable) != readable {
+            self.shared.head_moved.send_replace(());
+        }
+    }
+
     fn report(&mut self) {
         let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
         self.shared.writing.advance(step);

@@ -8,10 +8,10 @@ use tracing::warn;
 use super::shared::Shared;
 use crate::supervisor::Trust;
 
-/// How soon a peer's handover is saved, unless the store is written to before then.
-const POLL: Duration = Duration::from_millis(200);
+/// How soon a save that has failed is tried again.
+const RETRY: Duration = Duration::from_millis(200);
 
-/// Saves the history whenever that is due, until the node stops. Unparking it makes it look at once.
+/// Saves the history whenever that is due, until the node stops. The engine's thread unparks it then.
 pub(super) fn save_periodically(trust: &Trust, shared: &Shared) {
     let slack = trust.save_interval().unwrap_or(Duration::MAX);
     let mut failing = false;
@@ -23,7 +23,11 @@ pub(super) fn save_periodically(trust: &Trust, shared: &Shared) {
             warn!("cannot write the history of validators: {error}; it will be tried again");
         }
         failing = failure.is_some();
-        thread::park_timeout(POLL);
+        if failing {
+            thread::sleep(RETRY);
+        } else {
+            thread::park();
+        }
     }
 }
 

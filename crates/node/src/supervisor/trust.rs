@@ -140,6 +140,11 @@ impl Trust {
         self.network.trust_period.map(|period| period / SAVES_PER_PERIOD)
     }
 
+    /// Whether a [save](Self::save) with that slack would write anything.
+    pub fn is_save_due(&self, chain: &ChainReader) -> bool {
+        self.needs_saving(&chain.validators(), self.save_interval().unwrap_or(Duration::MAX))
+    }
+
     /// Saves the history if there is a new epoch or a new proof, or if the validators are known to
     /// have been in office for over `slack` longer than the file says.
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {

@@ -156,11 +156,6 @@ impl ChainReader {
         self.snapshot.read().validators.is_after_its_epoch(header, self.freshness.0)
     }
 
-    /// How many equivocations there have been.
-    pub fn equivocation_count(&self) -> u64 {
-        self.snapshot.read().equivocations.count()
-    }
-
     /// What keeps the node from trusting any root at `unix_ms`, if anything does.
     pub fn distrust(&self, unix_ms: u64) -> Option<Distrust> {
         let snapshot = self.snapshot.read();

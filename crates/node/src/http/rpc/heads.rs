@@ -17,8 +17,11 @@ use super::source::StateSource;
 /// How many blocks a cursor remembers: a default window. It bounds the memory of all filters.
 const REMEMBERED_BLOCKS: usize = 128;
 
-/// How often that task looks: little beside a root interval. Each look wakes a node that may be idle.
+/// How often that task looks while nothing can be read, or if its source does not tell of new heads.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Otherwise it looks this often, since a head also grows stale by the clock alone.
+const STALE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Heads {
     source: Arc<dyn StateSource>,
@@ -26,7 +29,7 @@ pub(super) struct Heads {
     readable: Mutex<Option<Arc<Readable>>>,
     /// The newest block, unless the node is syncing.
     latest: watch::Sender<Option<B256>>,
-    is_watched: Notify,
+    must_look: Notify,
     polling: Once,
 }
 
@@ -68,7 +71,7 @@ impl Heads {
             source,
             readable: Mutex::default(),
             latest: watch::Sender::new(None),
-            is_watched: Notify::new(),
+            must_look: Notify::new(),
             polling: Once::new(),
         }
     }
@@ -103,7 +106,10 @@ impl Heads {
 
     fn readable(&self) -> Result<Arc<Readable>, Error> {
         // Whoever fails here must be woken again, even if no poll falls in so short a pause.
-        let (head, _) = self.source.open(BlockId::Latest).inspect_err(|_| self.publish(None))?;
+        let (head, _) = self.source.open(BlockId::Latest).inspect_err(|_| {
+            self.publish(None);
+            self.must_look.notify_one();
+        })?;
         let mut last = self.readable.lock();
         last.take_if(|last| last.cursor.head_hash() != Some(head.hash()));
         let make = || {
@@ -118,17 +124,26 @@ impl Heads {
     pub(super) fn watch(self: &Arc<Self>) -> watch::Receiver<Option<B256>> {
         let receiver = self.latest.subscribe();
         self.polling.call_once(|| drop(tokio::spawn(self.clone().poll())));
-        self.is_watched.notify_one();
+        self.must_look.notify_one();
         receiver
     }
 
     async fn poll(self: Arc<Self>) {
+        let mut moves = self.source.head_moves();
         loop {
             if self.latest.is_closed() {
-                self.is_watched.notified().await;
+                self.must_look.notified().await;
             }
-            self.publish(self.source.open(BlockId::Latest).ok().map(|(head, _)| head.hash()));
-            tokio::time::sleep(POLL_INTERVAL).await;
+            let head = self.source.open(BlockId::Latest).ok().map(|(head, _)| head.hash());
+            self.publish(head);
+            match moves.as_mut().filter(|_| head.is_some()) {
+                Some(moves) => tokio::select! {
+                    Ok(()) = moves.changed() => {}
+                    () = self.must_look.notified() => {}
+                    () = tokio::time::sleep(STALE_POLL_INTERVAL) => {}
+                },
+                None => tokio::time::sleep(POLL_INTERVAL).await,
+            }
         }
     }
 
