@@ -4,13 +4,16 @@
 //! it is waiting for. Other news goes along with that, or after a delay. So a link between two
 //! followers carries about one announcement for each root, from the end that had the block first.
 //!
+//! Chunks of the least size are told to peers in turn, and to more of them the more have come. A node passes on about one
+//! copy of each chunk, so if all heard of every few kilobytes, each of them would ask for a tiny part.
+//!
 //! All that is announced is true, and is served to whoever asks. How the uplink is shared is up to the sending queue.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use larkspur_chain::Equivocation;
+use larkspur_chain::{Chunking, Equivocation, MIN_CHUNK_BYTES};
 use larkspur_wire::{Allowance, ChunkSet, Floor, Gossip, MAX_HEADERS, PeerId, Raw};
 
 use super::headers::Headers;
@@ -33,6 +36,12 @@ const FOLLOWING_LAG: u64 = LAZY_ROOTS as u64 + 2;
 
 /// A peer hears of new chunks no more often than this.
 const CHUNK_NEWS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// One peer has its turn for each so many chunks that have come. See journal/the-cost-of-messages.md.
+const CHUNKS_PER_TURN: usize = 2;
+
+/// A peer whose turn has not come hears of chunks after this long, since the rest of their block may be stuck.
+const MAX_CHUNK_NEWS_DELAY: Duration = Duration::from_secs(1);
 
 /// What those messages may come to, well within what a peer allows. Each counts for this much more than its size.
 const CHUNK_NEWS: Floor = Floor { burst_bytes: 8 << 10, bytes_per_second: 1536 };
@@ -72,6 +81,9 @@ impl Offer {
 pub(crate) struct Announcer {
     listeners: BTreeMap<PeerId, Listener>,
     root_interval: Duration,
+    /// Our chunks at the last call, and the number of them for which no peer has had its turn yet.
+    chunks: Vec<(u64, ChunkSet)>,
+    untold_chunks: usize,
 }
 
 #[derive(Debug, Default)]
@@ -86,6 +98,8 @@ struct Listener {
     told_chunks: Vec<(u64, ChunkSet)>,
     told_chunks_at: Duration,
     chunk_news: Allowance,
+    /// Since when it has [awaited chunks](Self::awaits_chunks).
+    awaits_chunks_since: Option<Duration>,
     /// Since when it has lacked a header, and `told` has been out of date.
     lacks_header_since: Option<Duration>,
     outdated_since: Option<Duration>,
@@ -108,6 +122,7 @@ impl Listener {
     fn tell_chunks(&mut self, ours: &[(u64, ChunkSet)], now: Duration) -> Raw {
         self.told_chunks = ours.to_vec();
         self.told_chunks_at = now;
+        self.awaits_chunks_since = None;
         let raw = Gossip::HaveChunks(ours.to_vec()).encode();
         self.chunk_news.spend(raw.payload.len() + MESSAGE_OVERHEAD_BYTES, CHUNK_NEWS, now);
         raw
@@ -162,7 +177,12 @@ impl Listener {
 
 impl Announcer {
     pub(crate) fn new(config: &Config) -> Self {
-        Self { listeners: BTreeMap::new(), root_interval: config.network.root_interval }
+        Self {
+            listeners: BTreeMap::new(),
+            root_interval: config.network.root_interval,
+            chunks: Vec::new(),
+            untold_chunks: 0,
+        }
     }
 
     pub(crate) fn add_peer(&mut self, peer: PeerId) {
@@ -217,6 +237,7 @@ impl Announcer {
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
         let (newest, interval) = (newest_signed(headers), self.root_interval);
+        let in_turn = self.take_turns(headers, chunks, now);
         let mut messages = Vec::new();
         for (&peer, listener) in &mut self.listeners {
             // The head goes down when a fresh header displaces one with an impossible time.
@@ -229,18 +250,54 @@ impl Announcer {
             let outdated_for = lasted(&mut listener.outdated_since, is_outdated, now);
             let is_overdue = lacked_for >= Some(MAX_HEADER_DELAY.min(interval / 2))
                 || outdated_for >= Some(interval * LAZY_ROOTS);
-            let awaits_chunks = listener.awaits_chunks(chunks, now);
+            let gets_chunks = in_turn.contains(&peer);
             let is_awaited = listener.lacks_block(ours)
                 || listener.awaits_roots(ours)
                 || listener.awaits_our_block(ours);
-            if is_awaited || is_overdue || (awaits_chunks && lacks_header) {
+            if is_awaited || is_overdue || (gets_chunks && lacks_header) {
                 listener.tell(headers, ours, |raw| messages.push((peer, raw)));
             }
-            if awaits_chunks {
+            if gets_chunks {
                 messages.push((peer, listener.tell_chunks(chunks, now)));
             }
         }
         messages
+    }
+
+    /// The peers that are to hear of our `chunks` now: first those that have gone longest without such news.
+    fn take_turns(
+        &mut self,
+        headers: &Headers,
+        chunks: &[(u64, ChunkSet)],
+        now: Duration,
+    ) -> Vec<PeerId> {
+        let mut are_large = false;
+        for &(number, ours) in chunks {
+            self.untold_chunks += (ours - ChunkSet::of_block(number, &self.chunks)).len();
+            let header = headers.get(number);
+            are_large |= header.is_some_and(|it| Chunking::of(it).chunk_bytes() > MIN_CHUNK_BYTES);
+        }
+        if chunks.is_empty() {
+            self.untold_chunks = 0;
+        }
+        self.chunks = chunks.to_vec();
+
+        let mut waiting = Vec::new();
+        for (&peer, listener) in &mut self.listeners {
+            let awaits = listener.awaits_chunks(chunks, now);
+            if let Some(waited) = lasted(&mut listener.awaits_chunks_since, awaits, now) {
+                waiting.push((listener.told_chunks_at, peer, waited));
+            }
+        }
+        waiting.sort();
+        let mut in_turn = Vec::new();
+        for (_, peer, waited) in waiting {
+            if are_large || self.untold_chunks > 0 || waited >= MAX_CHUNK_NEWS_DELAY {
+                self.untold_chunks = self.untold_chunks.saturating_sub(CHUNKS_PER_TURN);
+                in_turn.push(peer);
+            }
+        }
+        in_turn
     }
 }
 
@@ -331,9 +388,17 @@ mod tests {
         let node = &mut follower(3);
         node.on_offer(0, offer(10, 11));
         node.on_chunks(1, vec![(11, (0..2).collect())]);
-        let news = [(1, 100), (2, 110), (2, 200), (2, 300), (3, 350)];
+        let news = [(1, 100), (2, 110), (2, 200), (2, 300), (5, 350)];
         let heard = news.map(|(chunks, ms)| told(node, &offer(10, 10), chunks, ms));
         assert_eq!(heard, [vec![2], vec![], vec![2], vec![], vec![1, 2]]);
+    }
+
+    #[test]
+    fn a_few_chunks_are_announced_to_a_few_peers_in_turn_and_in_the_end_to_all() {
+        let node = &mut follower(6);
+        let news = [(4, 100), (4, 300), (6, 500), (6, 1_100), (6, 1_500)];
+        let heard = news.map(|(chunks, ms)| told(node, &offer(10, 10), chunks, ms));
+        assert_eq!(heard, [vec![0, 1], vec![], vec![2], vec![3, 4, 5], vec![0, 1]]);
     }
 
     #[test]
