@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkspur_chain::{TrustedHeader, ValidatorHistory};
 
-use crate::chain::{Announcer, Chain, ChainReader, ChunkFetcher};
+use crate::chain::{Announcer, Chain, ChainReader, ChunkFetcher, OldNews};
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::crowd::Hints;
@@ -148,6 +148,18 @@ impl Engine {
     /// most of its time between roots, when a step would do nothing.
     pub fn next_step_in(&self) -> Duration {
         self.clock.idle_time().max(TICK / 2)
+    }
+
+    /// The gossip that can wait until that step, if any can.
+    pub fn old_news(&self) -> Option<OldNews> {
+        let head = self.chain.headers().newest()?;
+        let syncer = self.syncer.as_ref().filter(|it| it.served_roots().is_some())?;
+        let is_one_behind =
+            syncer.is_complete() && syncer.base().is_some_and(|base| base.hash() == head.parent);
+        let is_block_coming = self.chain.blocks().has_come(head.number)
+            || self.chunks.has_asked_for_all(head.number)
+            || !self.requests.is_empty();
+        (syncer.is_at(head) || (is_one_behind && is_block_coming)).then(|| OldNews::up_to(head))
     }
 
     /// Whether it has anything to ask for, to wait for or to write.

@@ -6,6 +6,8 @@
 //! the network's budget for the sender's address, which then stops reading from it. When a peer
 //! disconnects, what it had waiting is dropped, unless that is little: its last message may be the
 //! only proof that we get of an equivocation.
+//!
+//! [`OldNews`] does not wake the engine, unless one peer sends much of it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -14,7 +16,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use larkspur_net::{PeerInfo, Permit};
 use larkspur_queue::{FairQueue, Turn};
-use larkspur_sync::{Checkpoint, Connection, Event, Ready, Resume, Write};
+use larkspur_sync::{Checkpoint, Connection, Event, OldNews, Ready, Resume, Write};
 use larkspur_wire::{Host, PeerId, Raw};
 use parking_lot::{Condvar, Mutex};
 
@@ -53,6 +55,8 @@ struct Waiting {
     /// Peers that have disconnected, and whose last messages wait.
     leaving: BTreeSet<PeerId>,
     is_closed: bool,
+    /// As of the engine's last step.
+    old_news: Option<OldNews>,
 }
 
 impl Waiting {
@@ -69,6 +73,7 @@ impl Inbox {
             messages: FairQueue::unbounded(),
             leaving: BTreeSet::new(),
             is_closed: false,
+            old_news: None,
         };
         Self { waiting: Mutex::new(waiting), filled: Condvar::new() }
     }
@@ -109,18 +114,32 @@ impl Inbox {
     }
 
     pub(super) fn on_message(&self, peer: PeerId, raw: Raw, permit: Permit) {
-        if self.waiting.lock().messages.push(peer, raw.payload.len(), (raw, permit)).is_ok() {
+        if self.push_message(peer, raw, permit) {
             self.filled.notify_one();
         }
     }
 
+    /// Returns whether the engine must be woken.
+    fn push_message(&self, peer: PeerId, raw: Raw, permit: Permit) -> bool {
+        let mut waiting = self.waiting.lock();
+        if waiting.messages.push(peer, raw.payload.len(), (raw.clone(), permit)).is_err() {
+            return false;
+        }
+        let (count, bytes) = waiting.messages.waiting(peer);
+        let old_news = waiting.old_news.filter(|_| count < LAST_MESSAGES && bytes < LAST_BYTES / 2);
+        drop(waiting);
+        !old_news.is_some_and(|it| it.includes(&raw))
+    }
+
     /// Waits up to `timeout` for input, and returns the next batch. Each item must be handled before
     /// the next is taken, because the time in between is what its sender is charged.
-    pub(super) fn batch(&self, timeout: Duration) -> Batch<'_> {
+    pub(super) fn batch(&self, timeout: Duration, old_news: Option<OldNews>) -> Batch<'_> {
         let is_empty = |waiting: &mut Waiting| {
             waiting.own.is_empty() && waiting.messages.is_empty() && !waiting.is_closed
         };
-        self.filled.wait_while_for(&mut self.waiting.lock(), is_empty, timeout);
+        let mut waiting = self.waiting.lock();
+        waiting.old_news = old_news;
+        self.filled.wait_while_for(&mut waiting, is_empty, timeout);
         Batch { inbox: self, deadline: None, current: None }
     }
 }
@@ -204,7 +223,7 @@ mod tests {
         }
         inbox.on_disconnected(peer);
 
-        let inputs = std::iter::repeat_with(|| inbox.batch(BATCH_TIME)).flatten();
+        let inputs = std::iter::repeat_with(|| inbox.batch(BATCH_TIME, None)).flatten();
         let before_end = |input: &Input| !matches!(input, Input::Event(Event::Disconnected(_)));
         let is_message = |input: &Input| matches!(input, Input::Event(Event::Message(..)));
         inputs.take_while(before_end).filter(is_message).count()

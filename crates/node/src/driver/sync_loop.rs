@@ -47,7 +47,8 @@ pub(super) fn run(
     };
     let mut was_idle = false;
     while !shared.is_stopping() {
-        let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
+        let batch =
+            shared.inbox.batch(sync_loop.engine.next_step_in(), sync_loop.engine.old_news());
         let events = batch.map(|input| to_event(input, &mut sync_loop.store));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);

@@ -127,9 +127,14 @@ impl ChunkFetcher {
     /// The chunks of block `number` that are worth announcing. Once all the rest are on their way, the block is
     /// about to be announced whole.
     pub(crate) fn to_announce(&self, number: u64) -> ChunkSet {
-        let Some(assembly) = self.assemblies.get(&number) else { return ChunkSet::NONE };
-        let unasked = assembly.lacking() - coming(number, self.suppliers.values());
-        if unasked.is_empty() { ChunkSet::NONE } else { assembly.checked() }
+        let assembly = self.assemblies.get(&number).filter(|_| !self.has_asked_for_all(number));
+        assembly.map_or(ChunkSet::NONE, Assembly::checked)
+    }
+
+    /// Whether block `number` is being put together, and all that it lacks is on its way.
+    pub(crate) fn has_asked_for_all(&self, number: u64) -> bool {
+        let unasked = |it: &Assembly| it.lacking() - coming(number, self.suppliers.values());
+        self.assemblies.get(&number).is_some_and(|it| unasked(it).is_empty())
     }
 
     /// Whether `peer` has been sent request `id`, and has not answered it.
