@@ -210,7 +210,7 @@ pub(super) fn in_chunks<T: Work>(
     };
     let is_of_changes =
         planner.roots != StorageRoots::Named && new_bytes < planner.options.parallel_bytes();
-    let cores = if is_of_changes { items.len().div_ceil(BLOCK_PAGES_A_CORE) } else { usize::MAX };
+    let cores = if is_of_changes { items.len() / BLOCK_PAGES_A_CORE } else { usize::MAX };
     for part in map_on_cores(cores, planner.options, &chunks, work_apart) {
         out.append(part?);
     }

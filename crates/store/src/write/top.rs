@@ -181,7 +181,7 @@ impl<'a> Top<'a> {
         if path != Path::ROOT || pages.len() < SHARED_OUT_PAGES {
             return children.for_each(|pages| walk_child(self, pages));
         }
-        let cores = pages.len().div_ceil(BLOCK_PAGES_A_CORE);
+        let cores = pages.len() / BLOCK_PAGES_A_CORE;
         let parts = map_on_cores(cores, self.options, &Vec::from_iter(children), |pages| {
             let mut part = Self::new(self.index, self.options, self.merge_bytes, pages.len());
             walk_child(&mut part, pages);
