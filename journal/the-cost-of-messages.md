@@ -1,0 +1,51 @@
+# A follower's messages cost it wake-ups, and there are now fewer
+
+## The problem
+
+The servers of `standard --scale 0.15` took 15% more processor time than those of 0.1.0, and those of `giant` 60% more. Nearly all of it is following.
+
+Profiles of the engine and of the network are flat: no function has over 3% but the kernel's switch to the thread. A wake-up with cold caches costs 100 to 200 µs on this machine, whatever it does. So we counted wake-ups.
+
+Real figures are means over 30 nodes on five cores of a busy Zen 5, for eight roots of 2,000 changes, about 150 kB each. 0.1.0 ran at the same time on the same cores. Each is one run.
+
+| ms a root, and wake-ups; 10 Mbit/s, 100 ms | 0.1.0 | `35f5056a` |
+|---|--:|--:|
+| the writer | 41.0 | 45.1 |
+| the network | 10.2, 98 | 13.0, 102 |
+| the engine | 6.9, 44 | 12.1, 61 |
+| HTTP | 5.0, 34 | 9.1, 96 |
+| all | 65.7 | 82.3 |
+
+**The wrong guess** was the sending queue's timers and the pings. The queue was under 5% of the network's thread, even while a join was served. Nobody had suspected HTTP, where the lab's subscription looked for a new head every 50 ms.
+
+## What was changed
+
+| change | measure | before | after |
+|---|---|--:|--:|
+| The engine's thread wakes subscriptions, and the saver of the validators. | HTTP's and the saver's wake-ups a root | 99 and 10 | 34 and 0 |
+| | HTTP's time, over that of 0.1.0 | 1.99 | 1.05 |
+| Small chunks are announced in turn. | writes a root and node, simulated with three seeds | 111, 123, 126 | 70, 70, 70 |
+| Gossip that is no news does not wake the engine. | its wake-ups a root, with one change in each | 22 | 7 |
+| | the same with 2,000 changes on 10 Mbit/s | 44 | 35 |
+
+With those three a node took 57.7 ms a root against 55.6 for 0.1.0 on 10 Mbit/s, and 49.2 against 53.7 on 100 Mbit/s.
+
+## Announcing chunks
+
+A node told all its 26 peers of its first 8 KiB, and each asked for a part of those. These are 50 simulated nodes with blocks of 134 kB, one run each. Messages that arrive together count as one write.
+Times are seconds from a root's making until it is applied, as median and 99%.
+
+| | 10 Mbit/s: writes | time | 2 Mbit/s: writes | time |
+|---|--:|--:|--:|--:|
+| before | 125 | 1.24, 1.52 | 287 | 2.28, 3.85 |
+| a request may add a whole round trip | 104 | 1.34, 1.78 | 286 | 2.51, 3.93 |
+| a request has at least 16 KiB | 117 | 1.32, 1.71 | 339 | 3.13, 5.15 |
+| nothing is announced for 0.5 s | 68 | 1.43, 1.66 | 203 | 2.42, 3.41 |
+| that, and requests of 32 KiB meanwhile | 45 | 1.55, 2.28 | 283 | 3.70, 5.55 |
+| news waits until it has 32 KiB, or for 0.5 s | 69 | 1.33, 1.57 | 119 | 2.87, 4.34 |
+| **one peer is told for each 4 KiB**, and all after a second | 66 | 1.32, 1.56 | 104 | 2.68, 3.50 |
+| one for each 8 KiB | 54 | 1.39, 1.70 | 88 | 3.15, 4.42 |
+
+Larger requests were the first guess, and save little: a peer has only a few chunks to offer.
+
+Applied to all blocks, the turns made the median of `home-blocks` 4 to 9% slower in three seeds, and that of `large-blocks` 2 to 13%. So they apply only to chunks of the least size, which blocks of up to 256 KiB have.
