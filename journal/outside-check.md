@@ -683,3 +683,24 @@ The judge was wrong there too. In the second for which a node may follow either 
 `read`, `forward`, `branch`, `changes`, `unbroken`, `logs` and `arriving` broke. `old roots` has not been seen to fail.
 
 **Time.** `branches` and `swarm` mostly wait, and made their act last 91 s. They now play beside `network`, which is longer.
+
+## The rows that only other tests guarded
+
+Someone who wrote none of the node gave a story to each row that the check could reach, and added P114 to P118. `lists` and `bad-fellows` play beside longer stories. The others need `-long` or `-older`.
+They ran on five cores, under a load of 200 to 700.
+
+| story | result at `35f5056a` |
+|---|---|
+| `lists`: real access lists over eth/71 and snap/2, with no state to be had, through crashes and reorganisations | held |
+| `bad-fellows`, `riot`, `riot-healing`, `heavy`, `slowed`, `pools`, `subscribers`, two more of `no-room` and five of `upgrade` | held |
+| `one-copy` | held: the server sent 1.45 copies to six joiners |
+| `one-block` | 1.01 copies. But with the check itself starved, one unsigned block of 800 kB took 49 s, and was stale when it came |
+| `orphans`, which CI plays | **broken** in six runs of eight. One joiner alone had part of a tree, and refused it to the others for ever |
+
+On a quiet machine a crowd's move takes a moment, so `orphans` had passed there. On a busy one the server nearly always dies during a move.
+
+**Wrong guesses.** The 49 s were put down to the rests that askers of an unsigned block take at a crowded peer. A delay of 200 ms on a fifth of the replies gave 3.0 to 6.3 s for such blocks, and 2.0 to 2.7 s for signed ones. So that is at most part of the cause.
+`lists` first stalled twice by its own fault: it dropped a request, which the node then rightly awaited for 20 s.
+
+**The check's own mistakes.** A run in which indexers asked thirteen times as often found no answer that the judge misjudges. One hazard was found: the shapes' tries shared a process and an act with the taps of `chunks`,
+and a block was stale before it had passed them. Large states now come last, in one act, and the crowds play beside `window`. The judge also copied the whole record once for each claim, and no longer does.

@@ -191,7 +191,7 @@ func (h *history) refusal(i int) {
 	case -32603:
 		h.hold("willing", e, h.during(e, storeTroubles...))
 	case -32001:
-		if r.Method == getChanges {
+		if r.Method == getChanges || r.Query != nil && r.Query.IsBefore {
 			if from, _ := r.since(e.place()); !h.heldThroughout(i, from) {
 				return
 			}

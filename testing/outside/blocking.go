@@ -2,7 +2,13 @@ package main
 
 // What an operator's own commands and log must not do to a node.
 
-import "time"
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // whileExporting runs a step while `export` has begun, and nobody reads its output.
 func (n *node) whileExporting(step func()) {
@@ -55,7 +61,28 @@ func blockWithCommands() {
 		n.start()
 		takesBlock("having started during an export")
 	})
+	n.terminate()
+	n.probeWhileLocked()
+	takesBlock("once its store was unlocked")
 	stop(n)
+}
+
+// probeWhileLocked starts a node that cannot open its store yet.
+func (n *node) probeWhileLocked() {
+	store := must(os.Open(filepath.Join(n.folder(), "state")))
+	defer store.Close()
+	check(unix.Flock(int(store.Fd()), unix.LOCK_EX))
+	n.launch()
+	n.begin("down") // `/status` waits
+	for path, want := range map[string]int{"/health": 200, "/ready": 503, "/metrics": 200} {
+		code := 0
+		for end := now() + patience.Milliseconds(); code == 0 && now() < end; sleep(10) {
+			code, _ = n.fetch(path, nil)
+		}
+		n.expect("unblocked", code == want, "%s is %d while it opens its store: %d", path, want, code)
+	}
+	check(unix.Flock(int(store.Fd()), unix.LOCK_UN))
+	n.finish("down", hearingMs)
 }
 
 // blockTheLog has a node log to a file beside its data. The disk stalls, and a stranger gives it something to log.

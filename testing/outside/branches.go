@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -26,6 +27,8 @@ type source struct {
 	node                              *node
 	branch                            atomic.Pointer[chain]
 	isDown, isOnOtherChain, isAtFirst atomic.Bool
+	hasLateBackend                    atomic.Bool // every third of the `heads` that it gives is two blocks old
+	heads                             atomic.Int64
 	parentMs                          atomic.Int64 // how long it takes to give a block by its hash
 	final                             atomic.Value // the hash of its safe and finalized block, in hex, once it has one
 
@@ -60,10 +63,18 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": []any{log}})
 		return
 	}
+	if call.Method == "eth_sendRawTransaction" {
+		refusal := map[string]any{"code": -32000, "message": "nonce too low, at /" + sourceKey}
+		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "error": refusal})
+		return
+	}
 	wanted := fmt.Sprint(append(call.Params, "")[0])
 	blocks := s.tell(wanted == "latest").all()
 	if s.isAtFirst.Load() {
 		blocks = blocks[:1]
+	}
+	if wanted == "latest" && s.hasLateBackend.Load() && s.heads.Add(1)%3 == 0 {
+		blocks = blocks[:len(blocks)-2]
 	}
 	if wanted == "safe" || wanted == "finalized" {
 		wanted = fmt.Sprint(s.final.Load())
@@ -102,6 +113,9 @@ func (c *chain) asEthereums(b block) map[string]any {
 		"ofLaterFork": map[string]any{"none": nil, "count": 3, "text": "é\"\n"}}
 	if c.namesAccessLists {
 		fields["blockAccessListHash"] = b.Block
+	}
+	if list := b.accessList(); list != nil {
+		fields["blockAccessListHash"] = keccak(list)
 	}
 	return fields
 }
@@ -191,33 +205,48 @@ func reorganisations() []story {
 	return []story{{"branches", func() { followBranches("branches", false) }}, {"going-back", func() { followBranches("going-back", true) }}}
 }
 
-func followBranches(name string, namesAccessLists bool) {
-	c, genesis := newSlowChain(name, 2*time.Second)
-	c.namesAccessLists = namesAccessLists
+func newBranches(c *chain, genesis []byte, name string, servers int) *branches {
 	b := &branches{link: newJoiner(c, name), servers: map[*chain]*node{}}
-	n := b.joiner
-	b.source = n.withSource()
+	b.source = b.joiner.withSource()
 	c.extend(1)
-	servers := 7
-	if namesAccessLists {
-		servers += 2
-	}
 	for i := range servers {
 		server := founder(c, genesis, fmt.Sprint(name, "-server-", i), nil)
 		server.hand(c, 1)
 		b.oneWay(server)
 		b.spare = append(b.spare, server)
-		defer stop(server)
 	}
-	b.grow(c, 4)
-	go repeat(int(c.intervalMs), func() {
+	return b
+}
+
+func (b *branches) start() {
+	b.grow(b.chain, 4)
+	go repeat(int(b.chain.intervalMs), func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.grow(b.source.branch.Load(), 1)
 	})
-	n.start()
-	n.load()
+	b.joiner.start()
+	b.joiner.load()
 	b.settles("its start")
+}
+
+func (b *branches) stop() {
+	for _, n := range slices.AppendSeq(append([]*node{b.joiner}, b.spare...), maps.Values(b.servers)) {
+		stop(n)
+	}
+	b.joiner.expect("http", !bytes.Contains(must(os.ReadFile(b.joiner.logPath())), []byte(sourceKey)), "its log does not have the source's URL")
+}
+
+func followBranches(name string, namesAccessLists bool) {
+	c, genesis := newSlowChain(name, 2*time.Second)
+	c.namesAccessLists = namesAccessLists
+	servers := 7
+	if namesAccessLists {
+		servers += 2
+	}
+	b := newBranches(c, genesis, name, servers)
+	n := b.joiner
+	b.start()
 	for _, tag := range []string{"safe", "finalized"} {
 		n.expect("branch", n.call("eth_getBalance", address(0), tag).Result == nil, "under a root source that names none it reads no %s state", tag)
 	}
@@ -232,9 +261,8 @@ func followBranches(name string, namesAccessLists bool) {
 	b.troubleTheSource()
 	n.losePower()
 	n.audit(b.source.branch.Load(), 0)
-	stop(n)
-	n.expect("http", !bytes.Contains(must(os.ReadFile(n.logPath())), []byte(sourceKey)), "its log does not have the source's URL")
 	b.mu.Lock()
+	b.stop()
 }
 
 // readFinalState comes when the head has left that block behind, so that the latest state would be a wrong answer.

@@ -78,6 +78,8 @@ type chain struct {
 	keepsOldBlocks bool
 	// A root source gives its headers as those after the Amsterdam fork.
 	namesAccessLists bool
+	// If it is set, those lists exist, and this makes one of its entries.
+	listOf func(entries []any) []byte
 }
 
 var (
@@ -273,7 +275,7 @@ func newSlowChain(name string, interval time.Duration) (*chain, []byte) {
 // fork makes a chain that has the same validators, and the same blocks up to `last`.
 func (c *chain) fork(last uint64) *chain {
 	f := &chain{name: fmt.Sprintf("%s, branch %d", c.file, forks.Add(1)), file: c.file, intervalMs: c.intervalMs, retained: c.retained,
-		signsChunks: c.signsChunks, namesAccessLists: c.namesAccessLists, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
+		signsChunks: c.signsChunks, namesAccessLists: c.namesAccessLists, listOf: c.listOf, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
 	for epoch := range c.head().Epoch + 4 {
 		f.sets.Store(epoch, c.validators(epoch))
 	}
@@ -337,6 +339,10 @@ func (c *chain) amend(change func(*header)) {
 
 // grow adds a block that makes, changes, wipes and deletes accounts, slots and code.
 func (c *chain) grow() {
+	if c.listOf != nil {
+		c.growByList()
+		return
+	}
 	state, changes, codes := c.open(c.head().Root), map[hash][]any{}, [][]byte{}
 	for range 20 {
 		i := skewed(2 * accounts)

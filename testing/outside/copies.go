@@ -31,6 +31,9 @@ func word(leaf []byte) string {
 
 // indexedAt is trueAt for an indexer's read.
 func (r *read) indexedAt(p place) bool {
+	if r.Query.IsBefore {
+		p.number--
+	}
 	state := p.chain.open(p.block().Root)
 	storageRoot := accountIn(state, keccak(r.Address[:])).Root
 	var want any

@@ -16,7 +16,7 @@ import (
 const fellowCheckpointBytes = 1 << 20
 
 func sharing() []story {
-	return []story{{"fellows", joinAmongFellows}, {"orphans", outliveServer}, {"found-crowd", joinInFoundCrowd},
+	return []story{{"fellows", joinAmongFellows}, {"orphans", outliveServer}, {"found-crowd", joinInFoundCrowd}, {"bad-fellows", joinAmongBadFellows},
 		{"chunks", relayAmongForgers}, {"backlog", catchUpByOldBlocks}, {"busy", overaskForPieces}, {"dials", dialInVain}}
 }
 

@@ -151,7 +151,7 @@ func ofHead(spoil func(*event)) func(*event) bool {
 // noticesForgeries tells whether the judge sees each of the first forgeries against a claim, among the node's other events.
 // A run that leaves the calm node out has none.
 func (v *verdict) noticesForgeries(claim string) bool {
-	events := slices.DeleteFunc(slices.Clone(v.events), func(e event) bool { return e.Node != calmNode && e.Kind != "hiccup" })
+	events := v.calm
 	from := slices.IndexFunc(events, func(e event) bool { return e.Kind == "begin" && e.What == "calm" })
 	if forgeries[claim] == nil || from < 0 {
 		return forgeries[claim] == nil || *only != ""

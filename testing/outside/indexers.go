@@ -29,6 +29,8 @@ type query struct {
 	Start   hash
 	Count   int
 	HasCode bool `json:",omitempty"`
+	// Slots are asked for as they were before the block.
+	IsBefore bool `json:",omitempty"`
 	// The earlier block of changes, unless that is left to be the parent.
 	SinceChain string `json:",omitempty"`
 	Since      uint64 `json:",omitempty"`
@@ -83,7 +85,11 @@ func (r *read) indexersParams(c *chain, at any) []any {
 		return []any{at, q.Start, q.Count, !q.HasCode, true, true}
 	case "debug_storageRangeAt":
 		q.Start = pick(hash{}, hash(noise(32)), keccak(r.Slot[:]))
-		return []any{at, nil, pick[any](r.Address, keccak(r.Address[:])), q.Start, q.Count}
+		var index any
+		if q.IsBefore = r.Block > 0 && rand.N(3) == 0; q.IsBefore {
+			index = 0
+		}
+		return []any{at, index, pick[any](r.Address, keccak(r.Address[:])), q.Start, q.Count}
 	}
 	if r.Block > 0 && rand.N(2) == 0 {
 		return []any{at}
@@ -97,7 +103,7 @@ func (r *read) indexersParams(c *chain, at any) []any {
 	return []any{at, c.all()[q.Since].id}
 }
 
-// index makes one of an indexer's reads. Changes of more than a page are left to the subscription.
+// index makes one of an indexer's reads. Changes of more than three pages are left to the subscription.
 func (n *node) index() {
 	c := n.someChain()
 	r, params := n.newRead(c, pick(indexersReads...))
@@ -111,7 +117,14 @@ func (n *node) index() {
 		var page pageOfChanges
 		if json.Unmarshal(r.Result, &page); page.Next != nil {
 			n.expect("changes", page.leaves() > pageLeaves/2, "only a page that is well filled has a next one")
-			return
+		}
+		for pages := 1; page.Next != nil; pages++ {
+			var next pageOfChanges
+			if pages == 3 || json.Unmarshal(n.call(getChanges, page.To.Hash, page.From.Hash, page.Next).Result, &next) != nil {
+				return
+			}
+			next.follow(page.Accounts)
+			page = next
 		}
 		r.Result = must(json.Marshal(page.whole()))
 	default:

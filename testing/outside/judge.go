@@ -13,6 +13,7 @@ import (
 
 type verdict struct {
 	events  []event // in the order of their ends
+	calm    []event // those of the calm node, and the hiccups
 	hiccups hiccups
 	tested  map[string]int
 	broken  map[string][]event
@@ -44,6 +45,9 @@ func judge(events []event) *verdict {
 	v := &verdict{events: events, tested: map[string]int{}, broken: map[string][]event{}}
 	byNode := map[string][]event{}
 	for _, e := range events {
+		if e.Kind == "hiccup" || e.Node == calmNode {
+			v.calm = append(v.calm, e)
+		}
 		if e.Kind == "hiccup" {
 			v.hiccups = append(v.hiccups, e)
 		} else {

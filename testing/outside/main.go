@@ -29,6 +29,7 @@ import (
 var (
 	program  = flag.String("larkspur", "../../target/release/larkspur", "the program to check")
 	older    = flag.String("older", "", "the absolute path of an older release, from which to upgrade a network")
+	long     = flag.Bool("long", false, "also play the stories for which CI has no time")
 	plant    = flag.String("plant", "", "more flags for every node, to break a promise on purpose")
 	only     = flag.String("only", "", "play only the stories whose names match this regular expression")
 	patience = flag.Duration("patience", 90*time.Second, "after how long a wait counts as a hang")
@@ -70,26 +71,30 @@ type story struct {
 }
 
 // play takes the acts one after another, so that each has the whole machine, and the stories of an act side by side.
-// An act lasts as long as its longest story, so those that mostly wait belong in the first.
+// An act lasts as long as its longest story, so those that mostly wait belong in the first. Large states come last:
+// they stay in our memory, and collecting garbage beside them delays every relay.
 func play() {
 	chosen := regexp.MustCompile(*only)
 	for _, act := range [][]story{
 		append(reorganisations(), []story{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
-			{"laggard", meetLaggardAfterCrash}, {"swarm", swarm}}...),
+			{"laggard", meetLaggardAfterCrash}, {"swarm", swarm}, {"lists", followByLists}}...),
 		confirmations(),
 		append(followers(), story{"endless", callWithoutEnd}),
 		slices.Concat(networkFiles(), restarts(), []story{
 			{"old-disk", startOnOldDisk}, {"no-period", startWithoutTrustPeriod}, {"loser", holdTheLoser},
 			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog}}),
-		append(piecewise(), story{"no-room-confirmed", waitForRoom}, story{"no-room-followed", giveUpRoot}),
-		{{"extremes", applyExtremes}},
 		{{"gang-follower", followAmongGang}, {"gang-surrounded", followWhileSurrounded}, {"gang-joiner", joinAmongGang}, {"fifty", joinFromFifty},
 			{"sybils", joinAmongSybils}, {"exact", loseNothingOld}, {"repair-once", repairWithOneLimit}, {"absence", returnAfterAbsence}, {"habits", keepHabits}},
 		{{"large-heal", healPastTheLimit}, {"clients", floodWithClients}, {"flicker", flicker}, {"tools", useTools}, {"calm", stayCalm}},
-		{{"window", outlastRealWindows}, {"giant", joinAndHealGiant},
-			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}},
-		slices.Concat(shapes(), sharing()),
+		append(sharing(), []story{{"window", outlastRealWindows}, {"giant", joinAndHealGiant},
+			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}}...),
 		upgrades(),
+		ifLong(crowdsAtLength()...),
+		ifLong(story{"heavy", followHeavyChain}, story{"slowed", followWhileSlowed}),
+		ifLong(story{"subscribers", subscribeInThousands}, story{"pools", crowdOutServers},
+			whileShortOfRoom("no-room-given-up", giveUpConfirmedRoot), whileShortOfRoom("no-room-freed", freeWhatItAsksFor)),
+		{{"extremes", applyExtremes}},
+		slices.Concat(piecewise(), shapes(), []story{{"no-room-confirmed", waitForRoom}, {"no-room-followed", giveUpRoot}}),
 	} {
 		var plays []func()
 		for _, s := range act {
@@ -104,6 +109,13 @@ func play() {
 			fmt.Printf("%4d s  The act of %s took %d s.\n", (now()-began)/1000, act[0].name, (now()-from)/1000)
 		}
 	}
+}
+
+func ifLong(stories ...story) []story {
+	if !*long {
+		return nil
+	}
+	return stories
 }
 
 // playNetwork has some twenty nodes on one chain, each with its own troubles.

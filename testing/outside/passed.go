@@ -24,7 +24,7 @@ type passed struct {
 	Message byte
 	Header  *signedHeader `json:",omitempty"`
 	Place   uint64        // the number of the block, or the epoch of the handover, that had to come there
-	Item    *hash         `json:",omitempty"` // of the block or the code
+	Item    *hash         `json:",omitempty"` // of the block, the code or the access list
 	Asked   *hash         `json:",omitempty"`
 }
 
@@ -98,7 +98,7 @@ func itemOf(request byte, raw []byte) passed {
 
 func (h *history) passedOn(e event) {
 	p := e.Passed
-	if p.Message == getCode {
+	if p.Message == getCode || p.Message == ethGetLists {
 		h.hold("passes on", e, *p.Item == *p.Asked)
 		h.holdIfJoining(e, false)
 		return

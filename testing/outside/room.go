@@ -4,6 +4,8 @@ package main
 
 import (
 	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -92,4 +94,43 @@ func giveUpRoot() {
 	n.losePower()
 	n.verify("stored", c.head().Number)
 	n.isRetired.Store(true)
+}
+
+// whileShortOfRoom runs a step once a node that has confirmed a block says that it has no room to heal.
+func whileShortOfRoom(name string, step func(*node)) story {
+	return story{name, func() {
+		n, server, roomBytes := outgrow(name, true)
+		if n == nil {
+			return
+		}
+		n.onFullDisk(func() {
+			n.disk.leaveRoom(roomBytes)
+			n.start()
+			n.until("says why", "it says how much room it needs", func(s status) bool { return neededRoom.MatchString(s.Reason) })
+			step(n)
+		})
+		n.reaches(n.chain, "recovers", "a heal that lacked room")
+		n.verify("stored", n.chain.head().Number)
+		stop(n)
+		stop(server)
+	}}
+}
+
+var neededRoom = regexp.MustCompile(`it needs ([0-9.]+) MB free`)
+
+func giveUpConfirmedRoot(n *node) {
+	n.flags = append(n.flags, "--give-up-root", "2")
+	n.restart()
+	n.until("heals", "its heal replaces the root that was given up", func(status) bool { return n.command("verify").Run() != nil })
+}
+
+// freeWhatItAsksFor gives it that much and no more, each time that it asks.
+func freeWhatItAsksFor(n *node) {
+	n.until("recovers", "it heals in the room that it asks for", func(s status) bool {
+		if asked := neededRoom.FindStringSubmatch(s.Reason); asked != nil {
+			n.whilePaused(func() { n.disk.leaveRoom(int64((must(strconv.ParseFloat(asked[1], 64)) + 1) * 1e6)) })
+			sleep(hearingMs)
+		}
+		return number(s) == n.chain.head().Number
+	})
 }

@@ -50,14 +50,17 @@ var honestTaps sync.Map
 
 type tap struct {
 	isDown atomic.Bool
+	isBad  bool
 	// It sees each message after it is recorded, and returns what is to go on, or nil.
 	passes func(from, to *node, id byte, message []byte) []byte
 }
 
-// between makes an honest tap a static peer of `caller`, which has yet to start.
+// between makes a tap a static peer of `caller`, which has yet to start.
 func (t *tap) between(caller, called *node) {
 	key, ip := newKey(), newIP()
-	honestTaps.Store(ip, true)
+	if !t.isBad {
+		honestTaps.Store(ip, true)
+	}
 	listener := must(net.Listen("tcp", ip+":0"))
 	caller.flags = append(caller.flags, "--peer", fmt.Sprintf("enode://%x@%s", public(key), listener.Addr()))
 	serve := func(conn net.Conn) {

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -48,6 +49,9 @@ func (n *node) failToInit(genesis []byte) {
 	}
 	leavesNothing("half a genesis", loads(genesis[:len(genesis)/2]).Run())
 	leavesNothing("another genesis", loads(bytes.Replace(genesis, []byte(`"nonce":"0x1"`), []byte(`"nonce":"0x2"`), 1)).Run())
+	for _, field := range []string{fmt.Sprintf(`"stateHash":%q`, lastKey), `"predeploys":{"a":1}`} {
+		leavesNothing("a genesis with "+field, loads(append([]byte("{"+field+","), genesis[1:]...)).Run())
+	}
 	if n.disk.own {
 		n.disk.leaveRoom(1 << 20)
 		leavesNothing("a full disk", loads(genesis).Run())

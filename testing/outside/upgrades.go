@@ -5,6 +5,8 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"time"
 )
 
@@ -12,7 +14,7 @@ func upgrades() []story {
 	if *older == "" {
 		return nil
 	}
-	return []story{{"upgrade", upgradeNetwork}, {"upgrade-crowd", upgradeCrowd}}
+	return append(upgradesAlone(), story{"upgrade", upgradeNetwork}, story{"upgrade-crowd", upgradeCrowd}, story{"upgrade-chunks", upgradeAmongChunks})
 }
 
 func (n *node) useOlder() *node {
@@ -125,4 +127,123 @@ func upgradeCrowd() {
 		allGoOn(c, nodes, "recovers", "the upgrade of its crowd")
 	}
 	auditAll(c, nodes)
+}
+
+// upgradeAmongChunks has large blocks go round a ring in which every other node is of the older release. Each is handed to
+// any node, and any other crashes meanwhile. The older ones are then upgraded.
+func upgradeAmongChunks() {
+	c, genesis := newSlowChain("upgrade-chunks", 4*time.Second)
+	c.signsChunks, c.keepsOldBlocks = isEven, true
+	nodes := make([]*node, 6)
+	for i := range nodes {
+		if nodes[i] = newNode(c, fmt.Sprint("upgrade-chunks-", i), "--serving-rate", "2MB"); i%2 == 1 {
+			nodes[i].useOlder()
+		}
+		nodes[i].id = nodes[i].keyOfFolder()
+	}
+	for i, n := range nodes {
+		n.flags = append(n.flags, "--peer", nodes[(i+1)%len(nodes)].enode())
+		n.found(genesis)
+		if n.load(); i%2 == 0 {
+			n.loadLark2()
+		}
+	}
+	for round := range 4 * epochSize {
+		c.rewriteSlots(pick(520, 4500, 15_000))
+		pick(nodes...).hand(c, c.head().Number)
+		sleep(rand.N(1 << rand.N(10)))
+		if n := nodes[round%len(nodes)]; round >= 3*epochSize && n.isOlder.Load() {
+			n.crashAtRandom()
+			n.upgrade()
+			n.start()
+		} else {
+			pick(nodes...).restart()
+		}
+		for _, n := range nodes {
+			n.reaches(c, "chunks", "a large block among both releases")
+		}
+	}
+	auditAll(c, nodes)
+}
+
+// upgradesAlone leave a folder of the older release in some condition. No peer has its last blocks when the newer one opens it.
+func upgradesAlone() (stories []story) {
+	for name, leave := range map[string]func(*link, *node){
+		"upgrade-read":     leaveToCommands,
+		"upgrade-full":     leaveOnFullDisk,
+		"upgrade-healing":  leaveHealing,
+		"upgrade-repaired": leaveRepairing,
+	} {
+		stories = append(stories, story{name, func() {
+			c, genesis := newSlowChain(name, slowInterval)
+			l, server := newJoiner(c, name), founder(c, genesis, name+"-server", nil)
+			n := l.joiner.useOlder()
+			n.found(genesis)
+			n.load()
+			last := c.extend(epochSize + 2)
+			n.hand(c, 1)
+			leave(l, server)
+			n.upgrade()
+			for range 5 {
+				n.stumble()
+			}
+			n.start()
+			n.until("kept", "it has its last block after its upgrade", func(s status) bool { return number(s) == last.Number })
+			c.extend(1)
+			n.hand(c, last.Number+1)
+			n.losePower()
+			n.audit(c, c.head().Number)
+			stop(n)
+			stop(server)
+		}})
+	}
+	return stories
+}
+
+func leaveToCommands(l *link, _ *node) {
+	n := l.joiner
+	n.crashAtRandom()
+	before := contents(n.folder())
+	n.isOlder.Store(false)
+	n.audit(l.chain, l.chain.head().Number)
+	n.expect("tools", n.askCommands() && n.command("db", "stats").Run() == nil, "the commands read a folder of the older release")
+	n.expect("tools", maps.Equal(before, contents(n.folder())), "they leave it as it is")
+}
+
+func leaveOnFullDisk(l *link, _ *node) {
+	n := l.joiner
+	n.crashAtRandom()
+	n.onFullDisk(func() {
+		n.disk.fill()
+		n.upgrade()
+		for _, roomBytes := range []int64{0, sectorBytes, 3 * sectorBytes, 10 * sectorBytes} {
+			n.disk.leaveRoom(roomBytes)
+			n.start()
+			sleep(hearingMs)
+			n.crashAtRandom()
+		}
+	})
+}
+
+func leaveHealing(l *link, server *node) {
+	n := l.joiner
+	l.chain.extend(2 * retained)
+	l.chain.make(func(d *draft) { d.write(keccak(address(0).Bytes()), noise(100), nil) }) // a code, without which the heal cannot end
+	server.hand(l.chain, 1)
+	l.barCode(true)
+	l.barred[getBlocks].Store(true)
+	r := l.oneWay(server)
+	n.restart()
+	n.until("heals", "it heals", func(status) bool { return l.answers[getDiffs].Load() > 0 })
+	sleep(2500) // until a checkpoint has made part of that durable
+	n.crashAtRandom()
+	r.isDown.Store(true)
+}
+
+func leaveRepairing(l *link, _ *node) {
+	n := l.joiner
+	n.terminate()
+	n.damage(lostMark.what)
+	lostMark.do(n)
+	n.stumble()
 }
