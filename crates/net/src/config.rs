@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use larkspur_wire::{Floor, MAX_MESSAGE_BYTES, eth};
+use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, eth};
 use secp256k1::SecretKey;
 
 /// The settings of a [`NetworkHandle`](crate::NetworkHandle).
@@ -50,7 +50,7 @@ pub struct Config {
     /// [exist](crate::NetworkHandle::report_head) and a share of what it has
     /// [delivered](crate::NetworkHandle::report_delivered). Requests count too until we have synced, since
     /// till then we have nothing to serve. A peer that sends more is dropped, and its address waits.
-    pub unasked: Option<Floor>,
+    pub unasked: Option<Baseline>,
     /// Whether we need peers from the start: see
     /// [`NetworkHandle::set_needs_peers`](crate::NetworkHandle::set_needs_peers).
     pub needs_peers: bool,

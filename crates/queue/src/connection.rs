@@ -7,10 +7,10 @@ use larkspur_wire::{Host, PeerId};
 use crate::average::Average;
 use crate::class::{Class, SentBlocks};
 use crate::flight::Flight;
-use crate::hold::{RATE_MEMORY, Usage};
 use crate::lanes::{Lane, Rank};
+use crate::throttle::{RATE_MEMORY, Usage};
 
-/// A connection is exempt from the found rate if it has seen the link carry this many times as much.
+/// A connection is exempt from the estimated rate if it has seen the link carry this many times as much.
 const EXEMPT_FACTOR: f64 = 1.25;
 
 /// For this long after its last answer was granted, that may be in a proxy and the next request on its way.
@@ -19,9 +19,9 @@ const ACTIVE_TIME: Duration = Duration::from_secs(2);
 /// The limits, besides the cap, that a connection's bytes wait for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Limits {
-    pub found: bool,
-    pub held: bool,
-    /// Whether it has all on its way that it [may](Connection::room_bytes).
+    pub estimated: bool,
+    pub throttled: bool,
+    /// Whether its [window](Connection::room_bytes) is full.
     pub window: bool,
 }
 
@@ -86,7 +86,7 @@ impl Connection {
         }
     }
 
-    /// Whether its bytes are acknowledged on our side of the modem. The found rate neither counts nor limits it.
+    /// Whether its bytes are acknowledged on our side of the modem. The estimated rate neither counts nor limits it.
     pub(crate) fn is_near(&self) -> bool {
         self.flight.is_near() || self.outruns_modem
     }

@@ -7,20 +7,20 @@
 //!   overtaken, and not in a modem.
 //!
 //! To find that rate, `flight` times each connection's bytes until they are [acknowledged](Ack), and `rate`
-//! judges from those times whether the uplink is full. Where that cannot be seen, `hold` keeps the shares.
+//! judges from those times whether the uplink is full. Where that cannot be seen, `throttle` keeps the shares.
 
 mod average;
 mod class;
 mod connection;
 mod fair;
 mod flight;
-mod hold;
 mod lanes;
 mod pacer;
 mod rate;
 mod requests;
 mod room;
 mod send;
+mod throttle;
 mod underway;
 
 pub use class::Class;

@@ -1,4 +1,4 @@
-//! Finds the uplink's rate from how long bytes queue.
+//! Estimates the uplink's rate from how long bytes queue, as delay-based congestion control does.
 //!
 //! There is no limit until bytes have queued for two rounds running, so a link that keeps up is never slowed.
 //! What is delivered while they queue is the link's capacity. The limit stays under that until the queue has
@@ -43,10 +43,10 @@ const SLOW_START_FACTOR: f64 = 1.25;
 const DRAIN_TIME: Duration = Duration::from_secs(2);
 const DRAIN_FACTOR: u32 = 4;
 
-/// Any other queue is another program's, to which a limit would yield the whole link. There is none for this long.
+/// Any other queue is another program's, to which a limit would yield the whole link. So no limit is set for this long.
 const COMPETING_TIME: Duration = Duration::from_secs(20);
 
-/// It is also another's if it has kept this share of its length, while deliveries fell to this share and enough was
+/// A queue is also another program's if it has kept this share of its length, while deliveries fell to this share and enough was
 /// withheld to halve it. While our own drains, the link delivers as much as before.
 const KEPT_DELAY_SHARE: f64 = 0.75;
 const FALLEN_RATE_SHARE: f64 = 0.8;
@@ -100,7 +100,7 @@ fn least_delay(deliveries: impl Iterator<Item = (Delivery, bool)>) -> Duration {
     timed.map(|(it, _)| it.delay()).min().unwrap_or_default()
 }
 
-/// Who was held back in a round.
+/// Whether the limit mattered in a round.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Demand {
     /// Whether the limit kept anyone waiting.
@@ -133,7 +133,7 @@ struct Drain {
 
 /// All rates are in bytes a second.
 #[derive(Debug)]
-pub(crate) struct RateFinder {
+pub(crate) struct RateEstimator {
     phase: Phase,
     capacity: Option<f64>,
     /// The limit, as a multiple of the capacity.
@@ -145,7 +145,7 @@ pub(crate) struct RateFinder {
     recent: Average,
 }
 
-impl RateFinder {
+impl RateEstimator {
     pub(crate) fn new() -> Self {
         Self {
             phase: Phase::Rising { step: 0.0 },
@@ -256,7 +256,7 @@ impl RateFinder {
         let step = if round.delay > self.target() / 2 || round.rate < KEEPING_UP_SHARE * offered {
             step / 2.0
         } else if demand.has_reserved {
-            // The link was not tried. But blocks that nobody reads must not keep the limit low for good.
+            // The reservation kept the link from being filled. But blocks that nobody reads must not keep the limit low for good.
             step + FIRST_STEP_SHARE
         } else {
             2.0 * step

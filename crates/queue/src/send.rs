@@ -2,12 +2,12 @@
 //!
 //! A connection says how many bytes its next message has, and is granted them in slices. Four limits apply.
 //!
-//! - The operator's *cap* holds for every byte.
-//! - The rate that was *found* keeps a modem empty. It holds only for answers, and only on a connection that has
-//!   itself met the link's end at about that rate. So peers that read slowly while nobody else asks for anything
-//!   slow only themselves.
-//! - A crowd that takes another connection's share is [*held*](crate::hold) to a rate of its own.
-//! - A connection's first blocks wait for a *window*, which keeps them out of its socket until the link has been tried.
+//! - The operator's *cap* applies to every byte.
+//! - The [*estimated* rate](crate::rate) of the uplink keeps the modem's buffer empty. It applies only to answers, and
+//!   only on a connection whose own bytes have queued at about that rate. So peers that read slowly while nobody
+//!   else asks for anything slow only themselves.
+//! - A group that takes another connection's share is [*throttled*](crate::throttle) to a rate of its own.
+//! - A connection's first blocks wait for a *window*, which keeps them out of its socket until the link has been measured.
 //!
 //! A block without a signed list of chunks is passed on only whole. If its askers shared the link equally they would
 //! finish together, with all their uplinks idle until then. So within a rank the one that has most of it goes first.
@@ -22,17 +22,17 @@ use larkspur_wire::{Host, PeerId, Response, Subnet};
 use crate::class::{Class, is_new};
 use crate::connection::{Connection, Limits};
 use crate::flight::Ack;
-use crate::hold::Holds;
 use crate::lanes::{CLASS_WEIGHTS, Lane, Lanes, Rank};
 use crate::pacer::{MIN_SLICE_BYTES, Pacer};
-use crate::rate::{MIN_ROUND, RateFinder};
+use crate::rate::{MIN_ROUND, RateEstimator};
 use crate::requests::Service;
 use crate::room::Room;
+use crate::throttle::Throttler;
 use crate::underway::Underway;
 
-/// What a limit saves up while it is not used. A burst at the found rate must not look like a queue.
+/// What a limit saves up while it is not used. A burst at the estimated rate must not look like a queue.
 const CAP_BURST: Duration = Duration::from_millis(50);
-const FOUND_BURST: Duration = Duration::from_millis(10);
+const ESTIMATED_BURST: Duration = Duration::from_millis(10);
 
 /// How often acknowledgements are read while bytes move, and at least while any are outstanding.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(8);
@@ -45,7 +45,7 @@ const IDLE_TIME: Duration = Duration::from_millis(100);
 /// peers, so this spans ten blocks of a slow chain.
 const GIVER_TIME: Duration = Duration::from_secs(120);
 
-/// Blocks are reserved no more of the link than this at a time.
+/// At most this much of the link's time is reserved for blocks at once.
 const MAX_RESERVED_TIME: Duration = Duration::from_secs(2);
 
 /// To finish a block, a peer may get ahead of its share by what the link carries in this time. One peer is often
@@ -58,12 +58,12 @@ const REPLY_TIME: Duration = Duration::from_secs(1);
 /// A shorter answer than this would be too much proof and too few leaves.
 const MIN_REPLY_BYTES: u64 = 64 << 10;
 
-/// Leave for a connection to write the next `bytes` of its message.
+/// Permission for a connection to write the next `bytes` of its message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// The connection.
     pub peer: PeerId,
-    /// How many.
+    /// How much it may write.
     pub bytes: usize,
 }
 
@@ -77,24 +77,24 @@ pub struct SendQueue {
     /// How many connections each subnet has.
     subnets: BTreeMap<Subnet, usize>,
     lanes: Lanes,
-    /// One whose message no limit counts. It needs no turn, and most messages are such.
+    /// A connection whose message counts toward no limit. It needs no turn, and most messages are such.
     unlimited: Option<PeerId>,
     /// How many connections wait for each set of limits.
     waiting: BTreeMap<Limits, usize>,
-    /// Those with answers that wait or are on their way. Only their bytes are timed.
+    /// The connections with answers that wait or are on their way. Only their bytes are timed.
     busy: BTreeSet<PeerId>,
     cap: Pacer,
-    found: Pacer,
-    finder: RateFinder,
-    held: Pacer,
-    holds: Holds,
+    estimated: Pacer,
+    estimator: RateEstimator,
+    throttled: Pacer,
+    throttler: Throttler,
     underway: Underway,
     reviewed_at: Duration,
-    /// The bytes of blocks that have been begun, and not yet paid for at the found rate.
+    /// The bytes of blocks that have been begun, and not yet paid for at the estimated rate.
     reserved_bytes: usize,
-    /// Those that state has paid for, and that have yet to be granted.
+    /// The bytes of blocks that answers with state have paid for, and that have yet to be granted.
     prepaid_bytes: usize,
-    /// Whether the found rate has kept anyone waiting in this round.
+    /// Whether the estimated rate has kept anyone waiting in this round.
     was_limited: bool,
     round_began: Duration,
     next_poll: Duration,
@@ -116,10 +116,10 @@ impl SendQueue {
             waiting: BTreeMap::new(),
             busy: BTreeSet::new(),
             cap: Pacer::new(cap.map(|cap| cap.max(1) as f64), CAP_BURST),
-            found: Pacer::new(None, FOUND_BURST),
-            finder: RateFinder::new(),
-            held: Pacer::new(None, CAP_BURST),
-            holds: Holds::default(),
+            estimated: Pacer::new(None, ESTIMATED_BURST),
+            estimator: RateEstimator::new(),
+            throttled: Pacer::new(None, CAP_BURST),
+            throttler: Throttler::default(),
             underway: Underway::default(),
             reviewed_at: Duration::ZERO,
             reserved_bytes: 0,
@@ -232,7 +232,7 @@ impl SendQueue {
         let connection = &self.connections[&peer];
         let is_counted = self.cap.rate().is_some()
             || connection.limits != Limits::default()
-            || (self.found.rate().is_some() && !connection.is_near());
+            || (self.estimated.rate().is_some() && !connection.is_near());
         if is_counted || self.unlimited.is_some() {
             self.lanes.push(connection.lane, peer, connection.host);
         } else {
@@ -242,8 +242,8 @@ impl SendQueue {
             return;
         }
         if self.busy.is_empty() && now > self.moved_at + IDLE_TIME {
-            self.finder.on_idle();
-            self.holds = Holds::default();
+            self.estimator.on_idle();
+            self.throttler = Throttler::default();
             self.reviewed_at = now;
             self.begin_round(now);
             self.apply_limits();
@@ -263,14 +263,14 @@ impl SendQueue {
         connection.was_blocked = true;
         connection.flight.on_unused(unused_bytes);
         self.cap.refund(unused_bytes);
-        if connection.paid.found {
-            self.found.refund(unused_bytes);
+        if connection.paid.estimated {
+            self.estimated.refund(unused_bytes);
             if connection.lane.class == Class::Block {
                 self.reserved_bytes += unused_bytes;
             }
         }
-        if connection.paid.held {
-            self.held.refund(unused_bytes);
+        if connection.paid.throttled {
+            self.throttled.refund(unused_bytes);
         }
         let was_charged = connection.paid != Limits::default() || self.cap.rate().is_some();
         let refund = if was_charged { unused_bytes as u64 } else { 0 };
@@ -314,24 +314,26 @@ impl SendQueue {
         if now < self.cap.ready_at() {
             return None;
         }
-        let is_found_due = now >= self.found.ready_at();
+        let is_estimated_due = now >= self.estimated.ready_at();
         if now < self.next_grant_at()? {
-            self.was_limited |= !is_found_due && self.waiting.keys().any(|limits| limits.found);
+            self.was_limited |=
+                !is_estimated_due && self.waiting.keys().any(|limits| limits.estimated);
             return None;
         }
-        let is_held_due = now >= self.held.ready_at();
+        let is_throttled_due = now >= self.throttled.ready_at();
         let is_due = |peer| {
-            let Limits { found, held, window } = self.connections[&peer].limits;
-            (is_found_due || !found) && (is_held_due || !held) && !window
+            let Limits { estimated, throttled, window } = self.connections[&peer].limits;
+            (is_estimated_due || !estimated) && (is_throttled_due || !throttled) && !window
         };
-        // One that is exempt takes its turns at the found rate too, and only what it sends beyond them is free.
+        // An exempt connection takes its turns at the estimated rate too, and only what it sends beyond them is free.
         let paid = |it: &Connection| Limits {
-            found: is_found_due && self.found.rate().is_some() && !it.is_near(),
-            held: it.limits.held,
+            estimated: is_estimated_due && self.estimated.rate().is_some() && !it.is_near(),
+            throttled: it.limits.throttled,
             window: false,
         };
-        let slice = |Limits { found, held, .. }| {
-            let pacers = [(&self.cap, true), (&self.found, found), (&self.held, held)];
+        let slice = |Limits { estimated, throttled, .. }| {
+            let pacers =
+                [(&self.cap, true), (&self.estimated, estimated), (&self.throttled, throttled)];
             pacers
                 .into_iter()
                 .filter(|(_, is_paid)| *is_paid)
@@ -344,7 +346,7 @@ impl SendQueue {
             connection.wanted_bytes.min(slice(paid(connection)).unwrap_or(0)) as u64
         };
         let progress = |peer| self.connections[&peer].progress;
-        let rate = self.cap.rate().into_iter().chain(self.finder.capacity()).reduce(f64::min);
+        let rate = self.cap.rate().into_iter().chain(self.estimator.capacity()).reduce(f64::min);
         let most_lead = (rate.unwrap_or(0.0) * MAX_LEAD_TIME.as_secs_f64()) as u64;
         let peer = self.lanes.pop(is_due, cost, progress, most_lead)?;
         let paid = paid(&self.connections[&peer]);
@@ -360,14 +362,14 @@ impl SendQueue {
         Some(grant_at.max(self.cap.ready_at()).min(latest_poll))
     }
 
-    /// The bytes a second that the uplink was found to carry, if it has been full lately.
+    /// The bytes a second that the uplink is estimated to carry, if it has been full lately.
     pub fn rate(&self) -> Option<u64> {
-        self.finder.capacity().map(|rate| rate as u64)
+        self.estimator.capacity().map(|rate| rate as u64)
     }
 
     /// How large an answer to `peer` should be at most, since nothing overtakes it on its connection.
     pub fn max_reply_bytes(&self, peer: PeerId) -> u64 {
-        let capacity = self.finder.capacity();
+        let capacity = self.estimator.capacity();
         let is_bound = self.connections.get(&peer).is_some_and(|it| it.is_bound_by(capacity));
         let rates = capacity.filter(|_| is_bound).into_iter().chain(self.cap.rate());
         let rate = rates.fold(f64::INFINITY, f64::min);
@@ -398,12 +400,16 @@ impl SendQueue {
         if is_timed { MIN_POLL_INTERVAL } else { MIN_ROUND }
     }
 
-    /// When the first of those that wait may send, but for the cap.
+    /// When the first waiting connection may send, if the operator's cap is ignored.
     fn next_grant_at(&self) -> Option<Duration> {
         let ready_at =
             |pacer: &Pacer, applies| if applies { pacer.ready_at() } else { Duration::ZERO };
         let limits = self.waiting.keys().filter(|it| !it.window);
-        limits.map(|it| ready_at(&self.found, it.found).max(ready_at(&self.held, it.held))).min()
+        limits
+            .map(|it| {
+                ready_at(&self.estimated, it.estimated).max(ready_at(&self.throttled, it.throttled))
+            })
+            .min()
     }
 
     fn grant(&mut self, peer: PeerId, most_bytes: usize, paid: Limits, now: Duration) -> Grant {
@@ -421,8 +427,8 @@ impl SendQueue {
             connection.on_answer_granted(now);
         }
         self.cap.pay(bytes, now);
-        if paid.held {
-            self.held.pay(bytes, now);
+        if paid.throttled {
+            self.throttled.pay(bytes, now);
         }
         if self.busy.contains(&peer) {
             connection.flight.on_granted(bytes, now);
@@ -439,16 +445,17 @@ impl SendQueue {
             self.lanes.push(lane, peer, host);
             self.begin_waiting(peer, left_bytes);
         }
-        if paid.found {
-            self.pay_at_found_rate(class, bytes, now);
+        if paid.estimated {
+            self.pay_at_estimated_rate(class, bytes, now);
         }
         Grant { peer, bytes }
     }
 
-    /// A block that is exempt, or whose socket or window is full, uses the link without taking its turns. If state had
-    /// those turns, the block would be left with one connection's share. So state pays for them and leaves them.
+    /// A block misses its turns while its connection is exempt, or its socket or window is full, but still uses the
+    /// link. If answers with state took those turns, the block would be left with one connection's share. So they
+    /// are charged for the block's bytes too, which leaves that much of the link free.
     /// Each block is paid for once, so a peer that does not read it costs no more than one that does.
-    fn pay_at_found_rate(&mut self, class: Class, bytes: usize, now: Duration) {
+    fn pay_at_estimated_rate(&mut self, class: Class, bytes: usize, now: Duration) {
         let [_, blocks, state] = CLASS_WEIGHTS;
         let due_bytes = match class {
             Class::Block => {
@@ -465,7 +472,7 @@ impl SendQueue {
             }
             Class::State | Class::Control => bytes,
         };
-        self.found.pay(due_bytes, now);
+        self.estimated.pay(due_bytes, now);
     }
 
     fn blocks_take_their_turns(&self) -> bool {
@@ -477,10 +484,10 @@ impl SendQueue {
         let connection = self.connections.get_mut(&peer).expect("a waiting peer is connected");
         connection.wanted_bytes = bytes;
         let is_answer = connection.lane.class != Class::Control;
-        let found = is_answer && connection.is_bound_by(self.finder.capacity());
-        let held = is_answer && !found && self.holds.is_held(peer);
+        let estimated = is_answer && connection.is_bound_by(self.estimator.capacity());
+        let throttled = is_answer && !estimated && self.throttler.is_throttled(peer);
         let window = connection.lane.class == Class::Block && connection.room_bytes() == 0;
-        connection.limits = Limits { found, held, window };
+        connection.limits = Limits { estimated, throttled, window };
         *self.waiting.entry(connection.limits).or_default() += 1;
     }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use alloy_primitives::B256;
 use larkspur_trie::{Malformed, NodeRef, Path, Tree};
 
-use crate::files::{Location, Position};
+use crate::files::{Location, LogPosition};
 
 #[inline]
 pub(crate) fn require(holds: bool) -> Result<(), Malformed> {
@@ -135,7 +135,7 @@ pub(crate) fn put_location(location: Option<Location>, out: &mut Vec<u8>) {
 
 pub(crate) fn take_location(input: &mut &[u8]) -> Result<Option<Location>, Malformed> {
     let Some(len) = NonZeroU32::new(take_number(input)?) else { return Ok(None) };
-    let start = Position { file: take_number(input)?, offset: take_number(input)? };
+    let start = LogPosition { file: take_number(input)?, offset: take_number(input)? };
     Ok(Some(Location { start, len }))
 }
 

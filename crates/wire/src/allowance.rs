@@ -18,14 +18,14 @@ const MAX_OVERDRAFT: Duration = Duration::from_secs(90);
 
 /// What a peer may send without having earned it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Floor {
+pub struct Baseline {
     /// At once.
     pub burst_bytes: usize,
     /// In the long run.
     pub bytes_per_second: usize,
 }
 
-impl Floor {
+impl Baseline {
     /// Enough for pings, refusals and the news of what a peer holds. Sixteen peers that use all of it
     /// take 3% of a link of 2 Mbit/s.
     pub const LEAST: Self = Self { burst_bytes: 32 << 10, bytes_per_second: 512 };
@@ -46,35 +46,35 @@ pub struct Allowance {
 
 impl Allowance {
     /// Charges `bytes` that proved nothing new.
-    pub fn spend(&mut self, bytes: usize, floor: Floor, now: Duration) {
-        let max_overdraft = floor.bytes_per_second as f64 * MAX_OVERDRAFT.as_secs_f64();
-        let owed_bytes = self.owed_bytes(floor, now) + bytes as f64;
-        self.owed_bytes = owed_bytes.min(floor.burst_bytes as f64 + max_overdraft);
+    pub fn spend(&mut self, bytes: usize, baseline: Baseline, now: Duration) {
+        let max_overdraft = baseline.bytes_per_second as f64 * MAX_OVERDRAFT.as_secs_f64();
+        let owed_bytes = self.owed_bytes(baseline, now) + bytes as f64;
+        self.owed_bytes = owed_bytes.min(baseline.burst_bytes as f64 + max_overdraft);
         self.updated_at = now;
     }
 
     /// Credits the peer's share of `verified_bytes` that it delivered.
-    pub fn earn(&mut self, verified_bytes: usize, floor: Floor, now: Duration) {
-        self.grant(verified_bytes as f64 / VERIFIED_PER_BYTE, floor, now);
+    pub fn earn(&mut self, verified_bytes: usize, baseline: Baseline, now: Duration) {
+        self.grant(verified_bytes as f64 / VERIFIED_PER_BYTE, baseline, now);
     }
 
     /// Credits `bytes` in full.
-    pub fn grant(&mut self, bytes: f64, floor: Floor, now: Duration) {
-        self.owed_bytes = (self.owed_bytes(floor, now) - bytes).max(-MAX_SAVED_BYTES);
+    pub fn grant(&mut self, bytes: f64, baseline: Baseline, now: Duration) {
+        self.owed_bytes = (self.owed_bytes(baseline, now) - bytes).max(-MAX_SAVED_BYTES);
         self.updated_at = now;
     }
 
     /// What the peer has sent and not yet paid for. Time reduces what is owed, but adds nothing to
     /// savings.
-    pub fn owed_bytes(&self, floor: Floor, now: Duration) -> f64 {
+    pub fn owed_bytes(&self, baseline: Baseline, now: Duration) -> f64 {
         let seconds = now.saturating_sub(self.updated_at).as_secs_f64();
-        let repaid = floor.bytes_per_second as f64 * seconds;
+        let repaid = baseline.bytes_per_second as f64 * seconds;
         self.owed_bytes - repaid.min(self.owed_bytes.max(0.0))
     }
 
-    /// Whether it owes more than the floor's burst.
-    pub fn is_overdrawn(&self, floor: Floor, now: Duration) -> bool {
-        self.owed_bytes(floor, now) > floor.burst_bytes as f64
+    /// Whether it owes more than the baseline's burst.
+    pub fn is_overdrawn(&self, baseline: Baseline, now: Duration) -> bool {
+        self.owed_bytes(baseline, now) > baseline.burst_bytes as f64
     }
 }
 
@@ -82,15 +82,15 @@ impl Allowance {
 mod tests {
     use super::*;
 
-    const FLOOR: Floor = Floor::LEAST;
+    const BASELINE: Baseline = Baseline::LEAST;
 
     /// What a peer can waste in 1,000 s, a kilobyte at a time, if it delivers `verified` bytes a second.
     fn wasted_bytes(verified: usize) -> usize {
         let (mut allowance, mut wasted) = (Allowance::default(), 0);
         for now in (0..1000).map(Duration::from_secs) {
-            allowance.earn(verified, FLOOR, now);
-            while !allowance.is_overdrawn(FLOOR, now) {
-                allowance.spend(1000, FLOOR, now);
+            allowance.earn(verified, BASELINE, now);
+            while !allowance.is_overdrawn(BASELINE, now) {
+                allowance.spend(1000, BASELINE, now);
                 wasted += 1000;
             }
         }
@@ -98,7 +98,7 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_may_waste_the_floor_and_a_small_share_of_what_it_delivers() {
+    fn a_peer_may_waste_the_baseline_and_a_small_share_of_what_it_delivers() {
         assert_eq!(wasted_bytes(0), 545_000);
         assert_eq!(wasted_bytes(320_000), 545_000 + 10_000_000);
     }
@@ -106,9 +106,9 @@ mod tests {
     #[test]
     fn waiting_saves_nothing_up_and_any_overdraft_ends() {
         let (mut allowance, start) = (Allowance::default(), Duration::from_secs(86_400));
-        allowance.spend(FLOOR.burst_bytes + 1, FLOOR, start);
-        assert!(allowance.is_overdrawn(FLOOR, start));
-        allowance.spend(usize::MAX, FLOOR, start);
-        assert!(!allowance.is_overdrawn(FLOOR, start + MAX_OVERDRAFT));
+        allowance.spend(BASELINE.burst_bytes + 1, BASELINE, start);
+        assert!(allowance.is_overdrawn(BASELINE, start));
+        allowance.spend(usize::MAX, BASELINE, start);
+        assert!(!allowance.is_overdrawn(BASELINE, start + MAX_OVERDRAFT));
     }
 }

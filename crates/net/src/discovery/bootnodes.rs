@@ -10,7 +10,7 @@ use enr::NodeId;
 use tokio::sync::mpsc;
 
 use super::record::{Families, Node, Source};
-use crate::discv5::Target;
+use crate::discv5::Recipient;
 use crate::identity::{Contact, node_id};
 use crate::node_url::{Enode, NodeUrl};
 use crate::peer_manager::Discovered;
@@ -27,9 +27,9 @@ impl Located {
     }
 
     /// Where to ask for its record, if it takes part in discovery.
-    pub(super) fn target(&self) -> Option<Target> {
+    pub(super) fn target(&self) -> Option<Recipient> {
         let addr = SocketAddr::new(self.contact.addr.ip(), self.discovery_port);
-        (self.discovery_port != 0).then_some(Target { key: self.contact.key, addr, sequence: 0 })
+        (self.discovery_port != 0).then_some(Recipient { key: self.contact.key, addr, sequence: 0 })
     }
 }
 

@@ -46,14 +46,14 @@ const BLOCK_TIME: Duration = Duration::from_secs(60);
 const MAX_BLOCKED: usize = 128;
 
 /// The budget for packets that we did not ask for.
-pub(super) struct Pace {
+pub(super) struct PacketBudget {
     /// When the work so far would have ended, had it been done at the pace that is allowed.
     paid_until: Instant,
     /// Signalled whenever the budget is spent.
     overload: watch::Sender<()>,
 }
 
-impl Pace {
+impl PacketBudget {
     /// Also starts to guard `sockets`.
     pub(super) fn start<'a>(sockets: impl Iterator<Item = &'a Arc<UdpSocket>>) -> Self {
         let overload = watch::Sender::new(());
@@ -165,7 +165,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn packets_get_a_quarter_of_a_core_however_long_each_takes() {
         for work in [100, 5_000, 50_000].map(Duration::from_micros) {
-            let mut pace = Pace::start(std::iter::empty());
+            let mut pace = PacketBudget::start(std::iter::empty());
             let (overload, began) = (pace.overload.subscribe(), Instant::now());
             let mut worked = Duration::ZERO;
             while began.elapsed() < Duration::from_secs(20) {
@@ -207,7 +207,7 @@ mod tests {
             tracing_subscriber::fmt().with_writer(Arc::new(writer)).finish(),
         );
         let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
-        let pace = Pace::start([&socket].into_iter());
+        let pace = PacketBudget::start([&socket].into_iter());
         for subnet in 1..=10 {
             let sender = UdpSocket::bind((IpAddr::from([127, 9, subnet, 1]), 0)).await.unwrap();
             sender.send_to(b"1", socket.local_addr().unwrap()).await.unwrap();

@@ -13,7 +13,7 @@ use secp256k1::{PublicKey, SecretKey};
 use super::scope::{Scope, may_relay};
 use super::table::RECORDS_PER_ANSWER;
 use crate::Enr;
-use crate::discv5::{MAX_RECORDS_BYTES, Target};
+use crate::discv5::{MAX_RECORDS_BYTES, Recipient};
 use crate::identity::{Contact, key_of_record};
 use crate::peer_manager::Discovered;
 
@@ -287,8 +287,8 @@ impl Queryable {
         Host::of(self.addr.ip())
     }
 
-    pub(super) fn target(&self) -> Target {
-        Target { key: self.key, addr: self.addr, sequence: self.sequence() }
+    pub(super) fn target(&self) -> Recipient {
+        Recipient { key: self.key, addr: self.addr, sequence: self.sequence() }
     }
 
     /// Goes over to its address in the other family, if it has one. Our route in either may lead nowhere.

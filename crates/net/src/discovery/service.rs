@@ -17,7 +17,7 @@ use super::dial_back::Responder;
 use super::directory::Directory;
 use super::exchange::Exchanges;
 use super::first_dials::FirstDials;
-use super::flood::{Pace, thread_time};
+use super::flood::{PacketBudget, thread_time};
 use super::local_node::{DialBack, LocalNode, Snapshot};
 use super::lost::Lost;
 use super::port_mapping;
@@ -27,7 +27,7 @@ use super::schedule::Schedule;
 use super::sockets::Sockets;
 use super::table::Table;
 use crate::Enr;
-use crate::discv5::{Event, Protocol, Request, Target};
+use crate::discv5::{Event, Protocol, Recipient, Request};
 use crate::hub::{Hub, Received};
 use crate::peer_manager::{Discovered, PeerManager};
 
@@ -49,7 +49,7 @@ const TURN: Duration = Duration::from_millis(2);
 /// Why we have sent a request.
 enum Purpose {
     /// For the node's own record.
-    Record(Target),
+    Record(Recipient),
     /// For other nodes, by FINDNODE or by a sample.
     Query(Queryable),
     /// For a page of the first subnets.
@@ -129,7 +129,7 @@ impl Service {
         mut sockets: Sockets,
         mut exchanges: UnboundedReceiver<Received>,
     ) {
-        let mut pace = Pace::start(sockets.all());
+        let mut pace = PacketBudget::start(sockets.all());
         let mut located = self.bootnodes.locate(self.hub.config.listen);
         let mut mappings = port_mapping::start(&self.hub.config);
         let hub = self.hub.clone();

@@ -23,4 +23,4 @@ pub(crate) use self::message::list;
 pub use keys::{Keys, handshake};
 pub use message::{MAX_RECORDS_BYTES, Message, Request, RequestId, Response};
 pub use packet::{Header, Kind, MAX_PACKET_BYTES};
-pub use protocol::{Asker, Event, Protocol, REQUEST_TIMEOUT, Remote, Target};
+pub use protocol::{Asker, Event, Protocol, REQUEST_TIMEOUT, Recipient, Remote};

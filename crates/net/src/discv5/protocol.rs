@@ -49,7 +49,7 @@ pub struct Remote {
 
 /// All that is needed to send a request.
 #[derive(Clone, Copy, Debug)]
-pub struct Target {
+pub struct Recipient {
     /// The key that the node must have.
     pub key: PublicKey,
     /// Its UDP address.
@@ -118,7 +118,7 @@ impl Session {
 /// A request of ours that has not ended.
 struct Call<T> {
     remote: Remote,
-    target: Target,
+    target: Recipient,
     id: RequestId,
     request: Request,
     /// That of its last packet. There is none while it waits for another call's handshake.
@@ -201,7 +201,7 @@ impl<T> Protocol<T> {
 
     /// Sends a request, which ends in one event within twice [`REQUEST_TIMEOUT`]. It is dropped without
     /// one if it is to ourselves, or too many are in flight.
-    pub fn request(&mut self, now: Duration, target: Target, request: Request, purpose: T) {
+    pub fn request(&mut self, now: Duration, target: Recipient, request: Request, purpose: T) {
         let remote = Remote { id: id_of(&target.key), addr: target.addr };
         if remote.id == self.record.node_id() || self.calls.len() >= MAX_CALLS {
             return;

@@ -76,7 +76,7 @@ fn the_packets_of_the_specification_are_written_and_read_bit_for_bit() {
 struct Node {
     protocol: Protocol<()>,
     key: SecretKey,
-    target: Target,
+    target: Recipient,
     handshakes: usize,
     responses: usize,
     timeouts: usize,
@@ -85,7 +85,7 @@ struct Node {
 impl Node {
     fn new(host: u8) -> Self {
         let (key, addr) = (random_key(), SocketAddr::from(([10, 0, 0, host], 1)));
-        let target = Target { key: key.public_key(), addr, sequence: 1 };
+        let target = Recipient { key: key.public_key(), addr, sequence: 1 };
         let protocol = Protocol::new(key, record(&key, addr));
         Self { protocol, key, target, handshakes: 0, responses: 0, timeouts: 0 }
     }

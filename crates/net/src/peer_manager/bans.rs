@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_wire::{Allowance, Floor, Host, Reputation, Subnet, wait_after_lies};
+use larkspur_wire::{Allowance, Baseline, Host, Reputation, Subnet, wait_after_lies};
 
 use super::HEADERS_AT_ONCE;
 use super::table::Table;
@@ -77,24 +77,30 @@ impl Bans {
     pub(super) fn forgives(&mut self, now: Duration, owed_bytes: f64, header_bytes: usize) -> bool {
         let greeting_bytes = GREETING_BYTES + HEADERS_AT_ONCE * header_bytes;
         let bytes_per_second = FREE_GREETINGS * greeting_bytes;
-        let floor = Floor { burst_bytes: 10 * bytes_per_second, bytes_per_second };
-        if owed_bytes > greeting_bytes as f64 || self.greetings.is_overdrawn(floor, now) {
+        let baseline = Baseline { burst_bytes: 10 * bytes_per_second, bytes_per_second };
+        if owed_bytes > greeting_bytes as f64 || self.greetings.is_overdrawn(baseline, now) {
             return false;
         }
-        self.greetings.spend(owed_bytes as usize, floor, now);
+        self.greetings.spend(owed_bytes as usize, baseline, now);
         true
     }
 
     /// Takes over the debt of a connection that has ended, so that a new one gains nothing. The host
     /// waits for as long as it is overdrawn.
-    pub(super) fn on_closed(&mut self, now: Duration, host: Host, owed_bytes: f64, floor: Floor) {
+    pub(super) fn on_closed(
+        &mut self,
+        now: Duration,
+        host: Host,
+        owed_bytes: f64,
+        baseline: Baseline,
+    ) {
         if owed_bytes <= 0.0 {
             return;
         }
         let record = self.record(now, host);
-        record.unasked.spend(owed_bytes as usize, floor, now);
-        let overdraft = record.unasked.owed_bytes(floor, now) - floor.burst_bytes as f64;
-        record.waits_until = record.waits_until.max(now + floor.time_for(overdraft));
+        record.unasked.spend(owed_bytes as usize, baseline, now);
+        let overdraft = record.unasked.owed_bytes(baseline, now) - baseline.burst_bytes as f64;
+        record.waits_until = record.waits_until.max(now + baseline.time_for(overdraft));
     }
 
     /// Who gets no slot by our dial, or if `inbound` by its own.

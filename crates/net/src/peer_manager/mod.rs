@@ -26,7 +26,7 @@ mod tests;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use larkspur_wire::{Floor, Host, PeerId, Reputation};
+use larkspur_wire::{Baseline, Host, PeerId, Reputation};
 
 use self::bans::Bans;
 use self::callers::{Callers, Turn};
@@ -86,7 +86,7 @@ pub struct PeerManager {
     bans: Bans,
     draw: Draw,
     /// What a peer may send unasked apart from headers, if there is a limit.
-    floor: Option<Floor>,
+    baseline: Option<Baseline>,
     /// The number and the size of the newest header.
     head: (u64, usize),
     callers: Callers,
@@ -102,7 +102,7 @@ impl PeerManager {
         local: NodeId,
         max_peers: usize,
         needs_peers: bool,
-        floor: Option<Floor>,
+        baseline: Option<Baseline>,
         seed: u64,
     ) -> Self {
         let draw = Draw::new(seed);
@@ -120,7 +120,7 @@ impl PeerManager {
             has_discovered: false,
             bans: Bans::default(),
             draw,
-            floor,
+            baseline,
             head: (0, 0),
             callers: Callers::default(),
             scheduler: DialScheduler::default(),
@@ -232,14 +232,14 @@ impl PeerManager {
 
     /// Notes how many verified bytes `peer` has delivered in all.
     pub fn report_delivered(&mut self, now: Duration, peer: PeerId, total_bytes: u64) {
-        let floor = self.floor();
+        let baseline = self.baseline();
         let Some(connection) = self.table.connection_mut(peer) else { return };
         let before = std::mem::replace(&mut connection.delivered_bytes, total_bytes);
         if total_bytes > before {
             connection.delivered_at = Some(now);
         }
-        if let Some(floor) = floor {
-            connection.allowance.earn(total_bytes.saturating_sub(before) as usize, floor, now);
+        if let Some(baseline) = baseline {
+            connection.allowance.earn(total_bytes.saturating_sub(before) as usize, baseline, now);
         }
     }
 
@@ -247,12 +247,14 @@ impl PeerManager {
     /// the allowance follows the size of the validator set and the pace of the chain.
     pub fn report_head(&mut self, now: Duration, number: u64, header_bytes: usize) {
         let (before, _) = std::mem::replace(&mut self.head, (number, header_bytes));
-        let Some(floor) = self.floor().filter(|_| before > 0 && number > before) else { return };
+        let Some(baseline) = self.baseline().filter(|_| before > 0 && number > before) else {
+            return;
+        };
         // Peers do not announce all the headers that we have missed.
         let headers = (number - before).min(larkspur_wire::MAX_HEADERS as u64) as usize;
         for peer in self.table.peers() {
             if let Some(connection) = self.table.connection_mut(peer) {
-                connection.allowance.grant((2 * headers * header_bytes) as f64, floor, now);
+                connection.allowance.grant((2 * headers * header_bytes) as f64, baseline, now);
             }
         }
     }
@@ -264,12 +266,12 @@ impl PeerManager {
         peer: PeerId,
         bytes: usize,
     ) -> Result<(), DisconnectReason> {
-        let (Some(floor), Some(connection)) = (self.floor(), self.table.connection_mut(peer))
+        let (Some(baseline), Some(connection)) = (self.baseline(), self.table.connection_mut(peer))
         else {
             return Ok(());
         };
-        connection.allowance.spend(bytes, floor, now);
-        if !connection.allowance.is_overdrawn(floor, now) || self.is_needed(peer) {
+        connection.allowance.spend(bytes, baseline, now);
+        if !connection.allowance.is_overdrawn(baseline, now) || self.is_needed(peer) {
             return Ok(());
         }
         self.report_peer(now, peer, Reputation::Useless);
@@ -279,8 +281,8 @@ impl PeerManager {
 
     /// Charges `host` for unasked bytes on a connection that has no slot yet, or none any more.
     pub fn on_unasked_without_slot(&mut self, now: Duration, host: Host, bytes: u64) {
-        if let Some(floor) = self.floor() {
-            self.bans.on_closed(now, host, bytes as f64, floor);
+        if let Some(baseline) = self.baseline() {
+            self.bans.on_closed(now, host, bytes as f64, baseline);
         }
     }
 
@@ -419,19 +421,22 @@ impl PeerManager {
         is_wanted && !has_other
     }
 
-    fn floor(&self) -> Option<Floor> {
+    fn baseline(&self) -> Option<Baseline> {
         let (_, header_bytes) = self.head;
-        let floor = self.floor?;
-        Some(Floor { burst_bytes: floor.burst_bytes + HEADERS_AT_ONCE * header_bytes, ..floor })
+        let baseline = self.baseline?;
+        Some(Baseline {
+            burst_bytes: baseline.burst_bytes + HEADERS_AT_ONCE * header_bytes,
+            ..baseline
+        })
     }
 
     /// Leaves what a connection owes to its address, unless it is only its greeting.
     fn settle(&mut self, now: Duration, connection: Connection) {
-        if let Some(floor) = self.floor() {
-            let owed_bytes = connection.allowance.owed_bytes(floor, now);
+        if let Some(baseline) = self.baseline() {
+            let owed_bytes = connection.allowance.owed_bytes(baseline, now);
             let (_, header_bytes) = self.head;
             if !self.bans.forgives(now, owed_bytes, header_bytes) {
-                self.bans.on_closed(now, connection.host, owed_bytes, floor);
+                self.bans.on_closed(now, connection.host, owed_bytes, baseline);
             }
         }
     }

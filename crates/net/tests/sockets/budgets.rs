@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
-use larkspur_wire::{Encoding, Floor, Gossip, Protocol, Raw, Request, Response};
+use larkspur_wire::{Baseline, Encoding, Gossip, Protocol, Raw, Request, Response};
 
 use crate::support::{Client, Node, PATIENCE, config, reply, socket_from, until};
 
@@ -111,7 +111,7 @@ fn an_awaited_reply_is_no_excuse_for_another_large_message() {
 
 /// A node with a limit on unasked bytes, and the useful peer without which it would drop nobody.
 fn node_with_allowance(config: Config) -> (Node, Client) {
-    let node = Node::start(Config { unasked: Some(Floor::LEAST), ..config });
+    let node = Node::start(Config { unasked: Some(Baseline::LEAST), ..config });
     let useful = Client::in_subnet(1, &node);
     node.network.report_peer(node.connected().0, Reputation::Useful);
     (node, useful)

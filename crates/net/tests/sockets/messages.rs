@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Error, NetworkHandle, random_key};
 use larkspur_wire::{
-    Encoding, Floor, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Response, eth,
+    Baseline, Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Response, eth,
 };
 
 use crate::support::{Client, Node, config, pair, reply, until};
@@ -97,7 +97,7 @@ fn an_eth_status_with_a_total_difficulty_is_taken_and_one_of_an_unknown_form_is_
 
 #[test]
 fn eth_messages_draw_on_the_allowance_too() {
-    let node = Node::start(Config { eth: Some(ETH), unasked: Some(Floor::LEAST), ..config() });
+    let node = Node::start(Config { eth: Some(ETH), unasked: Some(Baseline::LEAST), ..config() });
     let _useful = Client::in_subnet(1, &node);
     node.network.report_peer(node.connected().0, Reputation::Useful);
     let mut client = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
@@ -105,7 +105,7 @@ fn eth_messages_draw_on_the_allowance_too() {
     client.send_raw(&ETH.encode(72));
     node.connected();
 
-    let payload = vec![0; Floor::LEAST.burst_bytes + 1].into();
+    let payload = vec![0; Baseline::LEAST.burst_bytes + 1].into();
     client.send_raw(&Raw { protocol: Protocol::Eth, code: 2, payload });
     assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larkspur_chain::Network;
 use larkspur_store::{Options, OsFileSystem};
 use larkspur_sync::Config;
-use larkspur_wire::Floor;
+use larkspur_wire::Baseline;
 use secp256k1::SecretKey;
 
 use super::eth_status;
@@ -50,7 +50,8 @@ const MAX_ETH_GOSSIP_BYTES: usize = 256 << 10;
 
 /// What go-ethereum may send unasked. It announces its whole pool on connecting, and
 /// then about 100 bytes for each new transaction: this is several times Ethereum's 15 a second.
-const ETH_GOSSIP: Floor = Floor { burst_bytes: 2 * MAX_ETH_GOSSIP_BYTES, bytes_per_second: 6_000 };
+const ETH_GOSSIP: Baseline =
+    Baseline { burst_bytes: 2 * MAX_ETH_GOSSIP_BYTES, bytes_per_second: 6_000 };
 
 /// After the disk was full, the node goes on once it has room for a whole checkpoint.
 const ROOM_BYTES: u64 = 128 << 20;
@@ -128,7 +129,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         memory_bytes: share(settings, MESSAGES_DIVISOR) as usize,
         max_unrequested_bytes: larkspur_queue::MAX_REQUEST_BYTES,
         max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
-        unasked: Some(if speaks_eth { ETH_GOSSIP } else { Floor::LEAST }),
+        unasked: Some(if speaks_eth { ETH_GOSSIP } else { Baseline::LEAST }),
         eth: network.eth.map(|chain| eth_status::of(&chain, network.id)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its
         // address for 30 s. The root source tells us what the Status should be.

@@ -1,6 +1,6 @@
 //! One progress figure and one estimate of the time left, for download and healing together.
 //!
-//! The figure comes from what is in the store, and the estimate from that and a small [`Pace`]
+//! The figure comes from what is in the store, and the estimate from that and a small [`JoinRates`]
 //! that can be saved, so both survive a restart. Nothing here reads a clock.
 
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ const NODES_PER_PENDING: f64 = 2.0;
 
 /// What has been learned about this join.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Pace {
+pub(crate) struct JoinRates {
     /// Bytes stored a second, lately.
     rate: f64,
     /// The same for the replies that brought them, and the most that `rate` has been.
@@ -101,7 +101,7 @@ impl Pass {
 /// Turns a series of statuses into a forecast.
 #[derive(Debug, Default)]
 pub(crate) struct Forecast {
-    pace: Pace,
+    pace: JoinRates,
     /// The size of the state as an earlier process estimated it, or zero.
     inherited_bytes: f64,
     pass: Option<Pass>,
@@ -111,11 +111,11 @@ pub(crate) struct Forecast {
 
 impl Forecast {
     /// Goes on from the pace of an earlier process.
-    pub(crate) fn resume(pace: Pace) -> Self {
+    pub(crate) fn resume(pace: JoinRates) -> Self {
         Self { pace, inherited_bytes: pace.whole_bytes, ..Self::default() }
     }
 
-    pub(crate) fn pace(&self) -> Pace {
+    pub(crate) fn pace(&self) -> JoinRates {
         self.pace
     }
 
@@ -125,7 +125,7 @@ impl Forecast {
         let fetched = |status: &Status| status.progress.verified_bytes + status.progress.heal_bytes;
         let working = now.reason.advice().is_none() || fetched(now) > fetched(before);
         if now.synced() {
-            *self = Self::resume(Pace { done: MAX_UNSYNCED_PROGRESS, ..Pace::default() });
+            *self = Self::resume(JoinRates { done: MAX_UNSYNCED_PROGRESS, ..JoinRates::default() });
         } else if working && is_open(now) {
             match now.progress.phase {
                 Phase::Download => self.download(&before.progress, &now.progress, seconds),
@@ -247,7 +247,7 @@ impl Forecast {
     /// The bounds on a download that should take `left` seconds more, by its size and by its rate.
     fn download_range(&self, progress: &Progress, left: f64) -> Option<(f64, f64)> {
         let (likely, (least, most)) = progress.remaining_bytes.zip(progress.remaining_range)?;
-        let Pace { rate, reply_rate, best_rate, seconds, .. } = self.pace;
+        let JoinRates { rate, reply_rate, best_rate, seconds, .. } = self.pace;
         let mean_rate = progress.stored_bytes? as f64 / seconds;
         // A rate that has been falling may fall as far again, and one that has risen may fall back.
         let mut slowest = mean_rate.min(rate * rate / mean_rate);

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::disk::Disk;
-use self::forecast::{Forecast, Pace};
+use self::forecast::{Forecast, JoinRates};
 use self::history::{History, Point};
 pub use self::limit::Limit;
 use self::limit::{Gauge, Sample};
@@ -120,7 +120,7 @@ impl Monitor {
         self.node.set_peer_quota(quota_bytes);
     }
 
-    fn visit_disk(&self, datadir: &DataDir, saved: &mut Pace) {
+    fn visit_disk(&self, datadir: &DataDir, saved: &mut JoinRates) {
         let free_bytes = datadir.free_bytes();
         let store = self.node.reader().and_then(|reader| reader.disk_use());
         let pace = {
@@ -152,11 +152,11 @@ fn repeat(
     Ok(())
 }
 
-fn load_pace(path: &Path) -> Option<Pace> {
+fn load_pace(path: &Path) -> Option<JoinRates> {
     serde_json::from_slice(&fs::read(path).ok()?).ok()
 }
 
-fn save_pace(path: &Path, pace: Pace) -> io::Result<()> {
+fn save_pace(path: &Path, pace: JoinRates) -> io::Result<()> {
     fs::write(path, serde_json::to_vec(&pace)?)
 }
 

@@ -12,8 +12,8 @@ const OUTRUN_FACTOR: u64 = 2;
 
 impl SendQueue {
     pub(super) fn apply_limits(&mut self) {
-        self.found.set_rate(self.finder.limit());
-        self.held.set_rate(self.holds.rate());
+        self.estimated.set_rate(self.estimator.limit());
+        self.throttled.set_rate(self.throttler.rate());
         self.waiting.clear();
         let waiting = self.connections.iter().filter(|(_, it)| it.wanted_bytes > 0);
         for (peer, bytes) in Vec::from_iter(waiting.map(|(peer, it)| (*peer, it.wanted_bytes))) {
@@ -36,10 +36,10 @@ impl SendQueue {
         let usages = active.into_iter().zip(shares).filter_map(|((peer, connection), share)| {
             let usage = connection.take_usage(*peer, share, time);
             delivered_bytes += usage.delivered_bytes;
-            // The lanes give those at the found rate their shares.
-            (!connection.is_bound_by(self.finder.capacity())).then_some(usage)
+            // The lanes give those at the estimated rate their shares.
+            (!connection.is_bound_by(self.estimator.capacity())).then_some(usage)
         });
-        self.holds.review(usages, time);
+        self.throttler.review(usages, time);
         self.underway.review(delivered_bytes, time, now);
         true
     }
@@ -56,15 +56,20 @@ impl SendQueue {
             return false;
         };
         let has_reserved = self.reserved_bytes > 0 && !self.blocks_take_their_turns();
-        self.finder.on_round(&round, Demand { was_limited: self.was_limited, has_reserved }, now);
+        self.estimator.on_round(
+            &round,
+            Demand { was_limited: self.was_limited, has_reserved },
+            now,
+        );
         self.note_who_saw_the_capacity(time);
         self.begin_round(now);
         true
     }
 
-    /// If those that queue are only slow themselves, they are then the only ones that the found rate limits.
+    /// Exempts the connections that deliver far more, without delay, than all whose bytes queue. The queue is then
+    /// not on their path, and the estimated rate must limit only the others.
     fn note_who_outruns_the_modem(&mut self) {
-        let target = self.finder.target();
+        let target = self.estimator.target();
         let far = self.connections.values().filter(|it| !it.flight.is_near());
         let queued = far.map(|it| it.flight.delivery).filter(|it| it.delay() > target);
         let queued_bytes: u64 = queued.map(|it| it.bytes).sum();
@@ -81,14 +86,14 @@ impl SendQueue {
         }
     }
 
-    /// A connection has seen the capacity if its own bytes queued. Any other can only have seen that the link
-    /// carries more than it knew. Each knows that it carries what that connection alone has just had.
+    /// Updates the capacity that each connection has seen. If its own bytes queued, that is the present estimate.
+    /// Otherwise it can only rise. It is never less than what the connection alone has just delivered.
     fn note_who_saw_the_capacity(&mut self, time: Duration) {
-        let Some(capacity) = self.finder.capacity() else { return };
+        let Some(capacity) = self.estimator.capacity() else { return };
         for connection in self.connections.values_mut() {
             let delivery = connection.flight.delivery;
             let capacity = capacity.max(delivery.bytes as f64 / time.as_secs_f64());
-            if delivery.delay() > self.finder.target() {
+            if delivery.delay() > self.estimator.target() {
                 connection.seen_capacity = Some(capacity);
             } else if delivery.bytes > 0 {
                 connection.seen_capacity = connection.seen_capacity.map(|seen| seen.max(capacity));
@@ -101,10 +106,12 @@ impl SendQueue {
         self.was_limited = false;
         let unread = |it: &Connection| it.block_end.saturating_sub(it.flight.acked()) as usize;
         let unread_bytes = self.connections.values().map(unread).sum();
-        let most_bytes = self.finder.capacity().unwrap_or(0.0) * MAX_RESERVED_TIME.as_secs_f64();
+        let most_bytes = self.estimator.capacity().unwrap_or(0.0) * MAX_RESERVED_TIME.as_secs_f64();
         self.reserved_bytes = self.reserved_bytes.min(unread_bytes).min(most_bytes as usize);
         let ungranted = |it: &Connection| it.block_end.saturating_sub(it.flight.granted()) as usize;
         self.prepaid_bytes = self.prepaid_bytes.min(self.connections.values().map(ungranted).sum());
-        self.connections.values_mut().for_each(|it| it.flight.delivery = Default::default());
+        for connection in self.connections.values_mut() {
+            connection.flight.delivery = Default::default();
+        }
     }
 }

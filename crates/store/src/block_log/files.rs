@@ -10,7 +10,7 @@ use super::contents::{Contents, SavedBlock};
 use super::unless_full;
 use crate::error::unless_damaged;
 use crate::files::{
-    File, Folder, Found, HEADER_BYTES, Header, Location, Name, Position, RecordKind, Records,
+    File, Folder, Found, HEADER_BYTES, Header, Location, LogPosition, Name, RecordKind, Records,
     SECTOR_BYTES, Scanner, read_scattered, record_bytes,
 };
 use crate::{Error, Result};
@@ -32,7 +32,7 @@ const GROWTH_FACTOR: u64 = 2;
 struct Head {
     file: Arc<dyn File>,
     /// Where its records end.
-    end: Position,
+    end: LogPosition,
     /// The offset up to which it has room on the disk.
     room_end: u64,
 }
@@ -55,7 +55,7 @@ impl Files {
     pub(super) fn new(folder: &Folder, identity: Header, budget_bytes: u64) -> Self {
         Self {
             folder: folder.clone(),
-            identity: Header { position: Position::default(), ..identity },
+            identity: Header { position: LogPosition::default(), ..identity },
             file_bytes: (budget_bytes / FILE_DIVISOR).min(u64::from(u32::MAX) / 2),
             sector_bytes: (budget_bytes / LEAST_SECTORS).clamp(1, SECTOR_BYTES as u64),
             files: BTreeMap::new(),
@@ -131,14 +131,14 @@ impl Files {
     }
 
     /// Adds a file's records to `contents`. Returns where they end, if more may follow there.
-    fn scan(&mut self, number: u32, contents: &mut Contents) -> Result<Option<Position>> {
+    fn scan(&mut self, number: u32, contents: &mut Contents) -> Result<Option<LogPosition>> {
         let Some(file) = self.folder.open(Name::BlockLog(number))? else { return Ok(None) };
         let header = Header::read(&self.folder, &file)?;
         let salt = header.unwrap_or(self.identity).salt;
         let bytes = file.size()?;
         self.files.insert(number, (bytes, salt));
         let bytes = bytes.min(u32::MAX.into());
-        let mut end = Position { file: number, offset: HEADER_BYTES };
+        let mut end = LogPosition { file: number, offset: HEADER_BYTES };
         let mut scanner = Scanner::new(&self.folder, &file, salt, end, bytes);
         while let Some(found) = scanner.next()? {
             if let Found::Record(location, kind, body) = found {
@@ -169,7 +169,7 @@ impl Files {
 
     /// Durably appends the records of `blocks` and one with the body `floor`, and returns where they start.
     /// If the disk refuses them, a smaller append may follow. Only a floor alone takes the room that is set aside.
-    pub(super) fn append(&mut self, blocks: Records, floor: &[u8]) -> Result<Position> {
+    pub(super) fn append(&mut self, blocks: Records, floor: &[u8]) -> Result<LogPosition> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
@@ -209,7 +209,7 @@ impl Files {
         mut next: Option<Head>,
         mut records: Records,
         floor: &[u8],
-    ) -> Result<Position> {
+    ) -> Result<LogPosition> {
         let start = next.as_ref().or(self.head.as_ref()).ok_or(Error::Full)?.end;
         let bytes = records.len() as u64 + record_bytes(floor.len());
         let padding_bytes = self.end_after(start.offset, bytes) - u64::from(start.offset) - bytes;
@@ -246,7 +246,7 @@ impl Files {
 
     /// Makes the next file, with `spare_bytes` set aside after the offset `records_end`.
     fn start_file(&self, records_end: u64, spare_bytes: u64) -> Result<Head> {
-        let end = Position { file: self.next_number(), offset: HEADER_BYTES };
+        let end = LogPosition { file: self.next_number(), offset: HEADER_BYTES };
         let name = Name::BlockLog(end.file);
         let mut head = Head { file: self.folder.create(name)?, end, room_end: 0 };
         match self

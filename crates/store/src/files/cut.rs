@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::folder::{Folder, Name};
 use super::log::Log;
-use super::record::Position;
+use super::record::LogPosition;
 use super::system::File;
 use crate::{Error, Result};
 
@@ -57,7 +57,7 @@ impl Log {
 
 impl Folder {
     /// Has the log's `file` end at `end`. A backup may share it, so it is replaced by a copy, which is returned.
-    pub(super) fn shorten(&self, file: &Arc<dyn File>, end: Position) -> Result<Arc<dyn File>> {
+    pub(super) fn shorten(&self, file: &Arc<dyn File>, end: LogPosition) -> Result<Arc<dyn File>> {
         let draft = self.create(Name::LogDraft)?;
         if let Err(error) = self.copy(file, end.offset.into(), &*draft) {
             self.remove(Name::LogDraft)?;

@@ -20,7 +20,7 @@ use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
 use super::mark::{MarkCopies, new_mark};
 use super::pin::BaseMark;
-use super::record::Position;
+use super::record::LogPosition;
 use super::retry::read_either_way;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
@@ -153,7 +153,7 @@ impl Folder {
 }
 
 /// Where the log ends now, and what can be read of the mark. Nothing, if there is no log.
-fn find_end(folder: &Folder) -> Result<Option<(Position, MarkCopies)>> {
+fn find_end(folder: &Folder) -> Result<Option<(LogPosition, MarkCopies)>> {
     let mark = match folder.open(Name::Mark)? {
         Some(file) => MarkCopies::read(folder, &file)?,
         None => MarkCopies::default(),
@@ -165,7 +165,7 @@ fn find_end(folder: &Folder) -> Result<Option<(Position, MarkCopies)>> {
     let Some(number) = folder.log_numbers()?.pop() else { return Ok(None) };
     let Some(last) = folder.open(Name::Log(number))? else { return Ok(None) };
     let offset = u32::try_from(last.size()?).unwrap_or(u32::MAX);
-    Ok(Some((Position { file: number, offset }, mark)))
+    Ok(Some((LogPosition { file: number, offset }, mark)))
 }
 
 fn header_bytes(file: &dyn File) -> io::Result<[u8; HEADER_BYTES as usize]> {

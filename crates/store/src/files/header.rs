@@ -5,7 +5,7 @@ use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 use super::folder::Folder;
-use super::record::Position;
+use super::record::LogPosition;
 use super::system::File;
 use crate::error::unless_damaged;
 use crate::{Error, Result};
@@ -33,7 +33,7 @@ pub(crate) struct Header {
     pub network: u64,
     /// In a file of the log, where the log ended before it. In a snapshot, where replay must start.
     /// In the mark, how far the log is durable.
-    pub position: Position,
+    pub position: LogPosition,
 }
 
 impl Header {
@@ -70,6 +70,6 @@ impl Header {
                 expected: FORMAT,
             });
         }
-        Ok(Some(Self { format, salt, network, position: Position::from_word(position) }))
+        Ok(Some(Self { format, salt, network, position: LogPosition::from_word(position) }))
     }
 }

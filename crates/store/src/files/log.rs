@@ -15,7 +15,7 @@ use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkCopies, MarkFile, mark_bytes};
 use super::note::Note;
-use super::record::{self, Location, Position, RecordKind};
+use super::record::{self, Location, LogPosition, RecordKind};
 use super::records::Records;
 use super::system::{Cache, File, Lock};
 use crate::{Error, Result};
@@ -47,7 +47,7 @@ pub(crate) struct Log {
     mark: Mutex<Option<MarkFile>>,
     /// Held while a clone is made, and while a file that it would need is removed or replaced.
     names: Mutex<()>,
-    suspects: Mutex<BTreeSet<Position>>,
+    suspects: Mutex<BTreeSet<LogPosition>>,
     /// Whether the scrub has found damage that an opening would meet, and the writer has yet to learn.
     has_damage_in_replay: AtomicBool,
     has_had_snapshot: AtomicBool,
@@ -57,10 +57,10 @@ pub(crate) struct Log {
 #[derive(Clone)]
 struct Tail {
     head: Option<Arc<dyn File>>,
-    end: Position,
+    end: LogPosition,
     /// What the mark is to say when it gets to that end.
     note: Arc<Note>,
-    durable: Position,
+    durable: LogPosition,
     durable_note: Arc<Note>,
     /// The size of the mark. It is written in place, so it stays as long as its longest note has made it.
     mark_bytes: u64,
@@ -110,17 +110,17 @@ impl Log {
     }
 
     /// This store's header for a file that names `position`.
-    pub(crate) fn header(&self, position: Position) -> Header {
+    pub(crate) fn header(&self, position: LogPosition) -> Header {
         Header { format: FORMAT, salt: self.salt, network: self.network, position }
     }
 
     /// The position after the last write.
-    pub(crate) fn end(&self) -> Position {
+    pub(crate) fn end(&self) -> LogPosition {
         self.tail.lock().end
     }
 
     /// The position up to which a power cut loses nothing.
-    pub(crate) fn durable(&self) -> Position {
+    pub(crate) fn durable(&self) -> LogPosition {
         self.tail.lock().durable
     }
 
@@ -148,8 +148,8 @@ impl Log {
         records: Records,
         file_bytes: u64,
         queued: Option<Cache>,
-        update: impl FnOnce(&mut Note, Position),
-    ) -> Result<Position> {
+        update: impl FnOnce(&mut Note, LogPosition),
+    ) -> Result<LogPosition> {
         let Tail { head, end, .. } = self.healthy_tail()?;
         let head = match head {
             Some(head) if u64::from(end.offset) < file_bytes => head,
@@ -167,7 +167,7 @@ impl Log {
         self.note_failure(written.map_err(Error::from))?;
         let mut tail = self.tail.lock();
         tail.end.offset = end;
-        update(Arc::make_mut(&mut tail.note), Position { offset: end, ..start });
+        update(Arc::make_mut(&mut tail.note), LogPosition { offset: end, ..start });
         Ok(start)
     }
 
@@ -208,7 +208,7 @@ impl Log {
         self.files.write().insert(number, head.clone());
         let mut tail = self.tail.lock();
         tail.head = Some(head.clone());
-        tail.end = Position { file: number, offset: HEADER_BYTES };
+        tail.end = LogPosition { file: number, offset: HEADER_BYTES };
         Ok(head)
     }
 
@@ -355,7 +355,7 @@ impl Log {
     }
 
     /// Where reads have met damage since this was last called.
-    pub(crate) fn take_suspects(&self) -> BTreeSet<Position> {
+    pub(crate) fn take_suspects(&self) -> BTreeSet<LogPosition> {
         std::mem::take(&mut self.suspects.lock())
     }
 

@@ -32,7 +32,7 @@ pub(crate) use self::note::Note;
 pub use self::os::OsFileSystem;
 pub use self::ownership::{is_store_file, is_store_folder};
 pub(crate) use self::pin::BaseMark;
-pub(crate) use self::record::{Location, Position, RecordKind, record_bytes};
+pub(crate) use self::record::{Location, LogPosition, RecordKind, record_bytes};
 pub use self::records::Part;
 pub(crate) use self::records::{Records, SharedRecord, SharedRecords};
 pub(crate) use self::scan::{Found, Scanner, read_scattered};

@@ -7,11 +7,11 @@
 use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 
-use super::record::{self, FRAME_BYTES, Position, RecordKind};
+use super::record::{self, FRAME_BYTES, LogPosition, RecordKind};
 use super::records::Records;
 
 /// What its record is sealed for. No file of the log has this number.
-const PLACE: Position = Position { file: 0, offset: 0 };
+const PLACE: LogPosition = LogPosition { file: 0, offset: 0 };
 
 /// Where the final writes end, and what they have come to.
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
@@ -26,13 +26,13 @@ pub(crate) struct Note {
 }
 
 impl Note {
-    pub(crate) fn new(final_end: Position, base: Option<TrustedHeader>) -> Self {
+    pub(crate) fn new(final_end: LogPosition, base: Option<TrustedHeader>) -> Self {
         Self { final_end: final_end.to_word().to_le_bytes(), is_returning: false, base }
     }
 
     /// Where the last final commit ends.
-    pub(crate) fn final_end(&self) -> Position {
-        Position::from_word(u64::from_le_bytes(self.final_end))
+    pub(crate) fn final_end(&self) -> LogPosition {
+        LogPosition::from_word(u64::from_le_bytes(self.final_end))
     }
 
     /// The size of its record.

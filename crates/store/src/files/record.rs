@@ -15,12 +15,12 @@ pub(super) const FRAME_BYTES: usize = 16;
 
 /// A place in the log. Later places are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Position {
+pub(crate) struct LogPosition {
     pub file: u32,
     pub offset: u32,
 }
 
-impl Position {
+impl LogPosition {
     pub(crate) fn to_word(self) -> u64 {
         u64::from(self.file) << 32 | u64::from(self.offset)
     }
@@ -41,7 +41,7 @@ impl Position {
     }
 }
 
-impl fmt::Display for Position {
+impl fmt::Display for LogPosition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "byte {} of {:08}.log", self.offset, self.file)
     }
@@ -50,7 +50,7 @@ impl fmt::Display for Position {
 /// Where a record is, with its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location {
-    pub start: Position,
+    pub start: LogPosition,
     pub len: NonZeroU32,
 }
 
@@ -156,7 +156,7 @@ pub(super) fn unsealed_frame(len: usize, checksum: u64) -> [u8; FRAME_BYTES] {
 }
 
 /// Ties such a frame to its store and its place, and returns the length of its record.
-pub(super) fn seal_frame(salt: u64, at: Position, frame: &mut [u8; FRAME_BYTES]) -> usize {
+pub(super) fn seal_frame(salt: u64, at: LogPosition, frame: &mut [u8; FRAME_BYTES]) -> usize {
     let len = u32::from_le_bytes(frame.as_chunks().0[0]);
     let check = place_check(salt, at, len);
     frame[4..8].copy_from_slice(&(check as u32).to_le_bytes());
@@ -172,18 +172,18 @@ pub(crate) fn record_bytes(body_bytes: usize) -> u64 {
 }
 
 /// What ties a record to its store and its place there.
-fn place_check(salt: u64, at: Position, len: u32) -> u64 {
+fn place_check(salt: u64, at: LogPosition, len: u32) -> u64 {
     XxHash3_64::oneshot_with_seed(salt ^ at.to_word(), &len.to_le_bytes())
 }
 
 /// The length of the record that starts with `bytes`, if one does.
-pub(super) fn framed_length(salt: u64, at: Position, bytes: &[u8]) -> Option<u32> {
+pub(super) fn framed_length(salt: u64, at: LogPosition, bytes: &[u8]) -> Option<u32> {
     let [len, check] = bytes.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
     (len as usize > FRAME_BYTES && check == place_check(salt, at, len) as u32).then_some(len)
 }
 
 /// The kind and body of the record that `bytes` are, if it is intact.
-pub(super) fn open(salt: u64, at: Position, bytes: &[u8]) -> Option<(RecordKind, &[u8])> {
+pub(super) fn open(salt: u64, at: LogPosition, bytes: &[u8]) -> Option<(RecordKind, &[u8])> {
     let len = framed_length(salt, at, bytes).filter(|len| *len as usize == bytes.len())?;
     let (frame, payload) = bytes.split_at(FRAME_BYTES);
     let checksum = XxHash3_64::oneshot(payload) ^ place_check(salt, at, len);
@@ -198,7 +198,7 @@ mod tests {
     use super::*;
     use crate::files::Records;
 
-    const AT: Position = Position { file: 3, offset: 48 };
+    const AT: LogPosition = LogPosition { file: 3, offset: 48 };
 
     fn one(body: &[u8]) -> Records {
         let mut records = Records::default();
@@ -211,8 +211,8 @@ mod tests {
         let bytes = one(b"body").seal(7, AT);
         assert_eq!(open(7, AT, &bytes), Some((RecordKind::Code, &b"body"[..])));
         assert_eq!(open(8, AT, &bytes), None);
-        assert_eq!(open(7, Position { file: 4, ..AT }, &bytes), None);
-        assert_eq!(open(7, Position { offset: 49, ..AT }, &bytes), None);
+        assert_eq!(open(7, LogPosition { file: 4, ..AT }, &bytes), None);
+        assert_eq!(open(7, LogPosition { offset: 49, ..AT }, &bytes), None);
         for bit in 0..bytes.len() * 8 {
             let mut flipped = bytes.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);

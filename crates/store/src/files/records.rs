@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
 
-use super::record::{FRAME_BYTES, Position, RecordKind, seal_frame, unsealed_frame};
+use super::record::{FRAME_BYTES, LogPosition, RecordKind, seal_frame, unsealed_frame};
 
 /// Records that are to be written together.
 #[derive(Debug, Default)]
@@ -111,7 +111,7 @@ impl Part {
         }
     }
 
-    fn seal(&mut self, salt: u64, start: Position) {
+    fn seal(&mut self, salt: u64, start: LogPosition) {
         match &mut self.0 {
             Bytes::Own(bytes) => {
                 let mut offset = 0;
@@ -246,7 +246,7 @@ impl Records {
     }
 
     /// The bytes to write at `start`, with every checksum filled in.
-    pub(crate) fn seal(self, salt: u64, start: Position) -> Vec<u8> {
+    pub(crate) fn seal(self, salt: u64, start: LogPosition) -> Vec<u8> {
         let mut parts = self.seal_in_parts(salt, start).into_iter().map(Part::into_vec);
         let mut bytes = parts.next().unwrap_or_default();
         for part in parts {
@@ -256,7 +256,7 @@ impl Records {
     }
 
     /// The same, in parts that follow each other.
-    pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Part> {
+    pub(super) fn seal_in_parts(self, salt: u64, mut start: LogPosition) -> Vec<Part> {
         let mut parts = Vec::from_iter(self.into_parts());
         for part in &mut parts {
             part.seal(salt, start);
@@ -272,7 +272,7 @@ mod tests {
 
     #[test]
     fn shared_records_give_the_same_bytes_as_ones_made_in_place() {
-        const AT: Position = Position { file: 3, offset: 48 };
+        const AT: LogPosition = LogPosition { file: 3, offset: 48 };
         let push = |records: &mut Records, byte: u8| {
             records.push(RecordKind::Page, |out| out.extend(vec![byte; byte.into()]))
         };

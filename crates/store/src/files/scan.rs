@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::folder::Folder;
-use super::record::{self, FRAME_BYTES, Location, Position, RecordKind};
+use super::record::{self, FRAME_BYTES, Location, LogPosition, RecordKind};
 use super::system::File;
 use crate::Result;
 use crate::error::unless_damaged;
@@ -31,7 +31,7 @@ pub(crate) struct Scanner<'a> {
     file: &'a Arc<dyn File>,
     salt: u64,
     /// The position of the file's first byte. The other places are offsets from that.
-    origin: Position,
+    origin: LogPosition,
     at: u64,
     end: u64,
     window: Vec<u8>,
@@ -44,10 +44,10 @@ impl<'a> Scanner<'a> {
         folder: &'a Folder,
         file: &'a Arc<dyn File>,
         salt: u64,
-        start: Position,
+        start: LogPosition,
         end: impl Into<u64>,
     ) -> Self {
-        let origin = Position { offset: 0, ..start };
+        let origin = LogPosition { offset: 0, ..start };
         let at = start.offset.into();
         let end = end.into();
         Self { folder, file, salt, origin, at, end, window: Vec::new(), window_start: at }
@@ -74,7 +74,7 @@ impl<'a> Scanner<'a> {
         }))
     }
 
-    fn here(&self) -> Position {
+    fn here(&self) -> LogPosition {
         self.origin.after(self.at)
     }
 
@@ -141,7 +141,7 @@ mod tests {
     use crate::OsFileSystem;
     use crate::files::{Name, Records};
 
-    const START: Position = Position { file: 1, offset: 0 };
+    const START: LogPosition = LogPosition { file: 1, offset: 0 };
 
     /// The length of each record's body, or none for garbage.
     fn scan(bytes: &[u8]) -> Vec<Option<usize>> {

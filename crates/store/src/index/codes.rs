@@ -181,7 +181,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::files::Position;
+    use crate::files::LogPosition;
 
     #[test]
     fn it_agrees_with_a_plain_map_as_it_grows_over_chunks_and_is_emptied() {
@@ -191,7 +191,7 @@ mod tests {
             for turn in 0..40 * CHUNK_CODES {
                 let number = rng.random_range(0..3 * CHUNK_CODES);
                 let hash = B256::left_padding_from(&number.to_be_bytes());
-                let location = Position::default().locate(turn..turn + 1);
+                let location = LogPosition::default().locate(turn..turn + 1);
                 assert_eq!(codes.get(&hash), plain.get(&hash));
                 if rng.random_bool(inserted_share) {
                     assert_eq!(codes.insert(hash, location), plain.insert(hash, location));

@@ -4,14 +4,14 @@ use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
 use super::*;
-use crate::files::Position;
+use crate::files::LogPosition;
 use crate::pages::Stored;
 
 const TREE: Tree = Tree::Storage(B256::ZERO);
 
 /// A page whose hash and place both follow from `number`.
 fn page(number: u8) -> Cell {
-    let base = Position { file: number.into(), offset: 0 }.locate(0..100);
+    let base = LogPosition { file: number.into(), offset: 0 }.locate(0..100);
     Cell::Page { node: B256::repeat_byte(number).into(), stored: Stored::new(base, None) }
 }
 

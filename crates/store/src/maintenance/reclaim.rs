@@ -3,7 +3,7 @@
 use super::Maintenance;
 use super::choice::{CompactionMode, step_bytes};
 use crate::Result;
-use crate::files::Position;
+use crate::files::LogPosition;
 use crate::position::Step;
 use crate::write::{Changes, Durability, Writer};
 
@@ -19,7 +19,7 @@ impl Maintenance {
     }
 
     /// Pins the base, whose log ends at `end`, if there is room for that. The heal over it can then be compacted.
-    pub(crate) fn pin_base(&mut self, writer: &mut Writer, end: Position) -> Result<()> {
+    pub(crate) fn pin_base(&mut self, writer: &mut Writer, end: LogPosition) -> Result<()> {
         if writer.shared().log.pin_snapshot()? {
             // It was begun before the heal, on files that now stay.
             self.compaction = None;

@@ -17,13 +17,13 @@ const HASHED_TOGETHER: usize = 64;
 
 /// The leaves of a page that lie under `path`. There is at least one.
 #[derive(Clone, Debug)]
-pub(crate) struct Piece<'a> {
+pub(crate) struct Section<'a> {
     pub page: &'a Page,
     pub path: Path,
     pub at: Range<usize>,
 }
 
-impl<'a> Piece<'a> {
+impl<'a> Section<'a> {
     pub(crate) fn whole(page: &'a Page) -> Self {
         Self { page, path: page.path(), at: 0..page.entries().len() }
     }
@@ -101,7 +101,7 @@ impl Page {
     pub(crate) fn learn_hashes_if_it_has_none(&mut self) {
         let is_coarse = std::mem::take(&mut self.is_coarse);
         if is_coarse || self.known().len() <= 1 && self.entries().len() > SMALL_SUBTREE {
-            let subtrees = small_subtrees(&[Piece::whole(self)]).remove(0);
+            let subtrees = small_subtrees(&[Section::whole(self)]).remove(0);
             self.learn(subtrees);
         }
     }
@@ -116,35 +116,38 @@ pub(crate) struct PageHashes {
     pub subtrees: Vec<Subtree>,
 }
 
-/// The node at the top of each piece, computed from its leaves.
-pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
+/// The node at the top of each section, computed from its leaves.
+pub(crate) fn hash_leaves(sections: &[Section<'_>]) -> Vec<NodeRef> {
     #[cfg(test)]
-    super::work::count_hashed(pieces.iter().map(|piece| piece.at.len()).sum());
-    let mut nodes = Vec::with_capacity(pieces.len());
+    super::work::count_hashed(sections.iter().map(|section| section.at.len()).sum());
+    let mut nodes = Vec::with_capacity(sections.len());
     let mut leaves = Leaves::with_capacity(4 << 10);
-    for pieces in pieces.chunks(HASHED_TOGETHER) {
-        let mut hasher = Hasher::with_capacity(pieces.iter().map(|piece| piece.at.len()).sum());
-        for Piece { page, path, at, .. } in pieces {
+    for sections in sections.chunks(HASHED_TOGETHER) {
+        let mut hasher =
+            Hasher::with_capacity(sections.iter().map(|section| section.at.len()).sum());
+        for Section { page, path, at, .. } in sections {
             leaves.truncate(0);
             page.copy_leaves(at.clone(), &mut leaves);
             hasher.add(Parts::of(page.kind(), &leaves), path.depth());
         }
         let hashed = hasher.finish();
-        nodes.extend((0..pieces.len()).map(|index| hashed.top(index).expect("a piece has a leaf")));
+        nodes.extend(
+            (0..sections.len()).map(|index| hashed.top(index).expect("a section has a leaf")),
+        );
     }
     nodes
 }
 
-/// The largest small subtrees of each piece. Only those that its page does not know are hashed.
-pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
+/// The largest small subtrees of each section. Only those that its page does not know are hashed.
+pub(crate) fn small_subtrees(sections: &[Section<'_>]) -> Vec<Vec<Subtree>> {
     let mut all = Vec::new();
     let mut unknown = Vec::new();
     let mut places = Vec::new();
-    for piece in pieces {
+    for section in sections {
         let mut subtrees = Vec::with_capacity(16);
-        let known = piece.page.known();
-        let mut known = &known[known.partition_point(|subtree| subtree.path < piece.path)..];
-        piece.for_each_small(&mut |path| {
+        let known = section.page.known();
+        let mut known = &known[known.partition_point(|subtree| subtree.path < section.path)..];
+        section.for_each_small(&mut |path| {
             while known.first().is_some_and(|subtree| subtree.path < *path) {
                 known = &known[1..];
             }
@@ -153,22 +156,22 @@ pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
             }
             places.push((all.len(), subtrees.len()));
             subtrees.push(Subtree { path: *path, node: NodeRef::from_slice(&[]) });
-            unknown.push(Piece::under(piece.page, *path));
+            unknown.push(Section::under(section.page, *path));
         });
         all.push(subtrees);
     }
-    for ((piece, at), node) in places.into_iter().zip(hash_leaves(&unknown)) {
-        all[piece][at].node = node;
+    for ((section, at), node) in places.into_iter().zip(hash_leaves(&unknown)) {
+        all[section][at].node = node;
     }
     all
 }
 
-/// The hashes of each piece, as a page of its own.
-pub(crate) fn page_hashes(pieces: &[Piece<'_>]) -> Vec<PageHashes> {
-    let subtrees = small_subtrees(pieces);
+/// The hashes of each section, as a page of its own.
+pub(crate) fn page_hashes(sections: &[Section<'_>]) -> Vec<PageHashes> {
+    let subtrees = small_subtrees(sections);
     let mut outlines = Vec::new();
-    for (piece, subtrees) in pieces.iter().zip(&subtrees) {
-        outlines.push(Outline { path: piece.path, subtrees });
+    for (section, subtrees) in sections.iter().zip(&subtrees) {
+        outlines.push(Outline { path: section.path, subtrees });
     }
     let nodes = hash_outlines(&outlines);
     nodes.into_iter().zip(subtrees).map(|(node, subtrees)| PageHashes { node, subtrees }).collect()

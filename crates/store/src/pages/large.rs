@@ -14,7 +14,7 @@ use larkspur_trie::{Malformed, Path, Subtree, precedes, shared_nibbles};
 
 use super::changes::{apply_changes, encode_changes, merge_changes};
 use super::entry::{Extent, unpack};
-use super::hashes::{Outline, PageHashes, Piece, hash_leaves, hash_outlines};
+use super::hashes::{Outline, PageHashes, Section, hash_leaves, hash_outlines};
 use super::page::Page;
 use super::record::{Heading, RawPage, tag};
 use super::reshape::Base;
@@ -149,8 +149,8 @@ impl LargePatch {
         let shape = self.shape(page);
         require(!shape.is_empty())?;
         let decoded = shape.iter().filter(|(_, unread)| unread.is_none());
-        let pieces = Vec::from_iter(decoded.map(|(path, _)| Piece::under(page, *path)));
-        let mut nodes = hash_leaves(&pieces).into_iter();
+        let sections = Vec::from_iter(decoded.map(|(path, _)| Section::under(page, *path)));
+        let mut nodes = hash_leaves(&sections).into_iter();
         let mut subtrees = Vec::with_capacity(shape.len());
         for (path, unread) in shape {
             require(unread.is_none_or(|it| it.path == path))?;

@@ -22,7 +22,7 @@ mod stored;
 pub(crate) use self::changes::encode_changes;
 pub(crate) use self::cut::{Cut, Links};
 pub(crate) use self::entry::{Entry, pack_slots};
-pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small_subtrees};
+pub(crate) use self::hashes::{PageHashes, Section, hash_leaves, page_hashes, small_subtrees};
 pub(crate) use self::holes::Holes;
 pub(crate) use self::large::LargePatch;
 pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};

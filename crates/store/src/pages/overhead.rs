@@ -7,7 +7,7 @@
 
 use larkspur_trie::{Path, Subtree};
 
-use super::hashes::{PageHashes, Piece};
+use super::hashes::{PageHashes, Section};
 use crate::Options;
 
 /// What any page takes: its heading, and its part of the snapshot and the reserve.
@@ -36,25 +36,25 @@ fn overhead_bytes<'a>(path: &Path, subtrees: impl Iterator<Item = &'a Path>) -> 
     PAGE_BYTES + subtrees.map(bytes).sum::<usize>()
 }
 
-/// The subtrees that the base of `piece` lists.
+/// The subtrees that the base of `section` lists.
 ///
 /// Coarse ones may take three eighths at any depth. Each 128 KiB of leaves has at most one path with lone leaves
 /// beside it, so in pages of the real size they always fit. And the less of a key is left for that path
 /// inside the page, the less they take: a quarter at nine nibbles, a seventh at thirty.
 pub(crate) fn kept_subtrees(
-    piece: &Piece<'_>,
+    section: &Section<'_>,
     PageHashes { node, subtrees }: PageHashes,
     options: &Options,
 ) -> Vec<Subtree> {
-    let path = piece.path;
-    let bytes = piece.bytes();
+    let path = section.path;
+    let bytes = section.bytes();
     let mut most_bytes = options.coarse_subtree_bytes();
     // Above 512 KiB there could be too many branches between the small subtrees, which each change hashes.
     if bytes <= 4 * most_bytes && keeps_hashes(&path, bytes, subtrees.iter().map(|it| &it.path)) {
         return subtrees;
     }
     while bytes > 2 * most_bytes {
-        let coarse = piece.coarse_subtrees(&subtrees, most_bytes);
+        let coarse = section.coarse_subtrees(&subtrees, most_bytes);
         if overhead_bytes(&path, coarse.iter().map(|it| &it.path)) <= bytes * 3 / 8 {
             return coarse;
         }

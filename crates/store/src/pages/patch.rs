@@ -11,7 +11,7 @@ use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree, precedes};
 
 use super::changes::{apply_changes, encode_changes, merge_changes};
 use super::entry::{Entry, Extent, lie_under, lost_bytes, unpack};
-use super::hashes::{Outline, Piece, hash_leaves, hash_outlines};
+use super::hashes::{Outline, Section, hash_leaves, hash_outlines};
 use super::page::Page;
 use super::record::{Heading, RawPage, Run, Tag, put_delta, tag};
 use crate::codec::require;
@@ -123,11 +123,11 @@ impl Patch {
 
     /// Gives each patch the hashes of its edited page's small subtrees, and returns the pages' nodes.
     pub(crate) fn rehash(patches: &mut [(&mut Self, &Page)]) -> Vec<NodeRef> {
-        let mut pieces = Vec::with_capacity(2 * patches.len());
+        let mut sections = Vec::with_capacity(2 * patches.len());
         for (patch, page) in patches.iter() {
-            pieces.extend(patch.decoded().map(|path| Piece::under(page, *path)));
+            sections.extend(patch.decoded().map(|path| Section::under(page, *path)));
         }
-        let mut nodes = hash_leaves(&pieces).into_iter();
+        let mut nodes = hash_leaves(&sections).into_iter();
         for (Self { subtrees, listed, .. }, _) in patches.iter_mut() {
             for (listed, node) in listed.iter().filter(|it| it.is_decoded).zip(&mut nodes) {
                 subtrees[listed.index].node = node;

@@ -26,7 +26,7 @@ use larkspur_trie::{
 
 use super::changes::apply_changes;
 use super::entry::{TYPICAL_LEAF_BYTES, lie_under, pack_accounts, pack_slots, unpack};
-use super::hashes::Piece;
+use super::hashes::Section;
 use super::holes::Holes;
 use super::page::Page;
 use super::reshape::{Base, overlay};
@@ -153,22 +153,22 @@ impl Delta<'_> {
     }
 }
 
-/// Adds a base that has the leaves of `piece`, whose small subtrees are `subtrees`.
+/// Adds a base that has the leaves of `section`, whose small subtrees are `subtrees`.
 pub(crate) fn put_base(
     heading: &Heading,
     subtrees: &[Subtree],
-    piece: &Piece<'_>,
+    section: &Section<'_>,
     records: &mut Records,
 ) -> Range<usize> {
     records.push(RecordKind::Page, |out| {
         heading.put(out);
-        let entries = piece.page.entries();
-        let mut start = piece.at.start;
+        let entries = section.page.entries();
+        let mut start = section.at.start;
         for subtree @ Subtree { path, .. } in subtrees {
             let last = path.span().last;
             let len = entries[start..].iter().take_while(|it| !precedes(&last, &it.key)).count();
             put_subtree(subtree, heading, out);
-            put_bytes_with(out, |out| piece.page.pack(path, start..start + len, out));
+            put_bytes_with(out, |out| section.page.pack(path, start..start + len, out));
             start += len;
         }
     })

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use larkspur_trie::{NodeRef, Path, Tree};
 use twox_hash::XxHash3_64;
 
-use crate::files::{Location, Position};
+use crate::files::{Location, LogPosition};
 
 /// A page, as the index knows it.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +46,7 @@ impl Stored {
     #[inline]
     fn unpack([start @ .., low, middle, high]: [u8; 11]) -> Option<Location> {
         let len = NonZeroU32::new(u32::from_le_bytes([low, middle, high, 0]))?;
-        Some(Location { start: Position::from_word(u64::from_le_bytes(start)), len })
+        Some(Location { start: LogPosition::from_word(u64::from_le_bytes(start)), len })
     }
 
     #[inline]

@@ -57,7 +57,7 @@ fn edits_keep_no_stale_hash_and_can_be_reverted() {
         assert_eq!(leaves_of(&copy), was);
 
         if !model.is_empty() {
-            let PageHashes { node, subtrees } = page_hashes(&[Piece::whole(&page)]).remove(0);
+            let PageHashes { node, subtrees } = page_hashes(&[Section::whole(&page)]).remove(0);
             assert_eq!(node.hash(), root(Kind::Slot, &leaves_of(&page)));
             page.learn(subtrees);
         }

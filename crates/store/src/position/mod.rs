@@ -76,7 +76,7 @@ pub(crate) enum Step {
     /// A write that is not known to leave it complete.
     Write { keeps_base: bool, progress: Progress },
     /// The base is [pinned](crate::files::BaseMark) at this place in the log, and the writes since become final.
-    Pin(files::Position),
+    Pin(files::LogPosition),
     /// The writes since the base, and any that follow, are not to outlast this opening.
     RollBack,
     /// Those writes become final, so that what they have replaced can be compacted.
@@ -184,8 +184,12 @@ impl Position {
     }
 
     /// Where the log ended at a base that is pinned.
-    pub(crate) fn pinned_end(&self) -> Option<files::Position> {
-        if let Self::Pinned(.., end) = self { Some(files::Position::from_word(*end)) } else { None }
+    pub(crate) fn pinned_end(&self) -> Option<files::LogPosition> {
+        if let Self::Pinned(.., end) = self {
+            Some(files::LogPosition::from_word(*end))
+        } else {
+            None
+        }
     }
 
     pub(crate) fn is_returning(&self) -> bool {

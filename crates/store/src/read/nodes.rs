@@ -9,7 +9,7 @@ use larkspur_trie::{
 use super::trail::{Place, Trail};
 use crate::Result;
 use crate::index::Cell;
-use crate::pages::{Piece, small_subtrees};
+use crate::pages::{Section, small_subtrees};
 
 /// The size of a branch with sixteen hashes.
 const BRANCH_BYTES: usize = 532;
@@ -43,11 +43,11 @@ impl Under {
                 }
                 Place::Page(page) => {
                     page.learn_hashes_if_it_has_none();
-                    let piece = Piece::under(page, *path);
-                    if piece.at.len() <= SMALL_SUBTREE {
-                        page.copy_leaves(piece.at, &mut under.leaves);
+                    let section = Section::under(page, *path);
+                    if section.at.len() <= SMALL_SUBTREE {
+                        page.copy_leaves(section.at, &mut under.leaves);
                     } else {
-                        under.subtrees = small_subtrees(&[piece]).remove(0);
+                        under.subtrees = small_subtrees(&[section]).remove(0);
                     }
                 }
             }

@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use super::OldBlocks;
 use super::sharing::{Sharing, Sources};
 use super::view::View;
-use crate::files::{Name, Position};
+use crate::files::{LogPosition, Name};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
@@ -42,7 +42,7 @@ struct Published {
     sharing: Sharing,
     disk_use: Option<DiskUse>,
     /// How far the files have been checked, and what share of them that is.
-    checked: (Position, f64),
+    checked: (LogPosition, f64),
 }
 
 /// The room that the parts of a store take on disk, in bytes.

@@ -11,7 +11,7 @@ use super::debts::list_debts;
 use crate::codec::require;
 use crate::debts::Debts;
 use crate::index::{IndexedPage, Walk, hashes_match};
-use crate::pages::{Page, Piece, RawPage, hash_leaves, page_hashes};
+use crate::pages::{Page, RawPage, Section, hash_leaves, page_hashes};
 use crate::write::Writer;
 use crate::{Error, Result};
 
@@ -111,17 +111,17 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
     let small = page.forget_hashes();
-    let pieces = Vec::from_iter(small.iter().map(|subtree| Piece::under(&page, subtree.path)));
-    let sizes = pieces.iter().map(|piece| piece.at.len());
+    let sections = Vec::from_iter(small.iter().map(|subtree| Section::under(&page, subtree.path)));
+    let sizes = sections.iter().map(|section| section.at.len());
     // A lone subtree must be the page itself.
     if (small.len() > 1 || small[0].path == path)
         && sizes.clone().all(|size| size > 0)
         && sizes.sum::<usize>() == page.entries().len()
-        && hash_leaves(&pieces).into_iter().eq(small.iter().map(|it| it.node))
+        && hash_leaves(&sections).into_iter().eq(small.iter().map(|it| it.node))
     {
         // Those hashes are right, and spare hashing the leaves a second time.
         page.learn(small);
-        if page_hashes(&[Piece::whole(&page)])[0].node == node {
+        if page_hashes(&[Section::whole(&page)])[0].node == node {
             return Contents::of(&page);
         }
     }

@@ -1,7 +1,7 @@
 //! Which records a replay without a snapshot passes over, though what deleted them has been compacted away.
 
 use super::inventory::Inventory;
-use crate::files::{Position, RecordKind};
+use crate::files::{LogPosition, RecordKind};
 use crate::write::Deletions;
 
 /// The last word in the log on that.
@@ -14,7 +14,7 @@ pub(super) enum Dead {
 
 impl Dead {
     /// What the record `at` this place says, if it is of either kind.
-    pub(super) fn take(at: Position, kind: RecordKind, body: &[u8]) -> Option<Self> {
+    pub(super) fn take(at: LogPosition, kind: RecordKind, body: &[u8]) -> Option<Self> {
         match kind {
             RecordKind::Deletions => Deletions::take(body).ok().map(Self::Deleted),
             RecordKind::Inventory => Inventory::take(at, body).ok().map(Self::Unlisted),
@@ -23,7 +23,7 @@ impl Dead {
     }
 
     /// Whether it speaks of the record of this kind at `record`.
-    pub(super) fn covers(&self, kind: RecordKind, record: Position) -> bool {
+    pub(super) fn covers(&self, kind: RecordKind, record: LogPosition) -> bool {
         match self {
             Self::Deleted(deletions) => record < deletions.until,
             Self::Unlisted(inventory) => inventory.covers(kind, record),
@@ -31,7 +31,7 @@ impl Dead {
     }
 
     /// Whether it knows a record that it covers to be dead by its place in the log.
-    pub(super) fn has_record(&self, record: Position) -> bool {
+    pub(super) fn has_record(&self, record: LogPosition) -> bool {
         match self {
             Self::Deleted(deletions) => deletions.last_in(record.file) < Some(record),
             Self::Unlisted(inventory) => !inventory.lists(record),
@@ -39,7 +39,7 @@ impl Dead {
     }
 
     /// Where the last record of a file starts that was live.
-    pub(super) fn last_live_in(&self, file: u32) -> Option<Position> {
+    pub(super) fn last_live_in(&self, file: u32) -> Option<LogPosition> {
         match self {
             Self::Deleted(deletions) => deletions.last_in(file),
             Self::Unlisted(inventory) => inventory.last_in(file),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use larkspur_trie::Malformed;
 
 use crate::codec::take_number;
-use crate::files::{Position, RecordKind};
+use crate::files::{LogPosition, RecordKind};
 
 /// Where the live records start in each file, ascending.
 type Offsets = BTreeMap<u32, Vec<u32>>;
@@ -17,7 +17,7 @@ type Offsets = BTreeMap<u32, Vec<u32>>;
 #[derive(Debug)]
 pub(super) struct Inventory {
     /// Its own place in the log.
-    at: Position,
+    at: LogPosition,
     /// False in the spare one.
     has_codes: bool,
     offsets: Offsets,
@@ -25,7 +25,7 @@ pub(super) struct Inventory {
 
 impl Inventory {
     /// For each file it has the number, how many live records that has, and the distance from the start of each to the next.
-    pub(super) fn take(at: Position, mut body: &[u8]) -> Result<Self, Malformed> {
+    pub(super) fn take(at: LogPosition, mut body: &[u8]) -> Result<Self, Malformed> {
         let has_codes = take_number(&mut body)? == 1;
         let mut offsets = Offsets::new();
         while !body.is_empty() {
@@ -40,17 +40,17 @@ impl Inventory {
     }
 
     /// Whether it says what had become of the record of this kind at `record`.
-    pub(super) fn covers(&self, kind: RecordKind, record: Position) -> bool {
+    pub(super) fn covers(&self, kind: RecordKind, record: LogPosition) -> bool {
         record < self.at && (self.has_codes || kind != RecordKind::Code)
     }
 
     /// Where the last record that it lists in a file starts.
-    pub(super) fn last_in(&self, file: u32) -> Option<Position> {
-        Some(Position { file, offset: *self.offsets.get(&file)?.last()? })
+    pub(super) fn last_in(&self, file: u32) -> Option<LogPosition> {
+        Some(LogPosition { file, offset: *self.offsets.get(&file)?.last()? })
     }
 
     /// Whether `record` was live when it was written.
-    pub(super) fn lists(&self, record: Position) -> bool {
+    pub(super) fn lists(&self, record: LogPosition) -> bool {
         let of_file = self.offsets.get(&record.file);
         of_file.is_some_and(|offsets| offsets.binary_search(&record.offset).is_ok())
     }

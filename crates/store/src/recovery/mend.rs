@@ -13,7 +13,7 @@ use super::audit::check_page;
 use super::debts::{debt_of, list_debts};
 use super::repair::Repair;
 use crate::error::unless_damaged;
-use crate::files::{Location, Position};
+use crate::files::{Location, LogPosition};
 use crate::meta::Meta;
 use crate::pages::RawPage;
 use crate::position::Step;
@@ -26,10 +26,10 @@ use crate::{DebtChange, Result};
 const NEARBY_BYTES: u32 = 1 << 20;
 
 /// What is bad, of all that lies at or near `suspects`.
-pub(crate) fn find_bad(shared: &Shared, suspects: &BTreeSet<Position>) -> Result<Vec<Live>> {
+pub(crate) fn find_bad(shared: &Shared, suspects: &BTreeSet<LogPosition>) -> Result<Vec<Live>> {
     let is_near = |Location { start, .. }| {
-        let first = Position { offset: start.offset.saturating_sub(NEARBY_BYTES), ..start };
-        let last = Position { offset: start.offset.saturating_add(NEARBY_BYTES), ..start };
+        let first = LogPosition { offset: start.offset.saturating_sub(NEARBY_BYTES), ..start };
+        let last = LogPosition { offset: start.offset.saturating_add(NEARBY_BYTES), ..start };
         suspects.range(first..=last).next().is_some()
     };
     let nearby = shared.live(|live| {

@@ -6,7 +6,7 @@ use larkspur_trie::Tree;
 
 use super::replay::{Replayed, Torn, Until, replay};
 use super::unfinished::{OnDamage, Unfinished};
-use crate::files::{Folder, Log, Position};
+use crate::files::{Folder, Log, LogPosition};
 use crate::index::rehash;
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
@@ -71,7 +71,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
     if shared.index.read().root_hash(Tree::Accounts) != meta.root {
         return Err(Error::Damaged("its pages do not have the root that it recorded".into()));
     }
-    let is_new = shared.log.end() == Position::default() && !options.read_only;
+    let is_new = shared.log.end() == LogPosition::default() && !options.read_only;
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     if !writer.options().read_only {
         writer.shared().log.leave_older_format()?;
@@ -112,7 +112,7 @@ fn replay_sound(folder: &Folder, options: &Options, until: Until) -> Result<Repl
 /// relied on, so losing them later must count as damage and not as a torn write.
 /// Returns false if the disk is too full for that. The next write then makes a mark.
 pub(super) fn renew_mark(log: &Log, options: &Options) -> Result<bool> {
-    if log.end() == Position::default() || options.read_only {
+    if log.end() == LogPosition::default() || options.read_only {
         return Ok(true);
     }
     log.move_mark()

@@ -10,7 +10,7 @@ use larkspur_trie::{Malformed, Path, Tree};
 
 use super::dead::Dead;
 use crate::code::take_code;
-use crate::files::{File, Folder, Found, Location, Position, RecordKind, Scanner};
+use crate::files::{File, Folder, Found, Location, LogPosition, RecordKind, Scanner};
 use crate::index::Cell;
 use crate::meta::{Commit, Meta};
 use crate::pages::{Heading, Holes, Stored};
@@ -79,7 +79,7 @@ impl Logged {
 /// Some records that follow each other in one file.
 pub(super) struct Stretch {
     file: Arc<dyn File>,
-    start: Position,
+    start: LogPosition,
     end: u64,
     /// How many of them replay did not pass over.
     count: usize,

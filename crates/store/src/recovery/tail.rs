@@ -11,7 +11,7 @@ use std::sync::Arc;
 use super::dead::Dead;
 use crate::Result;
 use crate::files::{
-    File, Folder, Found, HEADER_BYTES, Header, MarkCopies, Name, Note, Position, RecordKind,
+    File, Folder, Found, HEADER_BYTES, Header, LogPosition, MarkCopies, Name, Note, RecordKind,
     Scanner,
 };
 use crate::meta::{Commit, digest};
@@ -25,7 +25,7 @@ pub(super) struct LogFiles {
     /// Any intact header of the store, for its salt and network.
     pub identity: Option<Header>,
     /// The furthest position that is known to have been synced.
-    pub synced: Position,
+    pub synced: LogPosition,
     pub mark: Mark,
     /// See [`MarkCopies::has_last_sync`].
     pub has_last_sync: bool,
@@ -115,7 +115,7 @@ impl LogFiles {
     }
 
     /// Leaves out all that lies after the mark. Returns that end, and how many bytes those are.
-    pub(super) fn end_at_mark(&mut self) -> Result<(Position, u64)> {
+    pub(super) fn end_at_mark(&mut self) -> Result<(LogPosition, u64)> {
         let mut bytes = 0;
         for (_, file) in self.files.range(self.synced.file..) {
             bytes += file.size()?;
@@ -125,7 +125,7 @@ impl LogFiles {
     }
 
     /// Finds the end of the log. Returns that, and how many bytes after it are left out.
-    pub(super) fn find_end(&mut self) -> Result<(Position, u64)> {
+    pub(super) fn find_end(&mut self) -> Result<(LogPosition, u64)> {
         let mut left_out = 0;
         while let Some((&number, file)) = self.files.last_key_value() {
             let size = file.size()?;
@@ -133,12 +133,12 @@ impl LogFiles {
             let may_have_been_synced = self.mark != Mark::Intact && end > HEADER_BYTES;
             if self.has_header(number) || self.synced.file >= number || may_have_been_synced {
                 left_out += size.saturating_sub(end.into());
-                return Ok((Position { file: number, offset: end }, left_out));
+                return Ok((LogPosition { file: number, offset: end }, left_out));
             }
             left_out += size;
             self.files.remove(&number);
         }
-        Ok((Position::default(), left_out))
+        Ok((LogPosition::default(), left_out))
     }
 
     /// The offset at which the log leaves a file, which is the one that the next file's header
@@ -188,7 +188,7 @@ impl LogFiles {
         look: impl Fn(u32, &[u8]) -> Option<T>,
     ) -> Result<Option<T>> {
         let size = u32::try_from(self.files[&file].size()?).unwrap_or(u32::MAX);
-        let mut scanner = self.scan(Position { file, offset: HEADER_BYTES }, size);
+        let mut scanner = self.scan(LogPosition { file, offset: HEADER_BYTES }, size);
         while let Some(found) = scanner.next()? {
             if let Found::Record(location, RecordKind::Commit, body) = found
                 && let Some(found) = look(location.end() as u32, body)
@@ -206,7 +206,7 @@ impl LogFiles {
         if self.synced.file > number {
             return Ok(size);
         }
-        let start = self.synced.max(Position { file: number, offset: HEADER_BYTES });
+        let start = self.synced.max(LogPosition { file: number, offset: HEADER_BYTES });
         let mut scanner = self.scan(start, size);
         let mut end = start.offset;
         while let Some(found) = scanner.next()? {
@@ -220,7 +220,7 @@ impl LogFiles {
     }
 
     /// The offset at which the record at `start` ends, or zero if it cannot be read.
-    pub(super) fn end_of_record(&self, start: Position) -> Result<u32> {
+    pub(super) fn end_of_record(&self, start: LogPosition) -> Result<u32> {
         let size = u32::try_from(self.files[&start.file].size()?).unwrap_or(u32::MAX);
         Ok(match self.scan(start, size).next()? {
             Some(Found::Record(location, ..)) => location.end() as u32,
@@ -229,11 +229,11 @@ impl LogFiles {
     }
 
     /// The last word on dead records that can be read in a log that ends at `end`.
-    pub(super) fn find_dead(&self, end: Position) -> Result<Option<Dead>> {
+    pub(super) fn find_dead(&self, end: LogPosition) -> Result<Option<Dead>> {
         for (&number, file) in self.files.iter().rev() {
             let last = if number == end.file { end.offset } else { self.end_of(number)? };
             let size = file.size()?.min(last.into()) as u32;
-            let mut scanner = self.scan(Position { file: number, offset: HEADER_BYTES }, size);
+            let mut scanner = self.scan(LogPosition { file: number, offset: HEADER_BYTES }, size);
             let mut dead = None;
             while let Some(found) = scanner.next()? {
                 if let Found::Record(location, kind, body) = found {
@@ -248,7 +248,7 @@ impl LogFiles {
     }
 
     /// Scans a file from `start` up to the offset `end`.
-    pub(super) fn scan(&self, start: Position, end: u32) -> Scanner<'_> {
+    pub(super) fn scan(&self, start: LogPosition, end: u32) -> Scanner<'_> {
         let salt = self.identity.map_or(0, |identity| identity.salt);
         Scanner::new(&self.folder, &self.files[&start.file], salt, start, end)
     }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use larkspur_trie::Tree;
 
 use super::pending::{Logged, Pending};
-use crate::files::{Location, Log, Name, Position};
+use crate::files::{Location, Log, LogPosition, Name};
 use crate::index::{Cell, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Commit;
@@ -29,7 +29,7 @@ pub(super) enum OnDamage {
 /// Where the provisional writes of an open store begin, and what they take.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Provisional {
-    pub start: Position,
+    pub start: LogPosition,
     pub disk_bytes: u64,
 }
 
@@ -51,7 +51,7 @@ impl Provisional {
 pub(crate) struct Unfinished {
     pub(super) pending: Pending,
     /// Where the last write before them ends.
-    pub(crate) start: Position,
+    pub(crate) start: LogPosition,
     /// Whether they are to be rolled back.
     pub(super) is_unwanted: bool,
 }
@@ -143,13 +143,13 @@ fn adopt(mut changes: Changes, file: u32, commit: Commit, writer: &mut Writer, r
     if is_too_far || !changes.dropped_codes.is_empty() {
         reader.drop_held_roots();
     }
-    writer.adopt_again(&changes, Position { file, offset: 0 }, commit);
+    writer.adopt_again(&changes, LogPosition { file, offset: 0 }, commit);
     reader.publish(writer.view());
     writer.expire();
 }
 
 /// Format 10 also has provisional writes with no base under them: a whole block that it could not check.
-/// They read as [`Moving`](crate::Position::Moving), which is not true of them, so an opening makes them final.
+/// They read as [`Moving`](crate::LogPosition::Moving), which is not true of them, so an opening makes them final.
 pub(crate) fn keep_unchecked_block(
     writer: &mut Writer,
     maintenance: &mut Maintenance,

@@ -12,7 +12,7 @@ use super::deleted::Search;
 use super::replay::Replayed;
 use crate::Result;
 use crate::index::{Cell, Undo, Walk, prune};
-use crate::pages::{Page, Piece, RawPage, hash_leaves};
+use crate::pages::{Page, RawPage, Section, hash_leaves};
 use crate::shared::Shared;
 
 /// Does that if the accounts have the root of the last commit. If they do not, some are lost, and what those
@@ -93,7 +93,7 @@ impl Named {
             }
             let is_inline = entry.inline_bytes() > 0 && {
                 let slots = Page::of_inline(page.inline(entry))?;
-                hash_leaves(&[Piece::whole(&slots)])[0].hash() == root
+                hash_leaves(&[Section::whole(&slots)])[0].hash() == root
             };
             if !is_inline {
                 named.trees.push((entry.key, root));

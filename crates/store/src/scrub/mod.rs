@@ -12,7 +12,7 @@ use alloy_primitives::B256;
 use rayon::prelude::*;
 
 pub(crate) use self::rehearsal::rehearse_opening;
-use crate::files::{Location, Position};
+use crate::files::{Location, LogPosition};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::shared::{READ_TOGETHER, Shared};
@@ -57,7 +57,7 @@ impl Live {
         }
     }
 
-    fn start(&self) -> Position {
+    fn start(&self) -> LogPosition {
         self.records().0.start
     }
 }
@@ -161,14 +161,14 @@ impl Shared {
     /// false, so does this.
     pub(crate) fn check(
         &self,
-        mut from: Position,
-        go_on: impl Fn(Position, f64) -> bool,
+        mut from: LogPosition,
+        go_on: impl Fn(LogPosition, f64) -> bool,
     ) -> Result<bool> {
         let mut sizes = Vec::new();
         for (number, file) in self.log.files() {
             sizes.push((number, file.size()?));
         }
-        let bytes_before = |at: Position| -> u64 {
+        let bytes_before = |at: LogPosition| -> u64 {
             let earlier = sizes.iter().filter(|(number, _)| *number < at.file);
             earlier.map(|(_, bytes)| bytes).sum::<u64>() + u64::from(at.offset)
         };
@@ -177,8 +177,8 @@ impl Shared {
         let stretch_bytes =
             MIN_STRETCH_BYTES.min(all_bytes / for_codes + 1).max(all_bytes / STRETCHES);
         for (number, _) in &sizes {
-            let end = Position { file: *number, offset: u32::MAX };
-            let next = Position { file: number.saturating_add(1), offset: 0 };
+            let end = LogPosition { file: *number, offset: u32::MAX };
+            let next = LogPosition { file: number.saturating_add(1), offset: 0 };
             let is_long = bytes_before(next).saturating_sub(bytes_before(from)) >= stretch_bytes;
             if !is_long && bytes_before(next) < all_bytes {
                 continue;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::Result;
 use crate::files::{
-    File, Found, HEADER_BYTES, Header, Log, Name, Position, RecordKind, Scanner, Snapshot,
+    File, Found, HEADER_BYTES, Header, Log, LogPosition, Name, RecordKind, Scanner, Snapshot,
 };
 
 /// What is read between two calls of `go_on`.
@@ -57,19 +57,19 @@ fn check_snapshot(
     log: &Log,
     file: &Arc<dyn File>,
     go_on: &dyn Fn() -> bool,
-) -> Result<Option<Position>> {
+) -> Result<Option<LogPosition>> {
     let Some(position) = position_in_header(log, file)? else { return Ok(None) };
     let size = file.size()?;
-    let start = Position { file: 0, offset: HEADER_BYTES };
+    let start = LogPosition { file: 0, offset: HEADER_BYTES };
     let is_sound = size > HEADER_BYTES.into() && has_whole_writes(log, file, start, size, go_on)?;
     Ok(is_sound.then_some(position))
 }
 
 /// Whether a file of a log that ends at `end` can be replayed. One that has been removed meanwhile is
 /// not needed any more.
-fn is_sound(log: &Log, number: u32, end: Position, go_on: &dyn Fn() -> bool) -> Result<bool> {
+fn is_sound(log: &Log, number: u32, end: LogPosition, go_on: &dyn Fn() -> bool) -> Result<bool> {
     let Some(file) = log.file(number) else { return Ok(true) };
-    let first = Position { file: number, offset: HEADER_BYTES };
+    let first = LogPosition { file: number, offset: HEADER_BYTES };
     let mut last = end.offset;
     if number < end.file {
         // A crash may have left a torn write after the end, which the next file names.
@@ -82,7 +82,7 @@ fn is_sound(log: &Log, number: u32, end: Position, go_on: &dyn Fn() -> bool) -> 
         && has_whole_writes(log, &file, first, last.into(), go_on)?)
 }
 
-fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<Position>> {
+fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<LogPosition>> {
     let header = Header::read(log.folder(), file)?;
     let is_ours = |header: &Header| header.salt == log.salt() && header.network == log.network();
     Ok(header.filter(is_ours).map(|it| it.position))
@@ -92,7 +92,7 @@ fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<Position
 fn has_whole_writes(
     log: &Log,
     file: &Arc<dyn File>,
-    start: Position,
+    start: LogPosition,
     end: u64,
     go_on: &dyn Fn() -> bool,
 ) -> Result<bool> {

@@ -47,7 +47,7 @@ impl Store {
     }
 
     /// Where the log ended at the base of a heal.
-    pub(super) fn base_end(&self) -> files::Position {
+    pub(super) fn base_end(&self) -> files::LogPosition {
         self.position().pinned_end().unwrap_or(self.provisional.start)
     }
 

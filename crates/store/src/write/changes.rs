@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Tree};
 
 use crate::code::put_code;
-use crate::files::{Location, Log, Position, RecordKind, Records};
+use crate::files::{Location, Log, LogPosition, RecordKind, Records};
 use crate::index::{Cell, HeldPage, IndexedPage};
 use crate::pages::{Heading, Holes, RawPage, Stored, put_clear, put_empty_delta, read_delta};
 use crate::{DebtChange, Result};
@@ -27,7 +27,7 @@ impl Content {
     }
 
     /// Its cell in the index, once the records have been written at `start`.
-    pub(crate) fn cell(&self, start: Position) -> Cell {
+    pub(crate) fn cell(&self, start: LogPosition) -> Cell {
         let Self::Page { node, base, record } = self else { return Cell::Empty };
         let stored = Stored::of_record(start.locate(record.clone()), *base);
         Cell::Page { node: *node, stored }
@@ -63,7 +63,7 @@ pub(crate) struct HeldCopy {
 
 impl HeldCopy {
     /// Where the copy is, once the records have been written at `start`.
-    pub(crate) fn stored(&self, start: Position) -> Stored {
+    pub(crate) fn stored(&self, start: LogPosition) -> Stored {
         let delta = self.delta.clone().map(|delta| start.locate(delta));
         Stored::new(start.locate(self.base.clone()), delta)
     }

@@ -10,7 +10,7 @@ use larkspur_trie::Malformed;
 
 use crate::Options;
 use crate::codec::{put_number, take_number};
-use crate::files::{Position, RecordKind, Records};
+use crate::files::{LogPosition, RecordKind, Records};
 use crate::index::{Index, fold_pages};
 
 /// A write carries a copy once the log has grown by this many times its size. That is far less garbage than
@@ -28,8 +28,8 @@ pub(super) struct CarriedDeletions {
 
 impl CarriedDeletions {
     /// Those of `index`, which has the log up to `until`.
-    pub(super) fn list(index: &Index, options: &Options, until: Position) -> Self {
-        let note = |last_live: &mut BTreeMap<u32, u32>, Position { file, offset }| {
+    pub(super) fn list(index: &Index, options: &Options, until: LogPosition) -> Self {
+        let note = |last_live: &mut BTreeMap<u32, u32>, LogPosition { file, offset }| {
             let last = last_live.entry(file).or_default();
             *last = offset.max(*last);
         };
@@ -38,7 +38,8 @@ impl CarriedDeletions {
                 note(part, record.start);
             }
         });
-        let of_pages = parts.into_iter().flatten().map(|(file, offset)| Position { file, offset });
+        let of_pages =
+            parts.into_iter().flatten().map(|(file, offset)| LogPosition { file, offset });
         let mut last_live = BTreeMap::new();
         for start in of_pages.chain(index.codes().values().map(|record| record.start)) {
             note(&mut last_live, start);
@@ -75,14 +76,14 @@ impl CarriedDeletions {
 #[derive(Debug)]
 pub(crate) struct Deletions {
     /// It says nothing of the log from here on.
-    pub until: Position,
+    pub until: LogPosition,
     last_live: BTreeMap<u32, u32>,
 }
 
 impl Deletions {
     pub(crate) fn take(mut body: &[u8]) -> Result<Self, Malformed> {
         let body = &mut body;
-        let until = Position { file: take_number(body)?, offset: take_number(body)? };
+        let until = LogPosition { file: take_number(body)?, offset: take_number(body)? };
         let mut deletions = Self { until, last_live: BTreeMap::new() };
         for _ in 0..take_number(body)? {
             deletions.last_live.insert(take_number(body)?, take_number(body)?);
@@ -92,7 +93,7 @@ impl Deletions {
 
     /// Where the last record of a file starts that was live. This is what keeps out a write that a crash
     /// has torn, once the next file's header has been compacted away.
-    pub(crate) fn last_in(&self, file: u32) -> Option<Position> {
-        Some(Position { file, offset: *self.last_live.get(&file)? })
+    pub(crate) fn last_in(&self, file: u32) -> Option<LogPosition> {
+        Some(LogPosition { file, offset: *self.last_live.get(&file)? })
     }
 }

@@ -17,7 +17,7 @@ use super::set::Layout;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
-    Base, Edit, Entry, Heading, LargePatch, Page, PageHashes, Patch, Piece, RawPage, Stored,
+    Base, Edit, Entry, Heading, LargePatch, Page, PageHashes, Patch, RawPage, Section, Stored,
     Weight, encode_changes, kept_subtrees, page_hashes, put_base,
 };
 use crate::{Options, Result};
@@ -263,22 +263,22 @@ fn usual_delta_bytes(base_bytes: u64) -> u64 {
     (2 * CHANGE_BYTES * base_bytes).isqrt().min(base_bytes / DELTA_DIVISOR)
 }
 
-/// Cuts `piece` into pages that are small enough, unless too many would be tiny, and adds them to `pieces`.
-fn cut<'a>(piece: Piece<'a>, options: &Options, pieces: &mut Vec<Piece<'a>>) {
-    if piece.at.len() == 1 || piece.bytes() <= options.page_limit(piece.path.depth()) {
-        return pieces.push(piece);
+/// Cuts `section` into pages that are small enough, unless too many would be tiny, and adds them to `sections`.
+fn cut<'a>(section: Section<'a>, options: &Options, sections: &mut Vec<Section<'a>>) {
+    if section.at.len() == 1 || section.bytes() <= options.page_limit(section.path.depth()) {
+        return sections.push(section);
     }
-    let first = pieces.len();
-    for child in piece.children() {
-        cut(child, options, pieces);
+    let first = sections.len();
+    for child in section.children() {
+        cut(child, options, sections);
     }
     let mut weight = Weight::default();
-    for part in &pieces[first..] {
+    for part in &sections[first..] {
         weight.add_page(part.path.depth(), part.bytes() as u64, options);
     }
     if !weight.allows_split(options) {
-        pieces.truncate(first);
-        pieces.push(piece);
+        sections.truncate(first);
+        sections.push(section);
     }
 }
 
@@ -336,23 +336,23 @@ fn write_patched(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
 }
 
 fn write_reshaped(drafts: &[Draft], out: &mut Changes) -> Result<()> {
-    let mut pieces = Vec::new();
+    let mut sections = Vec::new();
     let mut places = Vec::new();
     for Draft { page, origin, before, .. } in drafts {
         if let Origin::Reshaped(indexed, base) = origin
             && let Some(revert) = put_revert(page, before, out)?
         {
-            pieces.push(Piece::whole(page));
+            sections.push(Section::whole(page));
             places.push((indexed, base, revert));
         }
     }
-    for ((piece, hashes), (indexed, base, revert)) in
-        pieces.iter().zip(page_hashes(&pieces)).zip(places)
+    for ((section, hashes), (indexed, base, revert)) in
+        sections.iter().zip(page_hashes(&sections)).zip(places)
     {
         let PageHashes { node, subtrees } = hashes;
         let IndexedPage { tree, path, stored, .. } = *indexed;
         let heading = Heading { tree, path, node, base: Some(stored.base()) };
-        let record = base.put_delta(&heading, piece.page, &subtrees, &mut out.records)?;
+        let record = base.put_delta(&heading, section.page, &subtrees, &mut out.records)?;
         let content = Content::Page { node, base: heading.base, record };
         out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
     }
@@ -376,22 +376,24 @@ fn write_large(drafts: &[Draft], out: &mut Changes) -> Result<()> {
 }
 
 fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
-    let mut pieces = Vec::new();
+    let mut sections = Vec::new();
     let mut owners = Vec::new();
     for Draft { tree, page, origin, before } in drafts {
         let start = out.reverts.len();
-        let first = pieces.len();
+        let first = sections.len();
         if matches!(origin, Origin::Rewritten) {
             put_revert(page, before, out)?;
         }
         match origin {
             Origin::Patched(..) | Origin::Reshaped(..) | Origin::Large(..) => continue,
             Origin::Page if put_revert(page, before, out)?.is_none() => continue,
-            Origin::Rewritten | Origin::Moved | Origin::Joined => pieces.push(Piece::whole(page)),
+            Origin::Rewritten | Origin::Moved | Origin::Joined => {
+                sections.push(Section::whole(page))
+            }
             _ if page.entries().is_empty() => {}
-            _ => cut(Piece::whole(page), options, &mut pieces),
+            _ => cut(Section::whole(page), options, &mut sections),
         }
-        let in_place = pieces.get(first).is_some_and(|piece| piece.path == page.path());
+        let in_place = sections.get(first).is_some_and(|section| section.path == page.path());
         let reverts =
             in_place && matches!(origin, Origin::Page | Origin::Rewritten | Origin::Moved);
         if !reverts {
@@ -400,14 +402,16 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
         if !in_place && !matches!(origin, Origin::Nothing) {
             out.clear(*tree, page.path());
         }
-        owners.resize(pieces.len(), (*tree, reverts.then_some(start..out.reverts.len())));
+        owners.resize(sections.len(), (*tree, reverts.then_some(start..out.reverts.len())));
     }
-    for ((piece, hashes), (tree, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
+    for ((section, hashes), (tree, revert)) in
+        sections.iter().zip(page_hashes(&sections)).zip(owners)
+    {
         let node = hashes.node;
-        let path = piece.path;
-        let subtrees = kept_subtrees(piece, hashes, options);
+        let path = section.path;
+        let subtrees = kept_subtrees(section, hashes, options);
         let heading = Heading { tree, path, node, base: None };
-        let record = put_base(&heading, &subtrees, piece, &mut out.records);
+        let record = put_base(&heading, &subtrees, section, &mut out.records);
         let content = Content::Page { node, base: None, record };
         out.pages.push(PageChange { tree, path, content, revert });
     }

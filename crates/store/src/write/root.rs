@@ -18,7 +18,7 @@ use super::writer::Writer;
 use crate::cores::map_on_all_cores;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage};
-use crate::pages::{Edit, Page, Piece, RawPage, page_hashes};
+use crate::pages::{Edit, Page, RawPage, Section, page_hashes};
 use crate::{Options, Result};
 
 /// The most changes that are made to one page at a time, and whose pages the device is asked for together.
@@ -235,7 +235,7 @@ impl Walk<'_> {
             [only] => Top::Leaf(only.key, page.value(only).to_vec()),
             [first, .., last] => {
                 let path = Path::new(&first.key, shared_nibbles(&first.key, &last.key));
-                let node = page_hashes(&[Piece::under(&page, path)])[0].node;
+                let node = page_hashes(&[Section::under(&page, path)])[0].node;
                 Top::Branch(Subtree { path, node })
             }
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use larkspur_trie::{Path, Tree};
 
 use crate::code::is_small_code;
-use crate::files::{Location, Log, Position};
+use crate::files::{Location, Log, LogPosition};
 use crate::index::{Index, pages_under};
 use crate::pages::Stored;
 use crate::{Error, Options, Result};
@@ -83,7 +83,7 @@ impl Space {
     }
 
     /// Pins the files up to `end`, and no others.
-    pub(super) fn pin(&mut self, end: Option<Position>) {
+    pub(super) fn pin(&mut self, end: Option<LogPosition>) {
         for (number, file) in &mut self.files {
             file.is_pinned = end.is_some_and(|end| *number <= end.file);
         }
@@ -146,7 +146,7 @@ impl Space {
     }
 
     /// Notes that the log now ends at `end`.
-    pub(super) fn grow_to(&mut self, end: Position) {
+    pub(super) fn grow_to(&mut self, end: LogPosition) {
         self.files.entry(end.file).or_default().bytes = end.offset.into();
     }
 

@@ -18,7 +18,7 @@ use super::holes::HoledTrees;
 use super::space::Space;
 use super::undo_log::{LoggedWrite, UndoLog};
 use crate::debts::Debts;
-use crate::files::{Cache, Note, Position};
+use crate::files::{Cache, LogPosition, Note};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::read::View;
@@ -304,7 +304,7 @@ impl Writer {
 
     /// Makes the next version of the store from a write of an earlier opening. It gets a new undo
     /// record, since a crash may have taken the first.
-    pub(crate) fn adopt_again(&mut self, changes: &Changes, start: Position, commit: Commit) {
+    pub(crate) fn adopt_again(&mut self, changes: &Changes, start: LogPosition, commit: Commit) {
         let write = LoggedWrite { changes, start, before: &self.meta, commit: &commit };
         let oldest = *self.versions[0];
         let log_bytes = self.space.bytes();
@@ -313,7 +313,7 @@ impl Writer {
     }
 
     /// Makes the next version of the store from a write that is in the log at `start`.
-    fn adopt(&mut self, changes: &Changes, start: Position, commit: Commit) {
+    fn adopt(&mut self, changes: &Changes, start: LogPosition, commit: Commit) {
         self.install(changes, start);
         for account in &self.meta.orphans {
             if commit.meta.orphans.binary_search(account).is_err() {
@@ -333,7 +333,7 @@ impl Writer {
     }
 
     /// Makes the next version of the index, for records that were written at `start`.
-    fn install(&mut self, changes: &Changes, start: Position) {
+    fn install(&mut self, changes: &Changes, start: LogPosition) {
         let index = &self.shared.index;
         index.write().begin_version();
         let mut branches = changes.branches.iter().peekable();
@@ -442,7 +442,7 @@ impl Writer {
     }
 
     /// Lists the deletions that writes carry from now on. The index must have the log up to `until`.
-    pub(crate) fn list_deletions(&mut self, until: Position) {
+    pub(crate) fn list_deletions(&mut self, until: LogPosition) {
         self.deletions = CarriedDeletions::list(&self.shared.index.read(), &self.options, until);
     }
 
@@ -483,7 +483,7 @@ impl Writer {
 }
 
 /// Brings `note` up to a commit that has `meta` and ends at `end`.
-fn note_commit(note: &mut Note, meta: &Meta, end: Position) {
+fn note_commit(note: &mut Note, meta: &Meta, end: LogPosition) {
     note.is_returning = meta.position.is_returning();
     // A repair that is interrupted must find the same note again.
     if !meta.position.is_provisional() && !meta.repairing {

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_chain::{Chunking, Equivocation, MIN_CHUNK_BYTES};
-use larkspur_wire::{Allowance, ChunkSet, Floor, Gossip, MAX_HEADERS, PeerId, Raw};
+use larkspur_wire::{Allowance, Baseline, ChunkSet, Gossip, MAX_HEADERS, PeerId, Raw};
 
 use super::headers::Headers;
 use crate::config::Config;
@@ -44,7 +44,7 @@ const CHUNKS_PER_TURN: usize = 2;
 const MAX_CHUNK_NEWS_DELAY: Duration = Duration::from_secs(1);
 
 /// What those messages may come to, well within what a peer allows. Each counts for this much more than its size.
-const CHUNK_NEWS: Floor = Floor { burst_bytes: 8 << 10, bytes_per_second: 1536 };
+const CHUNK_NEWS: Baseline = Baseline { burst_bytes: 8 << 10, bytes_per_second: 1536 };
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
 /// What a node offers.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkspur_wire::{Allowance, Cells, Floor, Gossip, Have, MAX_PARTS, Part, PeerId, Raw};
+use larkspur_wire::{Allowance, Baseline, Cells, Gossip, Have, MAX_PARTS, Part, PeerId, Raw};
 
 use super::parts::Parts;
 
@@ -18,7 +18,7 @@ pub(crate) const OFFER_INTERVAL: Duration = Duration::from_millis(250);
 const BUSY_INTERVAL: Duration = Duration::from_millis(900);
 
 /// What one fellow is sent at most: half of what it lets us send unasked.
-const BUDGET: Floor = Floor { burst_bytes: 32 << 10, bytes_per_second: 2 << 10 };
+const BUDGET: Baseline = Baseline { burst_bytes: 32 << 10, bytes_per_second: 2 << 10 };
 
 /// What a message takes on a connection besides its payload.
 const FRAME_BYTES: usize = 64;

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_wire::{Allowance, Floor, Reputation, Subnet};
+use larkspur_wire::{Allowance, Baseline, Reputation, Subnet};
 
 mod fellow;
 
@@ -249,8 +249,8 @@ impl Peer {
         if useful_bytes > 0 {
             self.delivered_at = Some(now);
         }
-        self.allowance.earn(useful_bytes, Floor::LEAST, now);
-        self.allowance.spend(wasted_bytes, Floor::LEAST, now);
+        self.allowance.earn(useful_bytes, Baseline::LEAST, now);
+        self.allowance.spend(wasted_bytes, Baseline::LEAST, now);
     }
 
     /// Books `bytes` of new chunks. They are too small to show its pace.
@@ -263,7 +263,7 @@ impl Peer {
 
     /// Books `bytes` of its answers to prefetches, which were charged as waste, and have now verified.
     pub(crate) fn on_prefetch_used(&mut self, bytes: usize, now: Duration) {
-        self.allowance.grant(bytes as f64, Floor::LEAST, now);
+        self.allowance.grant(bytes as f64, Baseline::LEAST, now);
         self.on_answer(bytes, 0, now);
     }
 
@@ -281,7 +281,7 @@ impl Peer {
     }
 
     pub(super) fn is_overdrawn(&self, now: Duration) -> bool {
-        self.allowance.is_overdrawn(Floor::LEAST, now)
+        self.allowance.is_overdrawn(Baseline::LEAST, now)
     }
 
     pub(crate) fn set_late_with_blocks(&mut self, is_late: bool) {
@@ -359,8 +359,8 @@ impl Peer {
         if !self.conduct.is_good() || !is_near || self.pace.is_queueing() {
             return 0;
         }
-        let most = Floor::LEAST.burst_bytes as f64 * SPARE_ALLOWANCE_SHARE;
-        let room = (most - self.allowance.owed_bytes(Floor::LEAST, now).max(0.0)) as u64;
+        let most = Baseline::LEAST.burst_bytes as f64 * SPARE_ALLOWANCE_SHARE;
+        let room = (most - self.allowance.owed_bytes(Baseline::LEAST, now).max(0.0)) as u64;
         (room.min(self.delivered_bytes) as usize).saturating_sub(self.pace.expected_bytes())
     }
 

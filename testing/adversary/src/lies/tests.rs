@@ -235,17 +235,17 @@ fn a_waster_fills_its_answers_up_to_the_limit_and_no_further() {
 
 #[test]
 fn a_wary_waster_gossips_most_of_what_a_node_allows_and_never_more() {
-    use larkspur_wire::{Allowance, Floor};
+    use larkspur_wire::{Allowance, Baseline};
     let (chain, rng) = (chain(), &mut SeededRng::seed_from_u64(0));
     let (mut chatter, mut allowance, mut sent) = (Chatter::default(), Allowance::default(), 0);
     for now in (0..5000).map(|tick| Duration::from_millis(tick * 200)) {
         if let Some(raw) = chatter.claim(&chain.headers[5], true, now, rng) {
-            allowance.spend(raw.payload.len() + 48, Floor::LEAST, now);
+            allowance.spend(raw.payload.len() + 48, Baseline::LEAST, now);
             sent += raw.payload.len() + 48;
         }
-        assert!(!allowance.is_overdrawn(Floor::LEAST, now));
+        assert!(!allowance.is_overdrawn(Baseline::LEAST, now));
     }
-    assert!(sent > 700 * Floor::LEAST.bytes_per_second, "{sent}");
+    assert!(sent > 700 * Baseline::LEAST.bytes_per_second, "{sent}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, U256};
 use larkspur_chain::{Header, Signature, SignedHeader};
 use larkspur_trie::{Account, Diff, Entry, Fingerprints, Kind, Leaves, Path};
-use larkspur_wire::{Allowance, Floor, Gossip, Raw, Request, Response};
+use larkspur_wire::{Allowance, Baseline, Gossip, Raw, Request, Response};
 use rand::Rng;
 
 use super::{Asked, Replica};
@@ -24,7 +24,7 @@ const JUDGED_DIFF_BYTES: usize = 2048;
 const LEAVES_PER_PART: u8 = 8;
 
 /// What it sends unasked until some node has dropped it for that: a largest header every two seconds.
-const GREEDY: Floor = Floor { burst_bytes: 80_000, bytes_per_second: 8_500 };
+const GREEDY: Baseline = Baseline { burst_bytes: 80_000, bytes_per_second: 8_500 };
 
 /// Each claim starts a search of a few answers, and this is about how long a fast one takes.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(60);
@@ -62,17 +62,17 @@ impl Chatter {
             return None;
         }
         self.next_claim = now + CLAIM_INTERVAL;
-        let floor = if is_wary { Floor::LEAST } else { GREEDY };
+        let baseline = if is_wary { Baseline::LEAST } else { GREEDY };
         let epoch = rng.random_range(1..=newest.epoch + 1);
         let claim = |signatures| {
             let raw = Gossip::Headers(vec![unknown_header(newest, epoch, signatures)]).encode();
             (raw.payload.len() + MESSAGE_OVERHEAD_BYTES, raw)
         };
         // A quarter is left for its true gossip, and for messages that arrive closer than they left.
-        let room = floor.burst_bytes as f64 * 0.75 - self.allowance.owed_bytes(floor, now);
+        let room = baseline.burst_bytes as f64 * 0.75 - self.allowance.owed_bytes(baseline, now);
         let padding = (room.max(0.0) as usize).checked_sub(claim(0).0)?;
         let (bytes, raw) = claim(padding / (size_of::<Signature>() + 3));
-        self.allowance.spend(bytes, floor, now);
+        self.allowance.spend(bytes, baseline, now);
         Some(raw)
     }
 }

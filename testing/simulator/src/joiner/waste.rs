@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
-use larkspur_wire::{Allowance, Class, Encoding, Floor, Raw, Request};
+use larkspur_wire::{Allowance, Baseline, Class, Encoding, Raw, Request};
 
 use crate::chain::Chain;
 
@@ -33,7 +33,7 @@ impl Waste {
         if let Ok((id, encoding, request)) = Request::decode(raw)
             && matches!(request, Request::GetTrieDiffs { .. } | Request::GetHandovers { .. })
         {
-            let is_overdrawn = self.allowance.is_overdrawn(Floor::LEAST, now);
+            let is_overdrawn = self.allowance.is_overdrawn(Baseline::LEAST, now);
             self.asked.insert(id, (request, encoding, is_overdrawn));
             if !is_overdrawn {
                 self.excess_answers = 0;
@@ -44,7 +44,7 @@ impl Waste {
     /// Takes in a message. Returns whether it is waste that the node should not have asked for.
     pub(super) fn on_message(&mut self, raw: &Raw, chain: &Chain, now: Duration) -> bool {
         let Ok(Class::Response { id }) = raw.class() else { return false };
-        self.allowance.earn(raw.payload.len(), Floor::LEAST, now);
+        self.allowance.earn(raw.payload.len(), Baseline::LEAST, now);
         let Some((request, encoding, was_overdrawn)) = self.asked.remove(&id) else { return false };
         if raw.payload.len() <= SLACK_BYTES {
             return false;
@@ -55,7 +55,7 @@ impl Waste {
         if is_expired || truth.bytes() as u64 > request.bytes() || bytes <= SLACK_BYTES {
             return false;
         }
-        self.allowance.spend(bytes, Floor::LEAST, now);
+        self.allowance.spend(bytes, Baseline::LEAST, now);
         was_overdrawn
     }
 

@@ -8,7 +8,7 @@ use larkspur_net::limits::{MessageKind, PeerBudget, Unasked};
 use larkspur_net::peer_manager::{Action, Arrival, Discovered, PeerManager};
 use larkspur_net::{Contact, NodeId};
 use larkspur_sync::{PeerId, Report, Reputation};
-use larkspur_wire::{Class, Floor, Raw, Request};
+use larkspur_wire::{Baseline, Class, Raw, Request};
 
 use super::budgets::SimBudgets;
 use crate::heap::weigh;
@@ -41,7 +41,8 @@ impl SimNetwork {
         seed: u64,
         now: Duration,
     ) -> Self {
-        let manager = PeerManager::new(own, setup.max_peers, needs_peers, Some(Floor::LEAST), seed);
+        let manager =
+            PeerManager::new(own, setup.max_peers, needs_peers, Some(Baseline::LEAST), seed);
         Self {
             manager,
             started: now,

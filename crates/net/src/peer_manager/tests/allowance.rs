@@ -1,7 +1,7 @@
 //! What a peer may send unasked, and what becomes of one that sends more.
 
 use larkspur_wire::Reputation::{Unknown, Useful};
-use larkspur_wire::{Floor, PeerId};
+use larkspur_wire::{Baseline, PeerId};
 
 use super::world::{STEP, World, contact};
 
@@ -35,7 +35,7 @@ fn an_address_gains_nothing_by_leaving_before_it_is_dropped_or_by_new_keys() {
             }
             pass(&mut world, 1);
         }
-        let Floor { burst_bytes, bytes_per_second } = Floor::LEAST;
+        let Baseline { burst_bytes, bytes_per_second } = Baseline::LEAST;
         let allowed = burst_bytes + message_bytes + 1000 * bytes_per_second;
         assert!((allowed / 2..=allowed).contains(&sent), "{sent}");
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use larkspur_wire::{Floor, Host, PeerId, Reputation};
+use larkspur_wire::{Baseline, Host, PeerId, Reputation};
 use secp256k1::SecretKey;
 
 use crate::identity::Contact;
@@ -54,7 +54,7 @@ impl World {
                 contact(u32::MAX).id(),
                 max_peers,
                 needs_peers,
-                Some(Floor::LEAST),
+                Some(Baseline::LEAST),
                 seed,
             ),
             now: Duration::ZERO,

@@ -27,7 +27,7 @@ const TIMEOUT: Duration = Duration::from_secs(35);
 
 /// Which running node a command is for. Of its two flags, the one from the higher source counts: the
 /// command line, then the environment, then the file. If both are on the command line, they must agree.
-pub(crate) struct Target {
+pub(crate) struct NodeChoice {
     flags: TargetFlags,
     must_agree: bool,
 }
@@ -43,7 +43,7 @@ struct TargetFlags {
     http: Option<SocketAddr>,
 }
 
-impl FromArgMatches for Target {
+impl FromArgMatches for NodeChoice {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let mut flags = TargetFlags::from_arg_matches(matches)?;
         let datadir = matches.value_source("datadir");
@@ -60,7 +60,7 @@ impl FromArgMatches for Target {
     }
 }
 
-impl clap::Args for Target {
+impl clap::Args for NodeChoice {
     fn augment_args(command: Command) -> Command {
         TargetFlags::augment_args(command)
     }
@@ -70,7 +70,7 @@ impl clap::Args for Target {
     }
 }
 
-impl Target {
+impl NodeChoice {
     pub(crate) fn client(&self) -> Result<Client> {
         match (self.flags.http, &self.flags.datadir) {
             (Some(addr), Some(datadir)) if self.must_agree => {

@@ -16,7 +16,7 @@ use larkspur_net::NodeUrl;
 use larkspur_store::OsFileSystem;
 use serde_json::json;
 
-use crate::client::Target;
+use crate::client::NodeChoice;
 use crate::store::Source;
 
 #[derive(clap::Subcommand)]
@@ -32,7 +32,7 @@ pub(crate) enum Command {
 #[derive(clap::Args)]
 pub(crate) struct Current {
     #[command(flatten)]
-    node: Target,
+    node: NodeChoice,
 
     #[command(flatten)]
     output: Output,

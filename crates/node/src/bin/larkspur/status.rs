@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use larkspur::http::PinnedStatus;
 use larkspur::{Report, Reputation, State, units};
 
-use crate::client::{Answer, Target};
+use crate::client::{Answer, NodeChoice};
 
 /// A script goes on without a delay that anyone would notice.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -15,7 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    node: Target,
+    node: NodeChoice,
 
     /// Print all of it, as JSON
     #[arg(long)]
@@ -36,7 +36,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 }
 
 /// Says on standard error what it is waiting for, whenever that changes.
-fn wait(node: &Target) -> Result<Answer> {
+fn wait(node: &NodeChoice) -> Result<Answer> {
     let mut last_cause = String::new();
     loop {
         let (cause, words) = match node.client().and_then(|client| client.status()) {

@@ -7,7 +7,7 @@ use larkspur::{CallError, GO_ON};
 use serde_json::json;
 
 use crate::block::{BlockFile, read_json};
-use crate::client::Target;
+use crate::client::NodeChoice;
 
 const NO_ANSWER: &str =
     "it is not known whether the node took the block; submit the same one again";
@@ -24,7 +24,7 @@ pub(crate) struct Args {
     file: PathBuf,
 
     #[command(flatten)]
-    node: Target,
+    node: NodeChoice,
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 use self::record::{Summary, Undoing};
-use crate::files::{File, Folder, HEADER_BYTES, Header, Log, Name, Position, RecordKind, Records};
+use crate::files::{
+    File, Folder, HEADER_BYTES, Header, Log, LogPosition, Name, RecordKind, Records,
+};
 use crate::index::{Index, Version};
 use crate::meta::{Commit, Meta};
 use crate::write::changes::Changes;
@@ -53,7 +55,7 @@ struct UndoFile {
 pub(crate) struct LoggedWrite<'a> {
     pub changes: &'a Changes,
     /// Where its records are.
-    pub start: Position,
+    pub start: LogPosition,
     pub before: &'a Meta,
     pub commit: &'a Commit,
 }
@@ -64,7 +66,7 @@ impl UndoLog {
     pub(crate) fn new(log: &Log, options: &Options) -> Self {
         Self {
             folder: log.folder().clone(),
-            identity: log.header(Position::default()),
+            identity: log.header(LogPosition::default()),
             file_bytes: (options.slack_bytes / FILE_DIVISOR).min(MAX_FILE_BYTES),
             files: VecDeque::new(),
             head: None,
@@ -168,7 +170,7 @@ impl UndoLog {
             self.identity.write(&**file)?;
         }
         let (head, last) = self.head.as_ref().zip(self.files.back_mut()).expect("one was begun");
-        let start = Position { file: last.number, offset: last.bytes as u32 };
+        let start = LogPosition { file: last.number, offset: last.bytes as u32 };
         last.bytes += records.len() as u64;
         last.last_version = version;
         Ok(head.write_at(&records.seal(self.identity.salt, start), start.offset.into())?)

@@ -14,7 +14,7 @@ use crate::codec::{
     put_bytes, put_location, put_node, put_number, put_path, put_tree, require, take_byte,
     take_bytes, take_location, take_node, take_number, take_path, take_tree,
 };
-use crate::files::Position;
+use crate::files::LogPosition;
 use crate::index::{Cell, Earlier, Index, Subtree};
 use crate::pages::{IndexedPage, Stored};
 use crate::write::changes::{Changes, PageChange};
@@ -65,7 +65,7 @@ pub(super) struct Undoing<'a> {
 
 impl<'a> Undoing<'a> {
     /// For `changes` whose records are at `start`, unless they replace too many pages.
-    pub(super) fn of(index: &'a Index, changes: &Changes, start: Position) -> Option<Self> {
+    pub(super) fn of(index: &'a Index, changes: &Changes, start: LogPosition) -> Option<Self> {
         let mut bytes = Vec::with_capacity(changes.reverts.len() + 128 * changes.pages.len());
         put_number(changes.held_copies.len(), &mut bytes);
         for copy in &changes.held_copies {

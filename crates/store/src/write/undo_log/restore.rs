@@ -8,7 +8,7 @@ use larkspur_trie::{EMPTY_ROOT, Tree};
 
 use super::record::Record;
 use super::{UndoFile, UndoLog, fingerprint, numbers_in};
-use crate::files::{Found, HEADER_BYTES, Location, Log, Name, Position, RecordKind, Scanner};
+use crate::files::{Found, HEADER_BYTES, Location, Log, LogPosition, Name, RecordKind, Scanner};
 use crate::index::{Index, Rewind, Version};
 use crate::meta::Meta;
 use crate::pages::{IndexedPage, RawPage, Stored};
@@ -115,7 +115,7 @@ impl Restoring<'_> {
         let folder = self.log.folder();
         let mut bodies = Vec::new();
         let Some(file) = folder.open(Name::Undo(*number))? else { return Ok(bodies) };
-        let start = Position { file: *number, offset: HEADER_BYTES };
+        let start = LogPosition { file: *number, offset: HEADER_BYTES };
         let end = u64::min(*bytes, u32::MAX.into());
         let mut scanner = Scanner::new(folder, &file, self.log.salt(), start, end);
         while let Some(found) = scanner.next()? {
