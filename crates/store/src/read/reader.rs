@@ -152,6 +152,11 @@ impl Reader {
         sharing.leave_pivots_before(number, working);
     }
 
+    /// Has the local tree kept once more when it next [leaves](Self::leave_pivots_before) the shared `pivot`.
+    pub fn return_to_pivot(&self, pivot: u64) {
+        self.published.write().sharing.return_to(pivot);
+    }
+
     /// Where a node that is named by its hash may be.
     pub fn sources(&self) -> Sources {
         let Published { held, working, sharing, .. } = &*self.published.read();

@@ -13,6 +13,9 @@ use crate::index::Version;
 /// The pivots that are remembered: the present one, and two that have been left.
 const PIVOTS: usize = 3;
 
+/// A pivot is left again after ranges of it have come late. A node that is in no view costs a look into each.
+const VIEWS_PER_PIVOT: usize = 6;
+
 /// All that may have a node which is named by its hash.
 #[derive(Debug)]
 pub struct Sources {
@@ -26,61 +29,65 @@ pub struct Sources {
 
 #[derive(Debug, Default)]
 pub(super) struct Sharing {
-    /// By number, oldest first.
-    pivots: VecDeque<(u64, Pivot)>,
+    /// Oldest first.
+    pivots: VecDeque<Pivot>,
     nodes: Option<VerifiedNodes>,
 }
 
 #[derive(Debug)]
-enum Pivot {
-    /// The local tree is still at it.
-    Present,
-    Left(View),
-    /// Its view cost too much memory or room.
-    GivenUp,
+struct Pivot {
+    number: u64,
+    /// Whether the local tree has leaves of it that are in none of its views.
+    is_present: bool,
+    /// The local tree each time that it left this pivot, oldest first.
+    views: Vec<View>,
 }
 
 impl Sharing {
     pub(super) fn add(&mut self, number: u64, nodes: VerifiedNodes) {
         self.nodes = Some(nodes);
-        if self.pivots.iter().all(|(known, _)| *known != number) {
+        if self.pivots.iter().all(|pivot| pivot.number != number) {
             if self.pivots.len() == PIVOTS {
                 self.pivots.pop_front();
             }
-            self.pivots.push_back((number, Pivot::Present));
+            self.pivots.push_back(Pivot { number, is_present: true, views: Vec::new() });
+        }
+    }
+
+    pub(super) fn return_to(&mut self, number: u64) {
+        if let Some(pivot) = self.pivots.iter_mut().find(|pivot| pivot.number == number) {
+            pivot.is_present = true;
         }
     }
 
     pub(super) fn leave_pivots_before(&mut self, next: u64, working: &View) {
-        for (number, pivot) in &mut self.pivots {
-            if *number < next && matches!(pivot, Pivot::Present) {
-                *pivot = Pivot::Left(working.clone());
+        for pivot in self.pivots.iter_mut().filter(|it| it.number < next && it.is_present) {
+            pivot.is_present = false;
+            // The first has nearly all that there was of this pivot.
+            if pivot.views.len() == VIEWS_PER_PIVOT {
+                pivot.views.remove(1);
             }
+            pivot.views.push(working.clone());
         }
     }
 
     /// Forgets the pivots before the window of a node that has synced, and with the last of them the nodes.
     pub(super) fn expire(&mut self, oldest: u64) {
-        self.pivots.retain(|(number, _)| *number >= oldest);
+        self.pivots.retain(|pivot| pivot.number >= oldest);
         if self.pivots.is_empty() {
             self.nodes = None;
         }
     }
 
     pub(super) fn drop_views_before(&mut self, version: Version) {
-        for (_, pivot) in &mut self.pivots {
-            if matches!(pivot, Pivot::Left(view) if view.version() < version) {
-                *pivot = Pivot::GivenUp;
-            }
+        for pivot in &mut self.pivots {
+            pivot.views.retain(|view| view.version() >= version);
         }
     }
 
-    /// Newest first.
+    /// The newest pivot's first.
     pub(super) fn views(&self) -> impl Iterator<Item = &View> {
-        self.pivots.iter().rev().filter_map(|(_, pivot)| match pivot {
-            Pivot::Left(view) => Some(view),
-            Pivot::Present | Pivot::GivenUp => None,
-        })
+        self.pivots.iter().rev().flat_map(|pivot| &pivot.views)
     }
 
     pub(super) fn nodes(&self) -> Option<&VerifiedNodes> {

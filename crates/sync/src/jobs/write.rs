@@ -27,6 +27,8 @@ pub(crate) enum Change {
     Rewind(TrustedHeader),
     /// Nothing changes, but every debt is compared with its account, and reported again.
     ReadDebts,
+    /// Nothing changes, but what is stored of this earlier pivot stays readable for fellows.
+    KeepPivot(u64),
     /// The store is complete at this header's root, which is to be made durable and held.
     Declare(TrustedHeader),
     /// Peers' blocks after the tip, to be applied as one.
@@ -63,6 +65,7 @@ impl Change {
             | Self::UndoHeal
             | Self::Rewind(_)
             | Self::ReadDebts
+            | Self::KeepPivot(_)
             | Self::Declare(_)
             | Self::Confirmed(..) => 0,
         }
@@ -131,6 +134,11 @@ impl Write {
             }
             Change::UndoHeal => Outcome::Undone(undo_heal(store)?),
             Change::Rewind(ancestor) => rewind(store, ancestor)?,
+            Change::KeepPivot(pivot) => {
+                store.reader().return_to_pivot(pivot);
+                let (root, stored_bytes) = (store.root(), store.stored_bytes());
+                Outcome::Stored(Written { root, stored_bytes, debts: Vec::new(), durable: false })
+            }
             Change::ReadDebts => {
                 store.check_debts()?;
                 Outcome::Stored(all_debts(store))

@@ -41,6 +41,8 @@ pub(super) struct Download {
     pub rolls_forward: bool,
     /// Whether passes have been cut short. Fellows then get no say in cutting more.
     pub are_heals_late: bool,
+    /// Whether state has stopped coming. The pivot is then worth nothing, and fellows that have finished are servers.
+    pub has_run_dry: bool,
 }
 
 /// The choice among the roots of the grid.
@@ -79,7 +81,7 @@ impl Grid {
         if chosen != inputs.pivot {
             self.waiting_since = None;
             let was_on_grid = inputs.pivot.is_some_and(|pivot| self.has(pivot));
-            self.has_advanced |= was_on_grid && chosen > inputs.pivot;
+            self.has_advanced |= was_on_grid && chosen > inputs.pivot && download.account_cells > 0;
         }
         chosen
     }
@@ -123,8 +125,10 @@ impl Grid {
             return start;
         }
         let newer = newest.filter(|newest| newest.number > current.number);
-        let is_traded =
-            is_offered(current) && !download.are_heals_late && is_alive(current, peers, now);
+        let is_traded = is_offered(current)
+            && !download.are_heals_late
+            && !download.has_run_dry
+            && is_alive(current, peers, now);
         let is_dropped = votes.choice != Some(current) && !is_traded;
         let is_replaced = headers.get(current.number).is_some_and(|it| Pivot::of(it) != current);
         if is_dropped && ((votes.holds)(current).is_some() || is_replaced) {

@@ -177,9 +177,10 @@ impl PivotSelector {
         let floor = self.floor(inputs);
         // Peers that are not credible get a vote only if no credible peer offers anything.
         // Nor do fellows that have just finished, which lack the roots of the grid.
-        let is_voter = |peer: &Peer| match inputs.pivot.filter(|_| inputs.shared.is_some()) {
+        let is_trading = inputs.shared.is_some_and(|download| !download.has_run_dry);
+        let is_voter = |peer: &Peer| match inputs.pivot.filter(|_| is_trading) {
             Some(pivot) if peer.has_left(pivot.number, inputs.now) => !peer.is_fellow(),
-            _ => peer.is_credible(inputs.now) && !(inputs.shared.is_some() && peer.is_fellow()),
+            _ => peer.is_credible(inputs.now) && !(is_trading && peer.is_fellow()),
         };
         let mut candidates = self.count_votes(inputs, floor, is_voter);
         let are_young = candidates.iter().any(|candidate| candidate.is_young);

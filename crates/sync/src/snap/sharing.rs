@@ -47,6 +47,9 @@ const MAX_NODES_WAIT: Duration = Duration::from_secs(5);
 /// peers are left idle for as long as this many of their replies take.
 const WAITED_REPLIES: u32 = 3;
 
+/// How many pivots that have been left can still be traded at. In a short window some joiners are two moves behind the first.
+pub(super) const EARLIER_PIVOTS: usize = 2;
+
 /// What a download keeps for its fellows' sake.
 #[derive(Debug)]
 pub(super) struct Sharing {
@@ -57,10 +60,11 @@ pub(super) struct Sharing {
     /// over the pivot, since a lone joiner would not have had them to lose.
     pub passes_lost: u32,
     rng: ChaCha8Rng,
-    earlier: Option<Pivot>,
+    /// The last [`EARLIER_PIVOTS`], newest first.
+    earlier: Vec<Pivot>,
     /// The first block that some stored ranges of an earlier pivot lack.
     lacked_block: Option<u64>,
-    /// The blocks that have been applied since the pivot moved. Such ranges may come after they have left the window.
+    /// The blocks that have been applied since those. Such ranges may come after they have left the window.
     rolled: Vec<(TrustedHeader, Bytes)>,
     max_rolled_bytes: usize,
     /// Whether a far peer has been left idle for near fellows' sake since the last offer, and before how many others.
@@ -91,7 +95,7 @@ impl Sharing {
             nodes,
             passes_lost: 0,
             rng,
-            earlier: None,
+            earlier: Vec::new(),
             lacked_block: None,
             rolled: Vec::new(),
             max_rolled_bytes: config.block_lookahead_bytes(),
@@ -109,16 +113,26 @@ impl Sharing {
     }
 
     pub(super) fn on_moved(&mut self, from: Option<Pivot>, to: Option<Pivot>) {
-        self.earlier = from.filter(|_| from < to);
+        match from.filter(|_| from < to) {
+            Some(from) => self.earlier.insert(0, from),
+            None => self.earlier.clear(),
+        }
+        self.keep_earlier(EARLIER_PIVOTS);
         self.offers_at_pivot = 0;
-        self.rolled.clear();
+    }
+
+    /// Forgets all but the last `count` earlier pivots.
+    fn keep_earlier(&mut self, count: usize) {
+        self.earlier.truncate(count);
+        let oldest = self.earlier.last().map_or(u64::MAX, |pivot| pivot.number);
+        self.rolled.retain(|(header, _)| header.number > oldest);
     }
 
     /// Whether servers may be asked for nodes. After a move all fellows need much the same ones.
     fn is_turn_for_nodes(&self, pivot: Pivot, crowd: &Crowd) -> bool {
         let longest = MAX_NODES_WAIT.min(crowd.server_time * PASS_LEVELS);
         let wait = self.lots.wait(pivot.number, crowd.traders, longest);
-        self.earlier.is_none()
+        self.earlier.is_empty()
             || self.offered.is_none()
             || OFFER_INTERVAL * self.offers_at_pivot >= wait
     }
@@ -158,9 +172,10 @@ impl Sharing {
                 self.rolled.push(block.clone());
             }
         }
-        if self.rolled.iter().map(|(_, block)| block.len()).sum::<usize>() > self.max_rolled_bytes {
-            self.rolled.clear();
-            self.earlier = None;
+        while self.rolled.iter().map(|(_, block)| block.len()).sum::<usize>()
+            > self.max_rolled_bytes
+        {
+            self.keep_earlier(self.earlier.len().saturating_sub(1));
         }
     }
 
@@ -178,13 +193,13 @@ impl SnapSync {
 
     /// Whether the download has gone on from an earlier pivot.
     pub(crate) fn has_advanced(&self) -> bool {
-        self.sharing.earlier.is_some()
+        !self.sharing.earlier.is_empty()
     }
 
     /// Whether a large tree can be asked for only at the earlier pivot, which another move would forget. If the
     /// servers have gone, nobody may be able to confirm it at the next.
     pub(super) fn needs_earlier_pivot(&self) -> bool {
-        let Some(earlier) = self.sharing.earlier.filter(|_| self.sharing.is_on) else {
+        let Some(&earlier) = self.sharing.earlier.first().filter(|_| self.sharing.is_on) else {
             return false;
         };
         self.debts.large_trees().any(|tree| tree.confirmed == Some(earlier))
@@ -279,13 +294,20 @@ impl SnapSync {
             true => debts.pick(picker, pivot).or_else(|| accounts(picker, pivot)),
             false => accounts(picker, pivot).or_else(|| debts.pick(picker, pivot)),
         };
-        assignment.or_else(|| {
-            let earlier = (*earlier)?;
-            debts
-                .pick(picker, earlier)
-                .or_else(|| debts.pick_storage(picker, pivot, earlier))
-                .or_else(|| accounts(picker, earlier))
-        })
+        if assignment.is_some() {
+            return assignment;
+        }
+        for (index, &at) in earlier.iter().enumerate() {
+            let mut later = earlier[..index].iter().chain([&pivot]);
+            let assignment = debts
+                .pick(picker, at)
+                .or_else(|| later.find_map(|confirmed| debts.pick_storage(picker, *confirmed, at)))
+                .or_else(|| accounts(picker, at));
+            if assignment.is_some() {
+                return assignment;
+            }
+        }
+        None
     }
 
     /// Ends a pass whose open nodes nobody offers. If the servers have gone, nobody may have them: each joiner has

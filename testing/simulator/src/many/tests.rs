@@ -1,4 +1,5 @@
 mod crowds;
+mod dead_server;
 mod few_fellows;
 
 use std::time::Duration;

@@ -31,7 +31,7 @@ impl Syncer {
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
-            shared: self.shared_download(),
+            shared: self.shared_download(now),
             headers: chain.headers(),
             peers,
             now,

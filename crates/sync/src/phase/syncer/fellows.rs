@@ -77,12 +77,13 @@ impl Syncer {
         self.snap.offer()
     }
 
-    pub(super) fn shared_download(&self) -> Option<Download> {
+    pub(super) fn shared_download(&self, now: Duration) -> Option<Download> {
         let share = 1.0 - self.snap.accounts().open().share();
         self.snap.is_sharing().then(|| Download {
             account_cells: (share * f64::from(CELLS)) as usize,
             rolls_forward: self.roller.is_on(),
             are_heals_late: self.snap.are_heals_late(),
+            has_run_dry: self.follower.is_heal_stalled(now) && !self.follower.is_served(now),
         })
     }
 
@@ -111,6 +112,15 @@ impl Syncer {
             || peers.credible_fellows(now).filter(|it| !has_near || it.source() == Source::Near);
         nearest().any(|fellow| fellow.holdings().has_block(head))
             || chain.head_age() >= self.lots.wait(head, nearest().count(), self.root_interval)
+    }
+
+    /// Notes that a server's ranges of `pivot` are being written. If we have left that, blocks are about to change
+    /// them. They may be the crowd's only copy, and cannot be proven at the new pivot without a server's nodes.
+    pub(crate) fn on_brought(&mut self, pivot: Pivot, now: Duration) {
+        if self.snap.is_sharing() && Some(pivot) < self.snap.pivot() {
+            let change = Change::KeepPivot(pivot.number);
+            self.write(NewWrite { change, bytes: 0, pivot: None }, now);
+        }
     }
 
     /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That

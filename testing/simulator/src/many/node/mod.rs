@@ -182,6 +182,11 @@ impl Running {
         self.sender.peers()
     }
 
+    #[cfg(test)]
+    pub(super) fn reader(&self) -> Option<larkspur_store::Reader> {
+        Some(self.process.store()?.reader().clone())
+    }
+
     pub(super) fn report(&self) -> Report {
         self.process.engine().report()
     }
