@@ -342,3 +342,19 @@ fn a_join_that_has_begun_ends_when_the_state_has_become_empty() {
     chain.window = 1..=1;
     joiner.finish(&chain);
 }
+
+#[test]
+fn the_blocks_after_the_pivot_are_fetched_while_the_last_ranges_are_on_their_way() {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    let send = |it: &mut Exchange| !matches!(it.request, Request::GetByteCodes { .. });
+    joiner.run(&chain, send, |joiner| !joiner.withheld.is_empty());
+    let all_else_in_at = joiner.now + Duration::from_secs(3);
+    joiner.run(&chain, send, |joiner| joiner.now > all_else_in_at);
+    chain.change(|state| state.get_mut(&SMALL).unwrap().nonce += 1);
+    chain.window = 0..=1;
+    joiner.run(&chain, send, |joiner| {
+        joiner.answered.iter().any(|it| matches!(it.request, Request::GetBlocks { first: 1, .. }))
+    });
+}

@@ -5,12 +5,16 @@ use std::ops::Range;
 use larkspur_store::NextBlock;
 
 use super::{Context, Syncer, first_block_offered, may_come};
+use crate::peers::Peers;
 use crate::phase::pivot::PivotInputs;
 use crate::snap::{Roll, RollInputs};
 use crate::task::{Assignment, Task};
 
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
+
+/// The blocks up to the head are fetched from this long before. That is time for a late request to be made again.
+const BLOCKS_LEAD_SECONDS: f64 = 2.0;
 
 impl Syncer {
     /// Goes on by ranges and healing, toward a pivot whose number is at least `lowest`.
@@ -59,24 +63,31 @@ impl Syncer {
                 let next = tip.saturating_add(1);
                 may_come(next, context) && is_worth_it(next)
             });
-            match (replayable, rolling.or_else(|| self.blocks_to_share(context))) {
+            let wanted = self.last_blocks(rolling.as_ref(), peers).or(rolling);
+            match (replayable, wanted.or_else(|| self.blocks_to_share(context))) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
                 // Saved blocks that are older than the window must be kept until there is a pivot to roll to.
                 (None, None) if self.snap.pivot().is_none() => {
                     let next = self.next_to_roll();
                     self.fetcher.want(next..next, chain);
                 }
-                (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
                 (tip, _) => self.fetcher.want_after(tip, chain),
             }
         }
     }
 
-    /// The number of the pivot, if a store that rolls forward has only healing left. The blocks after it
-    /// are needed next, and a heal seldom fills the link.
-    fn healing_pivot(&self) -> Option<u64> {
-        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_on())?;
-        Some(pivot.number)
+    /// All blocks that a store which rolls forward still lacks, if it is about to be complete. It answers only once
+    /// it has those after the pivot, and a peer that sits on one of them would add a second to the join.
+    fn last_blocks(&self, rolling: Option<&Range<u64>>, peers: &Peers) -> Option<Range<u64>> {
+        let pivot = self.snap.pivot().filter(|_| self.roller.is_on() && !self.snap.is_sharing())?;
+        let lead_bytes = peers.total_rate() * BLOCKS_LEAD_SECONDS;
+        // The blocks that a roll waits for must not share their peers with later ones.
+        let is_ending = (self.snap.heal().pivot().is_some() && rolling.is_none())
+            || (self.base().is_none()
+                && rolling.is_none_or(Range::is_empty)
+                && self.snap.known_free_bytes().is_some_and(|bytes| bytes <= lead_bytes));
+        let first = rolling.map_or(pivot.number.saturating_add(1), |numbers| numbers.start);
+        is_ending.then_some(first..u64::MAX)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
