@@ -167,7 +167,10 @@ func (c *chain) all() []block {
 	return c.blocks
 }
 
-func (c *chain) head() block { return c.all()[len(c.all())-1] }
+func (c *chain) head() block {
+	blocks := c.all()
+	return blocks[len(blocks)-1]
+}
 
 // await returns a block, as soon as it has been made.
 func (c *chain) await(number uint64) block {

@@ -118,6 +118,7 @@ func differences(before, after *trie.Trie) map[hash][]byte {
 
 func changedAccounts(from, to place) []changedAccount {
 	before, found := from.chain.open(from.block().Root), []changedAccount{}
+	trees := map[[2]hash]map[string]string{} // thousands of contracts may be alike
 	leaves := differences(before, to.chain.open(to.block().Root))
 	for _, key := range slices.SortedFunc(maps.Keys(leaves), hash.Cmp) {
 		change := changedAccount{Key: key.Hex(), Storage: map[string]string{}}
@@ -125,9 +126,14 @@ func changedAccounts(from, to place) []changedAccount {
 			account := decode[types.StateAccount](leaves[key])
 			change.Account = map[string]string{"balance": account.Balance.Hex(), "nonce": hexutil.EncodeUint64(account.Nonce),
 				"codeHash": hexutil.Encode(account.CodeHash), "storageRoot": account.Root.Hex()}
-			for slot, leaf := range differences(from.chain.open(accountIn(before, key).Root), to.chain.open(account.Root)) {
-				change.Storage[slot.Hex()] = word(leaf)
+			roots := [2]hash{accountIn(before, key).Root, account.Root}
+			if trees[roots] == nil {
+				trees[roots] = map[string]string{}
+				for slot, leaf := range differences(from.chain.open(roots[0]), to.chain.open(roots[1])) {
+					trees[roots][slot.Hex()] = word(leaf)
+				}
 			}
+			change.Storage = trees[roots]
 		}
 		found = append(found, change)
 	}

@@ -82,7 +82,7 @@ func (n *node) hand(c *chain, first uint64) {
 
 // reaches waits until the node is synced at the head of c, or later.
 func (n *node) reaches(c *chain, claim, after string) {
-	before := c.all()[c.head().Number-1]
+	before := c.await(c.head().Number - 1)
 	n.until(claim, "it is synced after "+after, func(s status) bool { return s.isPast(c, before) })
 }
 
