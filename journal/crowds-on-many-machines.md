@@ -72,3 +72,17 @@ So the network does recover where it has time to spare. Since the code and the c
 **D. Do a thousand joiners reach their bound from ten servers?** The simulator is too slow for so many. As processes on 28 idle cores, 250 joiners at 12 Mbit/s took 1.30 times the bound at the median and 1.38 at the slowest 1%,
 where a hundred take 1.0 and 1.15. But the cores were 93% busy, so that run cannot tell a design that slows with the size of the crowd from a full machine. Four times as many joiners, at 15 Mbit/s and with the tunnels, need about 200 busy cores.
 So it takes 42 machines of eight cores (`fleet/thousand.toml`).
+
+**D holds, barely.** In one run of "Undo the circles of imports inside the store" (`d72eca78`), the median took 1.26 times the bound of 54 s, the slowest 1% took 1.48, and the slowest 1.63.
+All were audited, 82,784 reads were right, and no joiner took over 152 MB. The joiners' machines were 80% busy.
+
+The loss is all at the start. Most joiners had their first fellow after 10 to 15 s, and from 22 s on the links were 95% full. The lab gives its servers a slot for every joiner, so each of the ten
+shook hands with all thousand and then gossiped with them. Five servers had four cores between them, which that filled, and they fell up to six roots behind. We had sized those machines by their traffic, and not by their peers.
+
+Every node also warned that it could not be reached. That was the lab's doing: its relay gave the answer to a probe of the UDP port to the prober's main socket. It is fixed.
+
+## Ten times the machines
+
+**E. Do A, B and C still hold on ten times the machines?** On forty, every node's table of discovery holds most of the network, a block needs two hops, every joiner has a slot at every server that it wants,
+and sixteen joiners have no "slowest 1%". The design before this one held on forty machines too, and on 275 its busiest tenth sent 55% of the bytes. So the run must be larger than that one.
+It has 391 machines (`fleet/*-tenfold.toml`), which is 1,840 peers and 160 joiners. A thousand machines would add less than one hop, for two and a half times the cost.
