@@ -11,7 +11,7 @@ use larkspur_chain::AccountState;
 use larkspur_trie::{EMPTY_CODE, keccak_all};
 
 use super::sizes::Sizes;
-use super::{SplitMix, Topic};
+use super::{SplitMix, Topic, token};
 use crate::spec::{self, MAX_CODE_BYTES, Values};
 
 /// A contract's first slots are at 0, 1 and 2, as its plain variables would be.
@@ -106,6 +106,9 @@ impl Genesis {
         if slot < NUMBERED_SLOTS {
             return B256::with_last_byte(slot as u8);
         }
+        if self.state.token && original == token::NUMBER {
+            return token::balance_position(self.address(slot));
+        }
         self.rng(Topic::Position, original, slot).bytes().into()
     }
 
@@ -177,6 +180,9 @@ impl Genesis {
 
     /// A code. Sizes lie evenly around the mean, as widely as the limits allow.
     pub(super) fn code(&self, code: u32) -> Bytes {
+        if self.state.token && code == token::NUMBER {
+            return token::CODE.into();
+        }
         // Its first bytes count up, which makes the codes distinct however short they are.
         let serial = (self.rng(Topic::Code, 0, 1).roll() as u32).wrapping_add(code).to_le_bytes();
         let mean = self.state.code_bytes;

@@ -21,6 +21,7 @@ mod splitmix;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod token;
 mod validators;
 mod zipf;
 

@@ -33,6 +33,9 @@ pub struct State {
     pub twins: f64,
     /// The share of each storage tree's keys that lie in clumps sharing 6 to 60 leading nibbles.
     pub clustered: f64,
+    /// Whether the first contract answers ERC-20's `balanceOf`. Its slots are then accounts' balances.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub token: bool,
 }
 
 impl Default for State {
@@ -49,6 +52,7 @@ impl Default for State {
             code_bytes: 5_000,
             twins: 0.0,
             clustered: 0.0,
+            token: false,
         }
     }
 }

@@ -257,7 +257,7 @@ prop_compose! {
         let (accounts, values) = (plain + contracts, Values::Small);
         State {
             accounts, contracts, slots, giants, min_slots, storage_skew, values, codes, code_bytes,
-            twins, clustered,
+            twins, clustered, token: false,
         }
     }
 }
