@@ -104,6 +104,18 @@ func TestTransactionsGoToTheSourceAndTheirLogsAndReceiptsComeBack(tt *testing.T)
 	}
 }
 
+func TestThePendingNonceCountsTheTransactionsThatWaitAtTheSource(tt *testing.T) {
+	p := begin(tt).startPair()
+	client, sender := p.dial(p.node.URL), p.chain.Sender()
+	sent := p.chain.Sign(emitter, nil)
+	p.check(client.SendTransaction(p.ctx, sent))
+	p.check(p.chain.Eth.TxPool().Sync())
+	p.equal("the latest nonce", p.same("eth_getTransactionCount", sender, "latest"), hexutil.EncodeUint64(sent.Nonce()))
+	for _, block := range []any{"pending", fields{"blockNumber": "pending"}} {
+		p.equal("the pending nonce", p.same("eth_getTransactionCount", sender, block), hexutil.EncodeUint64(sent.Nonce()+1))
+	}
+}
+
 func TestStateIsReadAtTheSourcesSafeAndFinalizedBlocks(tt *testing.T) {
 	p := begin(tt).startPair()
 	finalized, safe := p.chain.Head(), p.reach(p.mine(p.chain, 1))

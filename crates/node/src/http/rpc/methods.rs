@@ -51,16 +51,18 @@ const STATE_METHODS: [Method<dyn StateSource>; 13] = [
 ];
 
 /// The reads that go through the caches.
-const HOT_METHODS: [Method<Hot>; 5] = [
+const HOT_METHODS: [Method<Hot>; 4] = [
     ("eth_getAccount", Waits::Yes, reads::trie_account),
     ("eth_getBalance", Waits::Yes, reads::balance),
     ("eth_getStorageAt", Waits::Yes, reads::storage),
     ("eth_getStorageValues", Waits::Yes, reads::storage_values),
-    ("eth_getTransactionCount", Waits::Yes, reads::nonce),
 ];
 
-/// One more, which writes its own JSON.
-const PROOF_METHOD: Method<Hot, Answer> = ("eth_getProof", Waits::Yes, reads::proof);
+/// Two more: a proof writes its own JSON, and a pending nonce needs the root source.
+const HOT_ANSWER_METHODS: [Method<Hot, Answer>; 2] = [
+    ("eth_getProof", Waits::Yes, reads::proof),
+    ("eth_getTransactionCount", Waits::Yes, reads::nonce),
+];
 
 /// The methods that may be passed on to the root source.
 const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 14] = [
@@ -124,7 +126,7 @@ impl Methods {
         let source = &hot.source;
         let mut methods = Self(HashMap::new());
         methods.bind(STATE_METHODS, source);
-        methods.bind([PROOF_METHOD], hot);
+        methods.bind(HOT_ANSWER_METHODS, hot);
         methods.bind(HOT_METHODS, hot);
         methods.bind(CHAIN_METHODS, source);
         methods.bind(EVM_METHODS, &Arc::new(Evm::new(hot.clone())));

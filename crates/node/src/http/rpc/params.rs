@@ -185,6 +185,13 @@ impl<'a> Params<'a> {
         Ok(self.optional_block()?.unwrap_or(BlockId::Latest))
     }
 
+    /// Whether the block that comes next is `"pending"`. To all but a nonce, that is the newest.
+    pub(super) fn is_pending(&self) -> bool {
+        let next = self.rest.as_slice().first().filter(|it| it.get().len() <= MAX_BLOCK_ID_BYTES);
+        next.and_then(|json| from_str::<Value>(json.get()).ok())
+            .is_some_and(|block| block == "pending" || block["blockNumber"] == "pending")
+    }
+
     pub(super) fn optional_block(&mut self) -> Result<Option<BlockId>, Error> {
         if self.skip_null() {
             return Ok(None);

@@ -16,13 +16,20 @@ use super::error::Error;
 use super::hot::Hot;
 use super::params::{Params, StorageSlot};
 use super::source::StateSource;
+use super::transactions;
 
 pub(super) fn balance(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
     Ok(json!(account(hot, params)?.balance))
 }
 
-pub(super) fn nonce(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
-    Ok(json!(U64::from(account(hot, params)?.nonce)))
+pub(super) fn nonce(hot: &Hot, params: &mut Params) -> Result<Answer, Error> {
+    let (address, is_pending, block) = (params.address()?, params.is_pending(), params.block()?);
+    let account = hot.open(block)?.account(&keccak256(address))?.unwrap_or_default();
+    let nonce = U64::from(account.nonce);
+    if is_pending {
+        return Ok(transactions::pending_nonce(&*hot.source, address, nonce));
+    }
+    Ok(json!(nonce).into())
 }
 
 pub(super) fn code(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {

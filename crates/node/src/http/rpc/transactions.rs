@@ -4,7 +4,8 @@
 //! chain has transactions, the source is asked. A pinned block of such a chain may have no source,
 //! and then cannot tell.
 
-use alloy_primitives::{B256, U64};
+use alloy_primitives::{Address, B256, U64};
+use jsonrpsee_types::error::METHOD_NOT_FOUND_CODE;
 use serde_json::{Map, Value, json};
 
 use super::answer::{Answer, Question, to_json};
@@ -18,11 +19,35 @@ use crate::source_client::{SourceClient, SourceError};
 /// Room for the six blobs that a transaction may have, with their proofs.
 const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 
-/// Hands a signed transaction to the root source. It needs no state, so a node that is syncing does so too.
-pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
+/// The root source, if transactions may be sent to it.
+fn pool(source: &dyn StateSource) -> Option<SourceClient> {
     // A backup is for trying things, and whoever does so must not reach the real chain.
     let is_pinned = source.extras().is_some();
-    let root_source = source.root_source().filter(|_| !is_pinned).ok_or(Error::NoExecution)?;
+    source.root_source().filter(|_| !is_pinned)
+}
+
+/// The nonce that follows the sender's transactions in the source's pool. It is never below `latest`, the
+/// newest block's, even if the source lags. A source that fails gives an error, since a transaction with
+/// too low a nonce may replace one that is waiting.
+pub(super) fn pending_nonce(source: &dyn StateSource, sender: Address, latest: U64) -> Answer {
+    let Some(root_source) = pool(source) else { return json!(latest).into() };
+    Answer::passed_on(move || {
+        match root_source.call("eth_getTransactionCount", json!([sender, "pending"])) {
+            Ok(pending) => Ok(json!(latest.max(pending))),
+            // A source that gives only headers has no pool.
+            Err(SourceError::Refused(_, Some(code)))
+                if code == i64::from(METHOD_NOT_FOUND_CODE) =>
+            {
+                Ok(json!(latest))
+            }
+            Err(failure) => Err(failure),
+        }
+    })
+}
+
+/// Hands a signed transaction to the root source. It needs no state, so a node that is syncing does so too.
+pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
+    let root_source = pool(source).ok_or(Error::NoExecution)?;
     let transaction = params.short_bytes("transaction", MAX_TRANSACTION_BYTES)?;
     if transaction.is_empty() {
         return Err(Error::Params("the transaction is missing".into()));
