@@ -104,12 +104,14 @@ func TestAStockGethGetsItsWholeStateFromUsAndRollsItForwardByOurLists(tt *testin
 	}
 	tellUntil(func(bool) bool { return gate.isReached.Load() })
 	firstPivot := newcomer.Pivot()
-	for range 60 {
+	// By the time that it can ask, the first lists that it needs are older than any root that we hold.
+	for range 70 {
 		head, err = chain.MineBusy(1, 5)
 		t.check(err)
 		_, err = newcomer.Tell(t.ctx, chain)
 		t.check(err)
 	}
+	t.await(node, larkspur.SyncedAt(head.Root))
 	tellUntil(func(bool) bool { return newcomer.Pivot() > firstPivot })
 	close(gate.opened)
 	tellUntil(func(hasHead bool) bool { return hasHead })

@@ -3,7 +3,7 @@
 //!
 //! Under a root source they are access lists, and all of the head's branch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -14,6 +14,10 @@ use larkspur_store::{OldBlocks, SavedBlock};
 use larkspur_wire::Response;
 use parking_lot::RwLock;
 
+/// A joining go-ethereum moves its pivot when that is 120 blocks old, and only then asks for the lists since. A window
+/// of 128 leaves it no time to be late. This many more are three hours of mainnet, and about what the memory for blocks holds.
+const MAX_OLD_LISTS: usize = 1_024;
+
 /// Blocks that match trusted headers. Clones share them, so that serving threads can answer.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Blocks {
@@ -21,6 +25,8 @@ pub(crate) struct Blocks {
     /// Those whose headers will be trusted [only later](super::early). They are neither applied nor served.
     early: ByNumber,
     old: Arc<RwLock<OldBlocks>>,
+    /// Access lists from before the window, by block hash, oldest first. They are only served.
+    old_lists: Arc<RwLock<VecDeque<(B256, Bytes)>>>,
 }
 
 type ByNumber = Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>;
@@ -68,11 +74,24 @@ impl Blocks {
         let blocks = self.usable.read();
         let lists = blocks.values().filter(|(header, _)| header.has_access_list());
         let mut lists: B256Map<_> = lists.map(|(header, list)| (header.hash(), list)).collect();
+        let old_lists = self.old_lists.read();
+        lists.extend(old_lists.iter().map(|(hash, list)| (*hash, list)));
         // Each is sent once, however often it is named.
         Response::access_lists(
             hashes.iter().map(|hash| lists.remove(hash).cloned().unwrap_or_default()),
             bytes,
         )
+    }
+
+    /// Goes on serving the access list that has just left the window, which now begins at `oldest`.
+    pub(super) fn retire_list_before(&self, oldest: &TrustedHeader) {
+        let Some(parent) = self.parent_of(oldest).filter(TrustedHeader::has_access_list) else {
+            return;
+        };
+        let mut blocks = self.usable.write();
+        if let Some((_, list)) = blocks.remove(&parent.number) {
+            self.old_lists.write().push_back((parent.hash(), list));
+        }
     }
 
     /// The size of block `number`, if it is here.
@@ -182,6 +201,7 @@ impl Blocks {
 
     /// Forgets the oldest blocks, while they are before `oldest` or take more than `max_bytes` in
     /// all. Blocks from `needed` on are always kept, and so is the one before, whose ancestors can then be served.
+    /// Old access lists get the room that is left.
     pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) {
         let mut blocks = self.usable.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
@@ -191,6 +211,13 @@ impl Blocks {
         {
             let (_, block) = first.remove();
             bytes -= block.len();
+        }
+        let mut old_lists = self.old_lists.write();
+        bytes += old_lists.iter().map(|(_, list)| list.len()).sum::<usize>();
+        while (bytes > max_bytes || old_lists.len() > MAX_OLD_LISTS)
+            && let Some((_, list)) = old_lists.pop_front()
+        {
+            bytes -= list.len();
         }
     }
 }

@@ -255,6 +255,9 @@ impl Chain {
             let standing = &mut self.known.standing;
             standing.source_reached = standing.source_reached.max(header.number);
             self.known.headers.insert_vouched(header);
+            if let Some(oldest) = self.headers().window().next() {
+                self.blocks.retire_list_before(oldest);
+            }
             self.blocks.retain(|header| self.headers().contains(header));
         } else if is_sound {
             if source == Source::News {

@@ -601,6 +601,24 @@ fn lists_are_served_by_hash_and_never_as_blocks() {
 }
 
 #[test]
+fn lists_from_before_the_window_are_served_for_as_long_as_they_fit_in_memory() {
+    for (block_cache_bytes, is_served) in [(1 << 20, true), (1 << 10, false)] {
+        let mut network = Network::following(1);
+        network.node.config.block_cache_bytes = block_cache_bytes;
+        network.node.crash();
+        network.connect();
+        for _ in 0..network.node.config.network.retained_roots + 3 {
+            network.assert_follows_by_lists();
+        }
+        let first = network.headers[1].hash();
+        let list = if is_served { network.lists[&first].clone() } else { Bytes::new() };
+        let answer = network.node.engine.chain().answer(&Request::access_lists(vec![first]));
+        let sent = answer.unwrap().encode(1, Encoding::Snap);
+        assert_eq!(Response::decode(&sent), Ok(Response::AccessLists(vec![list])));
+    }
+}
+
+#[test]
 fn a_peer_without_eth_71_is_not_asked_for_lists_whatever_it_announces() {
     let mut network = Network::following(1);
     network.node.disconnect(0);
