@@ -17,7 +17,7 @@ use super::Freshness;
 #[derive(Clone, Debug)]
 pub(crate) struct Headers {
     by_number: BTreeMap<u64, TrustedHeader>,
-    /// Those that another was [put before](Self::put_first), by number.
+    /// Those that another was [put before](Self::put_first), or that the root source has left, by number.
     displaced: BTreeMap<u64, TrustedHeader>,
     retained: u64,
     freshness: Freshness,
@@ -39,6 +39,13 @@ impl Headers {
 
     pub(crate) fn contains(&self, header: &TrustedHeader) -> bool {
         self.get(header.number).is_some_and(|known| known.hash() == header.hash())
+    }
+
+    /// The header that `child` names, on the head's branch or on one that was left.
+    pub(crate) fn parent_of(&self, child: &Header) -> Option<&TrustedHeader> {
+        let number = child.number.checked_sub(1)?;
+        let mut known = [self.get(number), self.displaced.get(&number)].into_iter().flatten();
+        known.find(|header| header.hash() == child.parent)
     }
 
     /// The header with this number, if it has an access list.
@@ -180,7 +187,7 @@ impl Headers {
 
     /// Takes in a root source's latest header, which is the head whatever the source said before.
     pub(super) fn insert_vouched(&mut self, head: TrustedHeader) {
-        self.by_number.split_off(&head.number);
+        self.displaced.extend(self.by_number.split_off(&head.number));
         if self.newest().is_some_and(|last| last.hash() != head.parent) {
             self.by_number.clear();
         }

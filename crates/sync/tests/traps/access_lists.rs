@@ -402,8 +402,8 @@ fn until_the_new_lists_come_reads_are_at_the_common_ancestor_and_so_is_the_disk(
     assert!(network.node.answered.iter().all(is_lists));
 }
 
-#[test]
-fn a_node_that_has_healed_past_the_common_ancestor_is_not_read_at_an_earlier_root() {
+/// A node that holds the roots 0 to 5, and 8.
+fn healed_to_block_8() -> Network {
     let mut network = at_block_5(1);
     (0..3).for_each(|_| network.mine());
     network.reach(|exchange| {
@@ -412,6 +412,27 @@ fn a_node_that_has_healed_past_the_common_ancestor_is_not_read_at_an_earlier_roo
         }
         true
     });
+    network.node.answered.clear();
+    network
+}
+
+#[test]
+fn reads_go_back_to_a_held_ancestor_across_blocks_that_a_heal_has_skipped() {
+    for dropped in [3, 5] {
+        let mut network = healed_to_block_8();
+        let ancestor = network.fork(dropped, 2);
+        network.turn(|_| false);
+        assert_eq!(network.node.synced_at(), Some(ancestor));
+        network.node.deliver_withheld();
+        network.reach(|_| true);
+        assert!(network.node.answered.iter().all(is_lists));
+        network.node.store().audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_has_healed_past_the_common_ancestor_is_not_read_at_an_earlier_root() {
+    let mut network = healed_to_block_8();
     let ancestor = network.fork(1, 1);
     assert!(!network.node.store().reader().held().contains(&ancestor));
     for _ in 0..5 {

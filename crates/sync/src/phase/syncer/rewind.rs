@@ -17,16 +17,16 @@ impl Syncer {
         if !head.has_access_list() || !chain.is_abandoned(base) || head.number < chain.floor() {
             return None;
         }
-        // A skipped block may be the ancestor, and reads at a root before that would go back on the new branch too.
+        let held = &self.held.headers;
         let parent_of = |child: &TrustedHeader| {
-            self.held
-                .headers
-                .iter()
-                .rfind(|it| it.number < child.number && it.hash() == child.parent)
+            let parent =
+                held.iter().rfind(|it| it.number < child.number && it.hash() == child.parent);
+            parent.or_else(|| chain.headers().parent_of(child))
         };
-        std::iter::successors(parent_of(base), |child| parent_of(child))
-            .find(|held| chain.may_read(held))
-            .cloned()
+        let mut ancestors = std::iter::successors(parent_of(base), |child| parent_of(child));
+        let common = ancestors.find(|header| chain.may_read(header))?;
+        // If that block was skipped, reads at an earlier root would go back on the new branch too.
+        held.contains(common).then(|| common.clone())
     }
 
     /// The lists are fetched while the store goes back.
