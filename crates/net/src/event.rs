@@ -1,7 +1,7 @@
 //! What the network tells its owner.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use larkspur_wire::{PeerId, Raw};
 use secp256k1::PublicKey;
@@ -58,6 +58,8 @@ pub struct PeerInfo {
     pub snap_2: bool,
     /// Whether it dialled us.
     pub inbound: bool,
+    /// When the key exchange began. All of its messages were made after that.
+    pub began: Instant,
     /// How long the key exchange took: at least one round trip.
     pub handshake_time: Duration,
 }

@@ -37,6 +37,11 @@ pub enum Gossip {
     HaveChunks(Vec<(u64, ChunkSet)>),
     /// The pieces of the state that the sender can pass on. Only lark/2 carries it.
     Have(Have),
+    /// The sender's clock, once for each connection. It only helps to say why no root is fresh. Only lark/2 carries it.
+    Clock {
+        /// Its Unix time.
+        unix_ms: u64,
+    },
 }
 
 impl Gossip {
@@ -57,6 +62,7 @@ impl Gossip {
                     bytes.encode(out);
                 }
             }),
+            Self::Clock { unix_ms } => Raw::build(Code::Clock, 0, |out| unix_ms.encode(out)),
             Self::Have(have) => Raw::build(Code::Have, 0, |out| have.put(out)),
             Self::HaveChunks(blocks) => Raw::build(Code::HaveChunks, 0, |out| {
                 for (number, indices) in blocks {
@@ -65,6 +71,12 @@ impl Gossip {
                 }
             }),
         }
+    }
+
+    /// The time in `raw`, if that is a [`Self::Clock`]. No other message is decoded.
+    pub fn clock_in(raw: &Raw) -> Option<u64> {
+        let (Code::Clock, mut fields) = raw.open().ok()? else { return None };
+        fields.item().ok()
     }
 
     /// Decodes a message of [`Class::Gossip`](crate::Class::Gossip).
@@ -78,6 +90,7 @@ impl Gossip {
                 blocks: numbers(fields.list()?)?,
                 state_bytes: fields.take(1, Reader::item)?.pop(),
             },
+            Code::Clock => Self::Clock { unix_ms: fields.item()? },
             Code::Have => Self::Have(Have::read(&mut fields)?),
             Code::HaveChunks => Self::HaveChunks(
                 fields.take(MAX_CHUNKED_BLOCKS, |it| Ok((it.item()?, it.item()?)))?,

@@ -167,6 +167,7 @@ pub(crate) enum Code {
     Holding,
     HaveChunks,
     Have,
+    Clock,
 }
 
 /// The messages of snap, each with its code. Those from 8 on are snap/2's.
@@ -208,6 +209,7 @@ const LARK: &[(u8, Code)] = &[
     (23, Code::Request(Subject::Piece)),
     (24, Code::Request(Subject::Trees)),
     (25, Code::Request(Subject::NamedNodes)),
+    (27, Code::Clock),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -225,9 +227,15 @@ impl Raw {
         Ok(match self.open()? {
             (Code::Request(_), _) => Class::Request,
             (Code::Response(_) | Code::Busy, mut fields) => Class::Response { id: fields.item()? },
-            (Code::Status | Code::Headers | Code::Holding | Code::HaveChunks | Code::Have, _) => {
-                Class::Gossip
-            }
+            (
+                Code::Status
+                | Code::Headers
+                | Code::Holding
+                | Code::HaveChunks
+                | Code::Have
+                | Code::Clock,
+                _,
+            ) => Class::Gossip,
         })
     }
 

@@ -137,6 +137,7 @@ impl<'a> Handshake<'a> {
             access_lists: layout.version(Protocol::Eth) >= Some(eth::ACCESS_LISTS_VERSION),
             snap_2: layout.version(Protocol::Snap) == Some(2),
             inbound: self.inbound,
+            began,
             handshake_time: began.elapsed(),
         };
         let handle = Arc::new(ConnectionHandle::new(

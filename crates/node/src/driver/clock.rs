@@ -6,6 +6,7 @@
 //! have kept arriving for some time without improving on it, which rules out a queue of delayed
 //! ones. That is only a suspicion: headers that are all delayed alike look the same. It is proof if
 //! headers once came in time, and by the monotonic clock still come as promptly: the wall clock was set.
+//! A clock that has always been ahead shows only beside other clocks.
 
 use std::time::Duration;
 
@@ -113,6 +114,11 @@ impl Evidence {
     }
 }
 
+/// Whether most of our clock's `leads` over others exceed `margin`.
+pub(super) fn is_ahead_of_most(leads: &[Duration], margin: Duration) -> bool {
+    leads.iter().filter(|lead| **lead > margin).count() * 2 > leads.len()
+}
+
 fn millis(time: Duration) -> i64 {
     time.as_millis() as i64
 }
@@ -181,13 +187,20 @@ mod tests {
         }
     }
 
-    /// It sees the same as a node with a right clock whose headers all take a minute.
+    /// Its headers are those of a node with a right clock, if they all take a minute.
     #[test]
-    #[should_panic(expected = "only suspected")]
-    fn known_issue_a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off() {
-        let mut watch = Watch::new(60);
-        assert_eq!(watch.deliver(0..20, |header| header), 60);
-        assert!(watch.check.was_set_ahead(watch.now(19)), "the clock is only suspected");
+    fn a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off_if_most_others_agree() {
+        assert_eq!(Watch::new(60).deliver(0..20, |header| header), 60);
+        for (leads, is_known) in [
+            (&[60][..], true),
+            (&[60, 0, 59], true),
+            (&[], false),
+            (&[60, 0], false),
+            (&[3], false),
+        ] {
+            let leads: Vec<_> = leads.iter().copied().map(Duration::from_secs).collect();
+            assert_eq!(is_ahead_of_most(&leads, Duration::from_secs(4)), is_known, "{leads:?}");
+        }
     }
 
     #[test]

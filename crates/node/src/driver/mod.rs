@@ -18,6 +18,7 @@ mod inbox;
 mod known_peers;
 mod offenders;
 mod own_delay;
+mod peer_clocks;
 mod readiness;
 mod root_source;
 mod server;

@@ -9,6 +9,7 @@ use larkspur_net::{CloseReason, NetworkHandle};
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};
 
+use super::clock::is_ahead_of_most;
 use super::shared::Shared;
 use crate::Reason;
 use crate::source_client::SourceError;
@@ -34,7 +35,7 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         return Reason::RootSource(format!("it {}", SourceError::Behind { now, before }));
     }
     let stale = report.head.as_ref().filter(|head| !shared.is_fresh(head));
-    if let Some(reason) = stale.and_then(|head| clock_trouble(shared, head)) {
+    if let Some(reason) = stale.and_then(|head| clock_trouble(shared, net, head)) {
         return reason;
     }
     if report.peers.is_empty() {
@@ -83,18 +84,25 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
 }
 
 /// Whether it is, or may be, our clock that keeps `head` from being fresh.
-fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
+fn clock_trouble(shared: &Shared, net: &NetworkHandle, head: &Header) -> Option<Reason> {
     let now = shared.now();
     // Delay cannot explain a header from the future, so our clock is behind.
     if let Some(early_ms) = head.timestamp_ms.checked_sub(now.unix_ms) {
         return Some(Reason::ClockBehind(Duration::from_millis(early_ms)));
     }
+    // The operator trusts the root source, so its clock outweighs those of peers.
+    let lead_over_source = *shared.lead_over_source.lock();
+    let leads = match lead_over_source {
+        Some(lead) => vec![lead],
+        None => {
+            let peers = net.peers();
+            shared.peer_clocks.lock().leads(&peers)
+        }
+    };
     // A smaller error is ordinary latency, and explains too little of the head's age.
     let clock = shared.clock.lock();
     let by = clock.ahead_by(now).filter(|by| *by > shared.freshness.0 / 2)?;
-    // The operator trusts the root source, so its clock settles which it is.
-    let is_known =
-        clock.was_set_ahead(now) || *shared.lead_over_source.lock() > shared.freshness.0 / 2;
+    let is_known = clock.was_set_ahead(now) || is_ahead_of_most(&leads, shared.freshness.0 / 2);
     Some(if is_known { Reason::ClockAhead(by) } else { Reason::LateRoots(by) })
 }
 

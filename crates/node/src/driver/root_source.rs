@@ -63,7 +63,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
     let watch = move || {
         while !shared.is_stopping() {
             let has_moved = watcher.poll();
-            *shared.lead_over_source.lock() = watcher.source.clock_lead();
+            *shared.lead_over_source.lock() = Some(watcher.source.clock_lead());
             note_trouble(&shared, has_moved.as_ref().err());
             if matches!(has_moved, Ok(true)) {
                 let has_lists = watcher.told.back().is_some_and(TrustedHeader::has_access_list);

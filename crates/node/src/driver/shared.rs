@@ -15,6 +15,7 @@ use super::config::large_block_bytes;
 use super::inbox::{Inbox, Input};
 use super::offenders::Offenders;
 use super::own_delay::OwnDelay;
+use super::peer_clocks::PeerClocks;
 use super::stopwatch::Stopwatch;
 use crate::Settings;
 use crate::supervisor::Access;
@@ -38,8 +39,9 @@ pub(super) struct Shared {
     pub report: Mutex<Report>,
     pub reported_at: Mutex<Instant>,
     pub clock: Mutex<ClockCheck>,
-    /// The least that our clock is ahead of the root source's.
-    pub lead_over_source: Mutex<Duration>,
+    /// The least that our clock is ahead of the root source's, if there is one.
+    pub lead_over_source: Mutex<Option<Duration>>,
+    pub peer_clocks: Mutex<PeerClocks>,
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
@@ -80,6 +82,7 @@ impl Shared {
             clock: Mutex::new(ClockCheck::new(network.root_interval)),
             offenders: Mutex::default(),
             lead_over_source: Mutex::default(),
+            peer_clocks: Mutex::default(),
             source_trouble: Mutex::default(),
             awaited_head: Mutex::default(),
             head_moved: watch::Sender::new(()),

@@ -10,6 +10,7 @@ use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_net::{NetworkHandle, PeerId};
 use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK};
+use larkspur_wire::Gossip;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::inbox::{Input, StoreChannels};
@@ -50,6 +51,7 @@ pub(super) fn run(
         let batch =
             shared.inbox.batch(sync_loop.engine.next_step_in(), sync_loop.engine.old_news());
         let events = batch.map(|input| to_event(input, &mut sync_loop.store));
+        let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
         if trust.is_save_due(&shared.chain) {
@@ -97,6 +99,14 @@ fn to_event(input: Input, store: &mut Option<StoreChannels>) -> Event {
             Event::Opened(resume)
         }
     }
+}
+
+/// The engine has no use for other nodes' clocks, and so knows nothing of them.
+fn exchange_clocks(shared: &Shared, net: &NetworkHandle, event: &Event) {
+    if let Event::Connected(peer, _) = event {
+        net.send(*peer, Gossip::Clock { unix_ms: Now::unix_ms() }.encode());
+    }
+    shared.peer_clocks.lock().observe(event);
 }
 
 impl SyncLoop<'_> {

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use alloy_primitives::Address;
 use larkspur_chain::{Block, Header, Network, SignedHeader};
 use larkspur_net::rlpx::{DISCONNECT, DisconnectReason};
-use larkspur_net::{Config, Contact, Event, random_key};
+use larkspur_net::{Config, Contact, Event, NetworkHandle, random_key};
 use larkspur_sync::Now;
+use larkspur_wire::Gossip;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -51,8 +52,7 @@ fn a_peer_that_drops_us_is_quoted_and_one_that_has_gone_is_unreachable() {
         }
     };
     let config = Config::new(random_key(), 7, "127.0.0.1:0".parse().unwrap());
-    let peer =
-        handle.get_or_init(|| larkspur_net::NetworkHandle::start(config, drop_at_once).unwrap());
+    let peer = handle.get_or_init(|| NetworkHandle::start(config, drop_at_once).unwrap());
 
     let place = Place::new();
     let node = place.start(&format!("{RUN} --peer {}", peer.enode()));
@@ -174,6 +174,29 @@ fn roots_from_the_future_blame_the_clock_and_roots_that_are_all_late_only_suspec
         assert_eq!(status["reason_code"], code);
         assert!(status["reason"].as_str().unwrap().contains(words), "{}", status["reason"]);
     }
+}
+
+/// The test plays a network whose clocks are all ten minutes behind the node's.
+#[test]
+fn a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off() {
+    let Chain { node, mut head, place: _place } = Chain::new();
+    let config = Config::new(random_key(), head.network, ([127, 0, 0, 1], 0).into());
+    let peer = NetworkHandle::start(Config { static_peers: vec![node.enode()], ..config }, |_| {})
+        .unwrap();
+    let mut statuses = (0..300).map(|_| {
+        let unix_ms = Now::unix_ms() - 600_000;
+        head = head.child(unix_ms, head.root, &Block::default().encode());
+        let headers = Gossip::Headers(vec![SignedHeader::sign(head, &[common::validator()])]);
+        for (id, _) in peer.peers() {
+            peer.send(id, Gossip::Clock { unix_ms }.encode());
+            peer.send(id, headers.encode());
+        }
+        sleep(INTERVAL);
+        node.status()
+    });
+    let status = statuses.find(|status| status["reason_code"] == "clock_off");
+    let reason = status.expect("the clock is only suspected")["reason"].to_string();
+    assert!(reason.contains("ahead of the network's"), "{reason}");
 }
 
 #[test]
