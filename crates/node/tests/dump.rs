@@ -178,6 +178,7 @@ fn notes_header_fields_nulls_and_a_true_state_root_change_nothing() {
         format!(r#""_why": "a test", "gasLimit": "0x1", "other": null, "stateRoot": "{root}","#);
     let text = genesis()
         .replace(r#""alloc""#, &format!(r#"{top} "alloc""#))
+        .replace("0x0000000000000042", "0000000000000042")
         .replace(r#""chainId""#, r#""someForkTime": 0, "chainId""#)
         .replace(r#""code""#, r#""comment": "a token", "privateKey": "11", "code""#);
     assert_eq!(root_of(&text).unwrap(), root);
@@ -189,7 +190,7 @@ fn each_spelling_that_go_ethereum_or_anvil_has_gives_the_root_of_the_plain_one()
     for (spelled, plain) in [
         (r#""balance": 20000000000000000001"#, r#""balance": "20000000000000000001""#),
         (r#""balance": "0X10""#, r#""balance": "16""#),
-        (r#""balance": "01", "storage": null, "code": null"#, r#""balance": "1""#),
+        (r#""balance": "01", "storage": null, "code": null, "nonce": null"#, r#""balance": "1""#),
         (r#""balance": 1, "storage": {"0x0": "0x2"}"#, r#""balance": 1, "storage": {"00": "02"}"#),
     ] {
         assert_eq!(root(spelled), root(plain), "{spelled}");

@@ -13,6 +13,7 @@ use larkspur_chain::{AccountState, MAX_BLOCK_BYTES};
 use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT};
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde_json::value::RawValue;
 
 use super::Error;
 use super::field::{Field, not_understood};
@@ -117,6 +118,7 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
         let mut draft = Draft::default();
         let mut root = None;
         let mut has_list = false;
+        let mut top_nonce: Option<Box<RawValue>> = None;
         // A dump lists an account whose address it does not know as `pre(key)`, and repeats the
         // key.
         if let Some(name) = name.as_ref().filter(|name| !name.starts_with("pre(")) {
@@ -148,7 +150,9 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
                     })?;
                 }
                 Field::Key => draft.key = map.next_value()?,
-                Field::Nonce => draft.nonce = Some(map.next_value()?),
+                // At the top it may be the genesis block's, which says nothing of the state.
+                Field::Nonce if name.is_none() => top_nonce = map.next_value()?,
+                Field::Nonce => draft.nonce = map.next_value()?,
                 Field::Balance if file.claims.root.is_some() => {
                     draft.balance = Some(Quantity(map.next_value::<DumpedBalance>()?.0));
                 }
@@ -167,6 +171,14 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
             }
         }
         if draft.is_account() || name.is_some() {
+            if let Some(nonce) = top_nonce {
+                draft.nonce = Some(Quantity::deserialize(&*nonce).map_err(|_| {
+                    de::Error::custom(format!(
+                        "found the nonce {:.80}, expected a whole number, or a string with 0x",
+                        nonce.get()
+                    ))
+                })?);
+            }
             return file.emit(draft.finish(root).map_err(de::Error::custom)?);
         }
         if root.is_none() && !has_list {
