@@ -141,6 +141,29 @@ func TestANodeThatWasKilledCatchesUpByAccessLists(tt *testing.T) {
 	t.equal("the bytes healed", t.healBytesAt(node, head), 0)
 }
 
+func TestAReorganisationBelowTheRootThatANodeRestartedAtNeedsNoHeal(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, 0)
+	t.mineVaried(chain, 1)
+	config := t.followerOf(chain, chain.URL())
+	node := t.startNode(config)
+	for _, isDownMeanwhile := range []bool{false, true} {
+		t.followsByLists(chain, 2, node)
+		node.Stop()
+		if !isDownMeanwhile {
+			node = t.startNode(config)
+			t.await(node, larkspur.SyncedAt(chain.Head().Root))
+		}
+		t.check(chain.Rewind(2))
+		head := t.mineVaried(chain, 3)
+		if isDownMeanwhile {
+			node = t.startNode(config)
+		}
+		t.sameAnswers(node, chain, head)
+		t.equal("the bytes healed", t.healBytesAt(node, head), 0)
+	}
+}
+
 // The honest peer can send no lists, so the other one must be asked.
 func TestAPeerThatForgesCutsOrWithholdsListsCostsOnlyAHeal(tt *testing.T) {
 	t := begin(tt)

@@ -160,7 +160,8 @@ impl Watcher {
     }
 
     /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
-    /// at the edge of the window, and at a block that the source keeps failing to give.
+    /// at the edge of the window, and at a block that the source keeps failing to give. A reorganisation
+    /// may reach below all that the engine has heard of since a restart, and then it goes on to a held root.
     fn branch(&self, head: TrustedHeader) -> Vec<TrustedHeader> {
         let edge = head.number.saturating_sub(self.window as u64 - 1);
         let lowest = match self.told.front() {
@@ -168,10 +169,11 @@ impl Watcher {
             None if head.has_access_list() => self.store_resumes_from(edge).unwrap_or(head.number),
             None => head.number,
         };
+        let held = if head.has_access_list() { self.held_from(edge) } else { Vec::new() };
         let first_new = self.told.back().map_or(0, |newest| newest.number.saturating_add(1));
         let (mut branch, mut fetched) = (vec![head], Vec::<TrustedHeader>::new());
         while let Some(child) = branch.last()
-            && child.number > lowest
+            && (child.number > lowest || may_descend_from_any(child, &held))
             && !self.is_told(child.parent)
         {
             if parent_among(&fetched, child).is_none() {
@@ -183,6 +185,13 @@ impl Watcher {
         }
         branch.reverse();
         branch
+    }
+
+    /// The headers of the store's roots from number `least` on, oldest first.
+    fn held_from(&self, least: u64) -> Vec<TrustedHeader> {
+        let mut held = self.shared.store.reader().map(|reader| reader.held()).unwrap_or_default();
+        held.retain(|header| header.number >= least);
+        held
     }
 
     /// Where the store can go on by access lists after a restart, if that is from number `least` on. It gets a
@@ -233,6 +242,12 @@ impl Watcher {
         self.shared.tell(Event::Branch(branch));
         self.told.drain(..self.told.len().saturating_sub(self.window));
     }
+}
+
+/// Whether `header` is none of `held`, and comes after one of them.
+fn may_descend_from_any(header: &TrustedHeader, held: &[TrustedHeader]) -> bool {
+    held.first().is_some_and(|oldest| oldest.number < header.number)
+        && held.iter().all(|own| own.hash() != header.hash())
 }
 
 fn parent_among<'a>(

@@ -188,6 +188,7 @@ impl Headers {
     /// Takes in a root source's latest header, which is the head whatever the source said before.
     pub(super) fn insert_vouched(&mut self, head: TrustedHeader) {
         self.displaced.extend(self.by_number.split_off(&head.number));
+        self.displaced.split_off(&head.number.saturating_add(self.retained));
         if self.newest().is_some_and(|last| last.hash() != head.parent) {
             self.by_number.clear();
         }

@@ -421,8 +421,11 @@ fn reads_go_back_to_a_held_ancestor_across_blocks_that_a_heal_has_skipped() {
     for dropped in [3, 5] {
         let mut network = healed_to_block_8();
         let ancestor = network.fork(dropped, 2);
-        network.turn(|_| false);
-        assert_eq!(network.node.synced_at(), Some(ancestor));
+        while network.node.withheld.is_empty() {
+            network.turn(|_| false);
+            assert_eq!(network.node.synced_at().as_ref(), Some(&ancestor));
+            assert!(network.node.now < TURN * STUCK_TURNS);
+        }
         network.node.deliver_withheld();
         network.reach(|_| true);
         assert!(network.node.answered.iter().all(is_lists));

@@ -50,11 +50,13 @@ struct Forks {
     /// The state after each block, and the branches that the source has left.
     states: BTreeMap<B256, State>,
     left: Vec<Vec<TrustedHeader>>,
+    /// How much later than the last each block is dated. A fast chain has many in each second.
+    block_time_ms: u64,
     rng: StdRng,
 }
 
 impl Forks {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, block_time_ms: u64) -> Self {
         let (mut network, mut rng) = (Network::following(2), StdRng::seed_from_u64(seed));
         network.node.options.heal_bytes = *[1 << 10, 1 << 14, 1 << 24].choose(&mut rng).unwrap();
         network.speaks_snap_2 = rng.random();
@@ -62,7 +64,7 @@ impl Forks {
         network.connect();
         let (genesis, mut states) = (network.head().hash(), BTreeMap::new());
         network.chain.change(|state| _ = states.insert(genesis, state.clone()));
-        Self { network, states, left: Vec::new(), rng }
+        Self { network, states, left: Vec::new(), block_time_ms, rng }
     }
 
     /// Some blocks change nothing.
@@ -74,8 +76,7 @@ impl Forks {
                 list.push(change_account(&mut state, number, &mut self.rng));
             }
         }
-        // After a restart, only its later time tells a shorter branch from a source that lags.
-        self.network.chain.unix_ms += 1;
+        self.network.chain.unix_ms += self.block_time_ms;
         self.serve(state.clone());
         self.network.announce(alloy_rlp::encode(list).into());
         self.states.insert(self.network.head().hash(), state);
@@ -106,6 +107,10 @@ impl Forks {
             0 => {
                 node.crash();
                 self.network.connect();
+                // After a restart, only its later time tells a shorter branch from a source that lags.
+                if self.block_time_ms == 0 {
+                    self.network.chain.unix_ms += 1;
+                }
             }
             1 => node
                 .disk
@@ -151,7 +156,14 @@ impl Forks {
 
 #[test]
 fn every_branch_is_reached_and_every_held_root_is_right() {
-    let mut forks = Forks::new(39);
+    let mut forks = Forks::new(39, 1);
+    (0..30).for_each(|_| forks.step());
+    forks.settle();
+}
+
+#[test]
+fn every_branch_is_reached_although_its_blocks_are_dated_no_later_than_the_last_ones() {
+    let mut forks = Forks::new(39, 0);
     (0..30).for_each(|_| forks.step());
     forks.settle();
 }
