@@ -58,6 +58,19 @@ The line is at 0.3. In a later run of `treadmill.toml` it named the link in 237 
 root of the sum of squares, which is the right divisor for independent peers, separated the cases worse
 (0.23 to 0.88 against 0.59 and up). The price is that many thin, jittery peers can pass for a link.
 
+Later runs had dozens of peers, on a machine with a load of about 90. The ranges are of medians of 15 s:
+
+| peers | limit | that share | by the root of the sum of squares |
+|---|---|---|---|
+| 32, on a link of 15 Mbit/s | link | 0.01 to 0.03 | 0.04 to 0.12 |
+| 24, on 60 Mbit/s | link | 0.09 to 0.43 | 0.33 to 1.64 |
+| 48, on 50 Mbit/s | link | 0.13 to 0.74 | 0.73 to 4.15 |
+| 32 of 3 Mbit/s each | peers | 0.34 to 0.39 | 1.07 to 1.17 |
+| 40 of 1 Mbit/s each | peers | 0.27 to 0.53 | 1.32 to 2.33 |
+
+These are from `/status`. In the fourth run the node's own samples fell under the line, and it named the link in 8 answers of 17. No line separates the cases by either divisor, and only
+resting some peers on purpose could, which would slow the join. So beyond eight peers the line for `link` falls in proportion, and between the two lines the node names no limit.
+
 ## Found by watching a full disk
 
 On a 60 MB disk the node reopened its store as soon as a small write fitted, downloaded 6 MB, failed,

@@ -4,6 +4,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{fs, thread};
 
 use procfs::process::Process;
@@ -36,6 +37,18 @@ pub(crate) fn cores() -> f64 {
     };
     // The standard library has rounded the quota down, but not to zero.
     quota.min(rustix::thread::sched_getaffinity(None).map_or(whole, |cores| cores.count().into()))
+}
+
+/// For how long the store's threads, in sum, have been ready to run and have had no core. It falls when one of them ends.
+pub(crate) fn store_cpu_wait() -> Duration {
+    let Ok(threads) = Process::myself().and_then(|process| process.tasks()) else {
+        return Duration::ZERO;
+    };
+    threads
+        .flatten()
+        .filter(|thread| thread.stat().is_ok_and(|stat| stat.comm.starts_with("store-")))
+        .filter_map(|thread| Some(Duration::from_nanos(thread.schedstat().ok()?.run_delay)))
+        .sum()
 }
 
 fn quota(group: &Path) -> Option<f64> {

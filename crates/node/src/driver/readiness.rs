@@ -149,5 +149,5 @@ fn disk_trouble(shared: &Shared) -> Option<Reason> {
 fn is_stalled(shared: &Shared) -> bool {
     // Once caught up, a write is of one block.
     let limit = if shared.store.is_ready() { STALLED_CHECKPOINT } else { STALLED_WRITE };
-    shared.checkpointing.elapsed() > STALLED_CHECKPOINT || shared.writing.elapsed() > limit
+    shared.checkpointing.stalled() > STALLED_CHECKPOINT || shared.writing.stalled() > limit
 }

@@ -1,37 +1,59 @@
 //! How long a job has waited for the disk.
 //!
 //! Only time in which the process ran is counted. A job that was under way when the process was
-//! paused looks very old on waking, and that says nothing about the disk.
+//! paused looks very old on waking, and that says nothing about the disk. Nor does a wait for a core.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
+
+use super::own_delay::SLOW;
 
 /// The engine steps at least once a second. If it has taken much longer, the process did not run.
 const MAX_STEP: Duration = Duration::from_millis(1_500);
 
 /// Times one job after another.
 #[derive(Default)]
-pub(super) struct Stopwatch(Mutex<Option<Duration>>);
+pub(super) struct Stopwatch(Mutex<Option<Times>>);
+
+#[derive(Clone, Copy, Default)]
+struct Times {
+    elapsed: Duration,
+    /// How long the store's threads have waited for a core since the job became slow.
+    cpu_wait: Duration,
+    /// The last reading of their whole wait.
+    cpu_wait_reading: Option<Duration>,
+}
 
 impl Stopwatch {
     pub(super) fn time<T>(&self, job: impl FnOnce() -> T) -> T {
-        *self.0.lock() = Some(Duration::ZERO);
+        *self.0.lock() = Some(Times::default());
         let outcome = job();
         *self.0.lock() = None;
         outcome
     }
 
-    /// Another thread calls this regularly, with the time since it last did.
-    pub(super) fn advance(&self, step: Duration) {
-        if let Some(elapsed) = &mut *self.0.lock() {
-            *elapsed += step.min(MAX_STEP);
+    /// Another thread calls this regularly, with the time since it last did. `read_cpu_wait` is costly,
+    /// and is called only while a job is slow.
+    pub(super) fn advance(&self, step: Duration, read_cpu_wait: impl FnOnce() -> Duration) {
+        let Some(times) = &mut *self.0.lock() else { return };
+        times.elapsed += step.min(MAX_STEP);
+        if times.elapsed >= SLOW {
+            let reading = read_cpu_wait();
+            let last = times.cpu_wait_reading.replace(reading);
+            times.cpu_wait += reading.saturating_sub(last.unwrap_or(reading));
         }
     }
 
     /// The age of the job that is under way, or zero.
     pub(super) fn elapsed(&self) -> Duration {
-        self.0.lock().unwrap_or_default()
+        self.0.lock().unwrap_or_default().elapsed
+    }
+
+    /// The same, less the time that it has waited for a core.
+    pub(super) fn stalled(&self) -> Duration {
+        let times = self.0.lock().unwrap_or_default();
+        times.elapsed.saturating_sub(times.cpu_wait)
     }
 }
 
@@ -42,13 +64,24 @@ mod tests {
     #[test]
     fn a_job_ages_while_the_process_runs_and_not_while_it_is_paused() {
         let (watch, second) = (Stopwatch::default(), Duration::from_secs(1));
-        watch.advance(second);
+        watch.advance(second, Duration::default);
         watch.time(|| {
-            (0..5).for_each(|_| watch.advance(second));
+            (0..5).for_each(|_| watch.advance(second, Duration::default));
             assert_eq!(watch.elapsed(), 5 * second);
-            watch.advance(600 * second);
+            watch.advance(600 * second, Duration::default);
             assert!(watch.elapsed() < 7 * second);
         });
         assert_eq!(watch.elapsed(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_job_is_not_stalled_while_it_waits_for_a_core() {
+        let (watch, second) = (Stopwatch::default(), Duration::from_secs(1));
+        watch.time(|| {
+            for step in 0..20 {
+                watch.advance(second, || (100 + step.min(12)) * second);
+            }
+            assert_eq!((watch.elapsed(), watch.stalled()), (20 * second, 8 * second));
+        });
     }
 }

@@ -17,6 +17,7 @@ use super::inbox::{Input, StoreChannels};
 use super::own_delay::SLOW;
 use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
+use crate::machine::store_cpu_wait;
 use crate::supervisor::Trust;
 
 /// Any number of replies can be verified at once, but only one write is made at a time. So when the
@@ -119,8 +120,8 @@ impl SyncLoop<'_> {
 
     fn report(&mut self) {
         let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
-        self.shared.writing.advance(step);
-        self.shared.checkpointing.advance(step);
+        self.shared.writing.advance(step, store_cpu_wait);
+        self.shared.checkpointing.advance(step, store_cpu_wait);
         let report = self.engine.report();
         let waits_for_store =
             self.shared.writing.elapsed() > SLOW || Arc::strong_count(&self.sketching) > 1;

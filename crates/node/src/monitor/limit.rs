@@ -24,6 +24,10 @@ const DISK_BOUND: f64 = 0.25;
 /// peers' rates. Measured: mostly 0.1 to 0.2 behind a full link, and 0.35 to 0.9 with slow peers.
 const SHOWS_THROUGH: f64 = 0.3;
 
+/// The changes of more peers than this cancel out by chance too, so the line falls in proportion. Measured with 32:
+/// 0.01 to 0.03 behind a full link, and about 0.3 with slow peers.
+const FEW_PEERS: usize = 8;
+
 /// That share is noisy, so the median of this many is taken.
 const SWINGS: usize = 15;
 
@@ -49,7 +53,7 @@ pub enum Limit {
     Peers,
     /// Requests wait for writes.
     Disk,
-    /// The cores are busy.
+    /// The cores are busy, with this node or with other programs.
     Cpu,
 }
 
@@ -71,6 +75,8 @@ pub(crate) struct Sample {
     pub seconds: f64,
     /// CPU time used, over the number of cores that we may use.
     pub busy_seconds: f64,
+    /// The time that the store's threads have waited for a core, if that was read.
+    pub cpu_wait_seconds: Option<f64>,
     pub status: Status,
 }
 
@@ -116,22 +122,36 @@ impl Gauge {
         }
     }
 
-    /// The limit, once a whole window has been seen.
+    /// The limit, if it can be told.
     pub(crate) fn limit(&self) -> Option<Limit> {
+        let senders = self.rates.values().filter(|rate| **rate > 0.0).count().max(FEW_PEERS);
+        let beyond_chance = SHOWS_THROUGH * FEW_PEERS as f64 / senders as f64;
+        self.likely_limit()
+            .filter(|limit| *limit != Limit::Link || self.swings_under(beyond_chance))
+    }
+
+    fn swings_under(&self, share: f64) -> bool {
+        self.swings.iter().filter(|swing| **swing < share).count() * 2 > self.swings.len()
+    }
+
+    /// The best guess, once a whole window has been seen.
+    fn likely_limit(&self) -> Option<Limit> {
         if self.samples.len() < WINDOW {
             return None;
         }
-        let mut swings = Vec::from(self.swings.clone());
-        swings.sort_by(f64::total_cmp);
         let received: f64 = self.rates.values().sum();
         // Requests also wait for a writer that gets no processor time.
-        Some(if self.rate(|sample| sample.busy_seconds) > SATURATED {
+        let store_wait = self.rate(|sample| sample.status.disk_wait_seconds);
+        let is_starved = store_wait > DISK_BOUND
+            && self.samples.iter().all(|sample| sample.cpu_wait_seconds.is_some())
+            && self.rate(|sample| sample.cpu_wait_seconds.unwrap_or(0.0)) > store_wait / 2.0;
+        Some(if is_starved || self.rate(|sample| sample.busy_seconds) > SATURATED {
             Limit::Cpu
-        } else if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
+        } else if store_wait > DISK_BOUND {
             Limit::Disk
         } else if self.cap.is_some_and(|cap| received > cap as f64 * SATURATED) {
             Limit::Cap
-        } else if swings.get(swings.len() / 2).is_some_and(|median| *median < SHOWS_THROUGH) {
+        } else if self.swings_under(SHOWS_THROUGH) {
             Limit::Link
         } else {
             Limit::Peers
@@ -200,7 +220,12 @@ mod tests {
                 lies: 0,
             });
             let status = Status { peers: peers.collect(), ..Status::default() };
-            let mut sample = Sample { seconds: second as f64, busy_seconds: 0.0, status };
+            let mut sample = Sample {
+                seconds: second as f64,
+                busy_seconds: 0.0,
+                cpu_wait_seconds: None,
+                status,
+            };
             adjust(&mut sample);
             gauge.observe(sample);
         }
@@ -220,6 +245,16 @@ mod tests {
     }
 
     #[test]
+    fn dozens_of_peers_whose_changes_cancel_out_no_more_than_by_chance_do_not_show_a_full_link() {
+        // So many send in even seconds, and the others in odd ones.
+        fn bytes<const EVEN: usize>(second: u64) -> [u64; 40] {
+            std::array::from_fn(|peer| (second + u64::from(peer < EVEN)) / 2 * 100)
+        }
+        assert_eq!(gauge(None, bytes::<23>, |_| {}).limit(), None);
+        assert_eq!(gauge(None, bytes::<20>, |_| {}).limit(), Some(Limit::Link));
+    }
+
+    #[test]
     fn our_own_limits_are_named_before_anyone_elses() {
         assert_eq!(limit(Some(200), STEADY, |_| {}), Limit::Cap);
         assert_eq!(limit(None, STEADY, |s| s.busy_seconds = s.seconds), Limit::Cpu);
@@ -229,6 +264,16 @@ mod tests {
             sample.status.disk_wait_seconds = sample.seconds;
         };
         assert_eq!(limit(None, STEADY, starved), Limit::Cpu);
+    }
+
+    #[test]
+    fn a_store_that_other_programs_leave_no_core_is_not_a_slow_disk() {
+        fn waiting(sample: &mut Sample, share_for_a_core: f64) {
+            sample.status.disk_wait_seconds = sample.seconds;
+            sample.cpu_wait_seconds = Some(sample.seconds * share_for_a_core);
+        }
+        assert_eq!(limit(None, STEADY, |sample| waiting(sample, 0.9)), Limit::Cpu);
+        assert_eq!(limit(None, STEADY, |sample| waiting(sample, 0.1)), Limit::Disk);
     }
 
     #[test]

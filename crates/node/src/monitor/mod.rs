@@ -102,6 +102,8 @@ impl Monitor {
         let status = self.node.status();
         let seconds = self.started.elapsed().as_secs_f64();
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        // This reads a file for each thread, which a node that follows is spared.
+        let cpu_wait = (!status.synced()).then(crate::machine::store_cpu_wait);
 
         let mut watch = self.watch.lock();
         let Watch { forecast, gauge, history, .. } = &mut *watch;
@@ -114,7 +116,13 @@ impl Monitor {
             healed: status.progress.heal_bytes,
             served: status.served_bytes,
         });
-        gauge.observe(Sample { seconds, busy_seconds: cpu.as_secs_f64() / cores, status });
+        let cpu_wait_seconds = cpu_wait.map(|wait| wait.as_secs_f64());
+        gauge.observe(Sample {
+            seconds,
+            busy_seconds: cpu.as_secs_f64() / cores,
+            cpu_wait_seconds,
+            status,
+        });
         let quota_bytes = gauge.peer_quota();
         drop(watch);
         self.node.set_peer_quota(quota_bytes);
