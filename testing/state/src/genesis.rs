@@ -74,6 +74,11 @@ impl Genesis {
 
     /// The address of an account.
     pub fn address(&self, account: u32) -> Address {
+        if self.state.token
+            && let Some(address) = token::address(account)
+        {
+            return address;
+        }
         self.rng(Topic::Address, account, 0).bytes().into()
     }
 

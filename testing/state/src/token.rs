@@ -7,6 +7,15 @@ use super::genesis::NUMBERED_SLOTS;
 /// The token is the first account, and so has the first code.
 pub(super) const NUMBER: u32 = 0;
 
+/// The addresses that are easy to type: the token's, and its first holder's.
+pub(super) fn address(account: u32) -> Option<Address> {
+    match account {
+        NUMBER => Some(Address::repeat_byte(0x22)),
+        NUMBERED_SLOTS => Some(Address::repeat_byte(0x11)),
+        _ => None,
+    }
+}
+
 /// ERC-20's `balanceOf(address)`, and nothing else.
 pub(super) const CODE: &[u8] = &hex!(
     "5f35 60e0 1c 6370a08231 14 6011 57 5f5ffd 5b" // revert unless the selector is balanceOf's
