@@ -39,7 +39,7 @@ test-quick: build-tests
 build-tests: setup
 	cargo build $(ALL) --bins --examples --tests
 
-## test-tutorial: the commands of docs/running/tutorial.md and the README's fork, as they are written
+## test-tutorial: the commands of docs/running/tutorial.md and the README's first example, as they are written
 test-tutorial: build setup-js
 	@scripts/need curl iproute2
 	scripts/tutorial
