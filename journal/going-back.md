@@ -23,4 +23,10 @@ An ordinary block took about 145 ms in the same runs, so going back takes longer
 **A trap.** What a geth has served and refused is remembered by number. After a reorganisation those numbers mean other blocks, and a peer that
 was a moment late with the new branch would have been taken to lack its lists for good. So that is forgotten from the fork on.
 
-**Not done.** A node that was down during the reorganisation heals, since it asks its source for no header below its own. A node that is in the middle of a heal does not go back. Nor does one on a chain without lists, where it would add a write before the heal.
+**Gaps and restarts.** At first the node went back only along roots that it held, and heard of no header below the one that it had started at. It now keeps the headers of the branch that was left,
+which bridge skipped roots, and asks its source for headers down to a held one. If the ancestor itself was skipped it still heals: reads at an earlier root would go back on the new branch too.
+
+**The random test** dated each block later than the last, so a shorter branch was always known by its time. A chain with several blocks a second relies on the other rule, that the source has been seen higher.
+The test now also runs with blocks that share their time between restarts. About a hundred seeds of each kind passed.
+
+**Not done.** A node that is in the middle of a heal does not go back. Nor does one on a chain without lists, where it would add a write before the heal.
