@@ -41,12 +41,22 @@ pub(crate) fn cores() -> f64 {
 
 /// For how long the store's threads, in sum, have been ready to run and have had no core. It falls when one of them ends.
 pub(crate) fn store_cpu_wait() -> Duration {
+    cpu_wait(&["store-"])
+}
+
+/// The same, with the threads that verify replies.
+pub(crate) fn join_cpu_wait() -> Duration {
+    cpu_wait(&["store-", "checker"])
+}
+
+fn cpu_wait(name_prefixes: &[&str]) -> Duration {
+    let is_counted = |name: &str| name_prefixes.iter().any(|prefix| name.starts_with(prefix));
     let Ok(threads) = Process::myself().and_then(|process| process.tasks()) else {
         return Duration::ZERO;
     };
     threads
         .flatten()
-        .filter(|thread| thread.stat().is_ok_and(|stat| stat.comm.starts_with("store-")))
+        .filter(|thread| thread.stat().is_ok_and(|stat| is_counted(&stat.comm)))
         .filter_map(|thread| Some(Duration::from_nanos(thread.schedstat().ok()?.run_delay)))
         .sum()
 }

@@ -17,6 +17,9 @@ const WINDOW: usize = 5;
 /// A resource that is used to this share is the limit.
 const SATURATED: f64 = 0.85;
 
+/// The cores are the limit if work waits for each of them for this share of the time, and for longer than it runs.
+const STARVED: f64 = 0.5;
+
 /// The disk is the limit if it holds requests back for this share of the time.
 const DISK_BOUND: f64 = 0.25;
 
@@ -75,7 +78,7 @@ pub(crate) struct Sample {
     pub seconds: f64,
     /// CPU time used, over the number of cores that we may use.
     pub busy_seconds: f64,
-    /// The time that the store's threads have waited for a core, if that was read.
+    /// The time that verifying and writing have waited for a core, over that number too, if it was read.
     pub cpu_wait_seconds: Option<f64>,
     pub status: Status,
 }
@@ -140,16 +143,17 @@ impl Gauge {
             return None;
         }
         let received: f64 = self.rates.values().sum();
-        // Requests also wait for a writer that gets no processor time.
-        let store_wait = self.rate(|sample| sample.status.disk_wait_seconds);
-        let is_starved = store_wait > DISK_BOUND
+        let is_capped = self.cap.is_some_and(|cap| received > cap as f64 * SATURATED);
+        let busy = self.rate(|sample| sample.busy_seconds);
+        // Other programs may have the cores. Requests then wait for the writer, as they do for a slow disk.
+        let is_starved = !is_capped
             && self.samples.iter().all(|sample| sample.cpu_wait_seconds.is_some())
-            && self.rate(|sample| sample.cpu_wait_seconds.unwrap_or(0.0)) > store_wait / 2.0;
-        Some(if is_starved || self.rate(|sample| sample.busy_seconds) > SATURATED {
+            && self.rate(|sample| sample.cpu_wait_seconds.unwrap_or(0.0)) > busy.max(STARVED);
+        Some(if is_starved || busy > SATURATED {
             Limit::Cpu
-        } else if store_wait > DISK_BOUND {
+        } else if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
             Limit::Disk
-        } else if self.cap.is_some_and(|cap| received > cap as f64 * SATURATED) {
+        } else if is_capped {
             Limit::Cap
         } else if self.swings_under(SHOWS_THROUGH) {
             Limit::Link

@@ -103,7 +103,7 @@ impl Monitor {
         let seconds = self.started.elapsed().as_secs_f64();
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         // This reads a file for each thread, which a node that follows is spared.
-        let cpu_wait = (!status.synced()).then(crate::machine::store_cpu_wait);
+        let cpu_wait = (!status.synced()).then(crate::machine::join_cpu_wait);
 
         let mut watch = self.watch.lock();
         let Watch { forecast, gauge, history, .. } = &mut *watch;
@@ -116,7 +116,7 @@ impl Monitor {
             healed: status.progress.heal_bytes,
             served: status.served_bytes,
         });
-        let cpu_wait_seconds = cpu_wait.map(|wait| wait.as_secs_f64());
+        let cpu_wait_seconds = cpu_wait.map(|wait| wait.as_secs_f64() / cores);
         gauge.observe(Sample {
             seconds,
             busy_seconds: cpu.as_secs_f64() / cores,
