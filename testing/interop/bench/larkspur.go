@@ -72,7 +72,7 @@ func startLarkspurServer(ctx context.Context, base string, config larkspur.Confi
 // join starts a node whose network has no validators, so that it can trust no block.
 func (c larkspurClient) join(dir string, on cpus, enodes []string) (joiner, error) {
 	file := dir + ".toml"
-	j := &larkspurJoiner{dir: dir, source: &rootSource{roots: c.Roots}}
+	j := &larkspurJoiner{dir: dir, source: &rootSource{roots: c.Roots, first: time.Now().Add(5 * time.Second)}}
 	calls := rpc.NewServer()
 	err := errors.Join(calls.RegisterName("eth", j.source), larkspur.Network{ID: chainID, RootInterval: rootInterval}.Write(file))
 	if err != nil {
@@ -114,6 +114,8 @@ func (j *larkspurJoiner) stop() {
 type rootSource struct {
 	roots []common.Hash
 	head  atomic.Int64
+	// first is the time of root 0. A node whose first root is late listens 2 s for a newer one, which would hide a shorter join.
+	first time.Time
 }
 
 func (*rootSource) ChainId() hexutil.Uint64 { return chainID }
@@ -129,7 +131,6 @@ func (s *rootSource) GetBlockByNumber(tag rpc.BlockNumber, _ bool) map[string]an
 		"hash":       hash(number),
 		"parentHash": hash(number - 1),
 		"stateRoot":  s.roots[number],
-		// Roots that follow each other by seconds, all in the past.
-		"timestamp": hexutil.Uint64(epoch.Unix() - healRoots + number),
+		"timestamp":  hexutil.Uint64(s.first.Unix() + number),
 	}
 }
