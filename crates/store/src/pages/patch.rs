@@ -105,6 +105,12 @@ impl Patch {
 
     /// Whether a delta that keeps the small subtrees can lead to `page`, which has been edited since it was decoded.
     pub(crate) fn fits(&self, page: &Page) -> bool {
+        // A base without room for hashes lists only itself, and so do its deltas, however many leaves it has.
+        if matches!(self.subtrees[..], [only] if only.path == page.path())
+            && self.base_entries.len() > SMALL_SUBTREE
+        {
+            return !page.entries().is_empty();
+        }
         let mut leaves = 0;
         for path in self.decoded() {
             let count = page.within(path.span()).len();

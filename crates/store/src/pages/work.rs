@@ -249,3 +249,20 @@ fn a_coarse_subtree_that_loses_its_last_sibling_is_decoded_with_it_and_no_other_
         }
     }
 }
+
+#[test]
+fn a_change_to_a_page_without_room_for_hashes_decodes_it_once() {
+    // Sixteen subtrees of these would take more than the page may spend on hashes.
+    let keys = spread(&[0], 40);
+    let others = (1..16).flat_map(|nibble| spread(&[nibble], 100));
+    let mut contract = Contract::with(&[Vec::from_iter(others.chain(keys.clone()))]);
+    DECODED_LEAVES.set(0);
+    contract.set(&keys[..1], &[2]);
+    let decoded = DECODED_LEAVES.get();
+    assert!((keys.len()..2 * keys.len()).contains(&decoded), "{decoded}");
+    contract.assert_is_right();
+    for key in &keys {
+        contract.set(&[*key], &[]);
+    }
+    contract.assert_is_right();
+}
