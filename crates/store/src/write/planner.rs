@@ -24,6 +24,9 @@ use crate::{Error, Options, Result};
 /// A page that gets a delta is decoded only in part, so this many times as much of those fits in a chunk.
 const DECODED_DIVISOR: usize = 3;
 
+/// A chunk has at most this many pages of a block. However small a page is, its draft takes about 8 KiB.
+const MAX_CHANGED_PAGES: usize = 48;
+
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
     pub options: &'a Options,
@@ -174,7 +177,11 @@ pub(super) trait Work: Sync {
 impl Work for Target<'_> {
     fn old_and_new_bytes(&self, planner: &Planner<'_>) -> (usize, usize) {
         let divisor = if self.stored().is_some() { DECODED_DIVISOR } else { 1 };
-        (self.read_bytes(planner) / divisor, self.brought_bytes())
+        let mut old_bytes = self.read_bytes(planner) / divisor;
+        if planner.roots != StorageRoots::Named {
+            old_bytes = old_bytes.max(planner.options.chunk_bytes() / MAX_CHANGED_PAGES);
+        }
+        (old_bytes, self.brought_bytes())
     }
 }
 
