@@ -35,6 +35,7 @@ mod order;
 pub mod peer_manager;
 pub mod rlpx;
 mod uplink;
+mod waking;
 
 pub use close_reasons::CloseReason;
 pub use config::{Config, Error};

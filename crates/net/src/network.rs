@@ -21,6 +21,7 @@ use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
+use crate::waking::Waking;
 use crate::{bind, dialler, listener};
 
 /// One thread receives more than this many cores can verify. Threads that have little to do only wake each other.
@@ -40,6 +41,7 @@ pub struct NetworkHandle {
     hub: Arc<Hub>,
     discovery: Discovery,
     threads: Arc<Threads>,
+    waking: Arc<Waking>,
 }
 
 impl NetworkHandle {
@@ -51,9 +53,12 @@ impl NetworkHandle {
     ) -> Result<Self, Error> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let threads = (cores / CORES_PER_THREAD).clamp(1, MAX_THREADS);
+        let waking = Arc::new(Waking::default());
+        let for_threads = waking.clone();
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("net")
+            .on_thread_park(move || for_threads.apply())
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
@@ -72,7 +77,7 @@ impl NetworkHandle {
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
         tokio::spawn(hub.uplink.clone().run());
-        Ok(Self { hub, discovery, threads })
+        Ok(Self { hub, discovery, threads, waking })
     }
 
     /// Closes every socket, and returns when the threads have ended. No event follows.
@@ -201,6 +206,7 @@ impl NetworkHandle {
     /// Says that the node has begun to offer roots, whether or not it still needs peers.
     pub fn on_serving(&self) {
         self.hub.update(|manager, _| manager.on_serving());
+        self.waking.on_serving();
     }
 
     /// Offers eth with this Status on every later connection.
