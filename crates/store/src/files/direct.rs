@@ -22,11 +22,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
+use super::buffers::{BUFFER_BYTES, Buffers};
 use super::records::Part;
 use super::system::Cache;
-
-/// What the device is given at a time. It is copied to an aligned address first.
-const BUFFER_BYTES: usize = 4 << 20;
 
 /// What the device is asked for at a time, by a read that bypasses the cache.
 #[cfg(target_os = "linux")]
@@ -35,7 +33,7 @@ const READ_BYTES: usize = 64 << 10;
 /// One thread fills its buffer while the other's is written, so that the device is never idle.
 const THREADS: usize = 2;
 
-/// A thread ends, and frees its buffer, after so long without work.
+/// A thread ends after so long without work.
 const IDLE_TIME: Duration = Duration::from_millis(100);
 
 /// An append waits while the queue has this much. It is enough to outlast the writer's reads and snapshots.
@@ -162,8 +160,7 @@ impl Queue {
     /// Writes blocks until there have been none for a while.
     fn work(&self, files: Files) {
         let page = rustix::param::page_size();
-        let mut room = vec![0; BUFFER_BYTES + page];
-        let aligned = room.as_ptr().addr().wrapping_neg() % page;
+        let buffers = Buffers::shared();
         let mut state = self.state.lock();
         loop {
             let is_idle = |state: &mut State| state.taken == state.end && !state.is_closed;
@@ -172,16 +169,18 @@ impl Queue {
                 break;
             }
             let offset = state.taken;
-            let block = &mut room[aligned..][..state.next_block_bytes(page)];
-            let end = offset + block.len() as u64;
+            let len = state.next_block_bytes(page);
+            let end = offset + len as u64;
             state.taken = end;
             let parts = state.parts_between(offset, end);
-            MutexGuard::unlocked(&mut state, || copy(&parts, offset, block));
-            if self.wait_for(offset, &mut state).is_err() {
-                break;
-            }
-            let is_direct = block.len() >= page && offset >= state.cached_until;
-            match MutexGuard::unlocked(&mut state, || files.write(block, offset, is_direct)) {
+            let write = |buffer: &mut [u8]| {
+                let block = &mut buffer[..len];
+                MutexGuard::unlocked(&mut state, || copy(&parts, offset, block));
+                self.wait_for(offset, &mut state)?;
+                let is_direct = len >= page && offset >= state.cached_until;
+                MutexGuard::unlocked(&mut state, || files.write(block, offset, is_direct))
+            };
+            match buffers.lend(write) {
                 Ok(()) => state.note_written(end),
                 Err(error) => {
                     state.failure = Some(Errno::from_io_error(&error).unwrap_or(Errno::IO))

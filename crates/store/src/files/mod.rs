@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows what a page or a trie is.
 
+mod buffers;
 mod clone;
 mod cut;
 mod direct;
