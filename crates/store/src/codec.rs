@@ -94,7 +94,10 @@ pub(crate) fn take_tree(input: &mut &[u8]) -> Result<Tree, Malformed> {
 #[inline]
 pub(crate) fn put_path(path: &Path, above: &Path, out: &mut Vec<u8>) {
     out.push(path.depth() as u8);
-    out.extend_from_slice(&path.first_key()[above.depth() / 2..path.depth().div_ceil(2)]);
+    // That is a byte or two, for which a call to copy them costs more.
+    for byte in &path.first_key().0[above.depth() / 2..path.depth().div_ceil(2)] {
+        out.push(*byte);
+    }
 }
 
 #[inline]
@@ -114,7 +117,14 @@ pub(crate) fn take_path(input: &mut &[u8], above: &Path) -> Result<Path, Malform
 
 #[inline]
 pub(crate) fn put_node(node: &NodeRef, out: &mut Vec<u8>) {
-    put_bytes(node.as_slice(), out);
+    // A copy of fixed length is inlined, and nearly every reference is a hash.
+    match node.as_slice().as_array::<32>() {
+        Some(hash) => {
+            out.push(32);
+            out.extend(*hash);
+        }
+        None => put_bytes(node.as_slice(), out),
+    }
 }
 
 #[inline]

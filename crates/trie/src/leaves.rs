@@ -44,6 +44,7 @@ impl PartialOrd for Tree {
 
 impl Tree {
     /// The key of the account whose storage it is.
+    #[inline]
     pub fn account(&self) -> Option<B256> {
         match self {
             Self::Accounts => None,
@@ -52,6 +53,7 @@ impl Tree {
     }
 
     /// What its leaves are.
+    #[inline]
     pub fn kind(&self) -> Kind {
         match self {
             Self::Accounts => Kind::Account,

@@ -65,11 +65,16 @@ impl Codes {
         self.find(hash).is_some()
     }
 
-    /// Brings what lookups of these will read into the processor's cache. Their misses overlap here, since
-    /// nothing else lies between them.
+    /// Brings what lookups of these will read into the processor's cache. Each step is taken for all of them
+    /// before the next, and decides nothing by what it loads, so that their misses overlap.
     pub(crate) fn prefetch<'a>(&self, hashes: impl Iterator<Item = &'a B256>) {
-        for hash in hashes {
-            black_box(self.get(hash).copied());
+        let likeliest = |hash| {
+            let key = key_of(&self.hasher, hash);
+            self.tables[table_of(key)].iter_hash(key).next()
+        };
+        let places = Vec::from_iter(hashes.filter_map(likeliest));
+        for index in places {
+            black_box(self.list.hash(*index)[0]);
         }
     }
 
