@@ -125,6 +125,13 @@ fn main() -> ExitCode {
     // 1,024 files.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+    // mimalloc forbids huge pages to the whole process. Where only those who ask get them, the store's appends may.
+    #[cfg(target_os = "linux")]
+    if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
+        .is_ok_and(|modes| modes.contains("[madvise]"))
+    {
+        rustix::thread::disable_transparent_huge_pages(false).ok();
+    }
 
     let outcome = match cli.command {
         Command::Run(args) => run::main(*args),
