@@ -5,14 +5,75 @@
 
 use std::ops::Range;
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_trie::Malformed;
 
 use crate::codec::take_hash;
-use crate::files::{Location, RecordKind, Records};
+use crate::files::{Location, RecordKind, Records, SharedRecord, SharedRecords};
 
 /// From this size on, half of a code's size pays for its hash in the record, two snapshots and the reserve.
 const LARGE_BYTES: usize = 512;
+
+/// More than a record adds to its code.
+const OVERHEAD_BYTES: usize = 64;
+
+/// A code that a write brings.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NewCode<'a> {
+    pub hash: &'a B256,
+    pub bytes: &'a [u8],
+    /// Its record, if the job that verified it has made that.
+    pub packed: Option<(&'a SharedRecords, &'a SharedRecord)>,
+}
+
+impl<'a> NewCode<'a> {
+    pub(crate) fn loose((hash, bytes): &'a (B256, Bytes)) -> Self {
+        Self { hash, bytes, packed: None }
+    }
+
+    /// Adds its record.
+    pub(crate) fn put(&self, records: &mut Records) -> Range<usize> {
+        match self.packed {
+            Some((shared, record)) => records.push_shared(shared, record),
+            None => put_code(self.hash, self.bytes, records),
+        }
+    }
+}
+
+/// Codes in finished records, which the writer need not read. A download begins with little else than code.
+#[derive(Debug, Default)]
+pub(crate) struct PackedCodes {
+    /// Each is a part of its record.
+    codes: Vec<(B256, Bytes)>,
+    shared: SharedRecords,
+    records: Vec<SharedRecord>,
+}
+
+impl PackedCodes {
+    pub(crate) fn new(codes: &[(B256, Bytes)]) -> Self {
+        let mut all = Records::default();
+        all.reserve(codes.iter().map(|(_, code)| code.len() + OVERHEAD_BYTES).sum());
+        let records = Vec::from_iter(codes.iter().map(|(hash, code)| {
+            let at = put_code(hash, code, &mut all);
+            all.to_share(at)
+        }));
+        let shared = all.share();
+        let parts = codes.iter().zip(&records);
+        let codes = parts.map(|((hash, code), record)| (*hash, shared.end_of(record, code.len())));
+        Self { codes: codes.collect(), shared, records }
+    }
+
+    pub(crate) fn as_slice(&self) -> &[(B256, Bytes)] {
+        &self.codes
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = NewCode<'_>> {
+        self.codes.iter().zip(&self.records).map(|(code, record)| NewCode {
+            packed: Some((&self.shared, record)),
+            ..NewCode::loose(code)
+        })
+    }
+}
 
 /// Adds the record of a code.
 pub(crate) fn put_code(hash: &B256, code: &[u8], records: &mut Records) -> Range<usize> {

@@ -13,6 +13,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{Leaves, Proven, ProvenRange, ProvenSubtree, Span, Tree};
 
 use crate::Options;
+use crate::code::{NewCode, PackedCodes};
 use crate::pages::{Cut, Edit, Links, PackedPages};
 
 /// Verified leaves and code, as the writer takes them.
@@ -21,7 +22,7 @@ pub struct Packed {
     ranges: Vec<PackedRange>,
     loose_accounts: Leaves,
     loose_slots: Leaves,
-    codes: Vec<(B256, Bytes)>,
+    codes: PackedCodes,
     bytes: usize,
     possible_debts: usize,
 }
@@ -53,8 +54,8 @@ enum Segment {
 impl Packed {
     /// Packs `proven` for a store that has these options. Any other store takes it too.
     pub fn new(proven: &Proven, options: &Options) -> Self {
-        let mut packed = Self { codes: proven.codes().to_vec(), ..Self::default() };
-        packed.bytes = packed.codes.iter().map(|(_, code)| code.len()).sum();
+        let mut packed = Self { codes: PackedCodes::new(proven.codes()), ..Self::default() };
+        packed.bytes = packed.codes().iter().map(|(_, code)| code.len()).sum();
         let mut is_in_page = vec![false; proven.ranges().len()];
         for (index, range) in proven.ranges().iter().enumerate() {
             if !is_in_page[index] {
@@ -144,7 +145,12 @@ impl Packed {
 
     /// Its code, by hash.
     pub fn codes(&self) -> &[(B256, Bytes)] {
-        &self.codes
+        self.codes.as_slice()
+    }
+
+    /// The same, with the record of each.
+    pub(crate) fn new_codes(&self) -> impl Iterator<Item = NewCode<'_>> {
+        self.codes.iter()
     }
 
     /// The size of its code, keys and values.

@@ -4,8 +4,8 @@
 //! only its frame is touched, until it is copied for the device.
 
 use std::ops::Range;
-use std::sync::Arc;
 
+use alloy_primitives::Bytes as Buffer;
 use twox_hash::XxHash3_64;
 
 use super::record::{FRAME_BYTES, LogPosition, RecordKind, seal_frame, unsealed_frame};
@@ -20,8 +20,8 @@ pub(crate) struct Records {
 }
 
 /// Records that a write takes without copying them. A write may be planned several times.
-#[derive(Debug)]
-pub(crate) struct SharedRecords(Arc<Vec<u8>>);
+#[derive(Debug, Default)]
+pub(crate) struct SharedRecords(Buffer);
 
 /// One of those: where it is among them, and a copy of its frame.
 #[derive(Debug)]
@@ -34,6 +34,11 @@ impl SharedRecords {
     pub(crate) fn body(&self, record: &SharedRecord) -> &[u8] {
         &self.0[record.at.clone()][FRAME_BYTES + 1..]
     }
+
+    /// The last `len` bytes of a record.
+    pub(crate) fn end_of(&self, record: &SharedRecord, len: usize) -> Buffer {
+        self.0.slice(record.at.end - len..record.at.end)
+    }
 }
 
 /// Some bytes of an append.
@@ -45,7 +50,7 @@ enum Bytes {
     Own(Vec<u8>),
     /// Whole records of a shared buffer. Their frames are kept apart, each with its offset from `at.start`.
     Shared {
-        buffer: Arc<Vec<u8>>,
+        buffer: Buffer,
         at: Range<usize>,
         frames: Vec<(usize, [u8; FRAME_BYTES])>,
     },
@@ -153,7 +158,7 @@ impl Records {
     /// Gives up its records, all of which it must have made itself.
     pub(crate) fn share(self) -> SharedRecords {
         assert!(self.earlier.is_empty());
-        SharedRecords(Arc::new(self.last))
+        SharedRecords(self.last.into())
     }
 
     /// Adds one of `shared` without reading it, and returns its place in the batch.
@@ -165,7 +170,7 @@ impl Records {
         let start = self.len();
         if let Some(Part(Bytes::Shared { buffer, at, frames })) = self.earlier.last_mut()
             && self.last.is_empty()
-            && Arc::ptr_eq(buffer, &shared.0)
+            && buffer.as_ptr() == shared.0.as_ptr()
             && at.end == record.at.start
         {
             frames.push((at.len(), record.frame));

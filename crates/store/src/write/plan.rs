@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 use larkspur_chain::BlockChanges;
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{Path, Tree, head};
 
 use super::accounts::update_accounts;
 use super::changes::Changes;
@@ -16,6 +16,7 @@ use super::set::{Layout, StorageRoots, WriteSet};
 use super::shares::{SHARE_EDITS, in_shares};
 use super::top::rehash_top;
 use super::writer::Writer;
+use crate::code::NewCode;
 use crate::index::{Cell, Index};
 use crate::meta::Meta;
 use crate::{Debt, DebtChange, Error, Result};
@@ -107,7 +108,12 @@ pub(crate) fn plan_portions(
     }
     let codes = portions.codes().to_vec();
     let roots = StorageRoots::Computed;
-    let codes = WriteSet { edits: Vec::new(), codes: codes.iter().collect(), roots, layout };
+    let codes = WriteSet {
+        edits: Vec::new(),
+        codes: codes.iter().map(NewCode::loose).collect(),
+        roots,
+        layout,
+    };
     let mut planner = Planner {
         new_codes: new_codes(&index, &codes),
         merge_bytes: if layout == Layout::Sparing { 0 } else { options.merge_limit() },
@@ -143,7 +149,7 @@ pub(crate) fn plan_portions(
 }
 
 fn new_codes(index: &Index, set: &WriteSet<'_>) -> B256Set {
-    let hashes = set.codes.iter().map(|(hash, _)| *hash);
+    let hashes = set.codes.iter().map(|code| *code.hash);
     hashes.filter(|hash| !index.codes().contains_key(hash)).collect()
 }
 
@@ -208,20 +214,21 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
 
 /// Adds the new code, and settles the debts that wait for it and that nothing else has touched.
 fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) -> Result<()> {
-    changes.named_codes.extend(set.codes.iter().map(|(hash, _)| hash));
+    changes.named_codes.extend(set.codes.iter().map(|code| code.hash));
     let mut new = set.codes.clone();
     let mut unseen = planner.new_codes.clone();
-    new.retain(|(hash, _)| unseen.remove(hash));
+    new.retain(|code| unseen.remove(code.hash));
     let touched = Vec::from_iter(changes.debts.iter().map(|change| change.account));
     in_chunks(&new, planner, changes, |codes, out| {
-        for (hash, code) in codes {
+        for code in codes {
+            let hash = *code.hash;
             let start = out.records.len();
-            out.add_code(*hash, code);
-            out.added_bytes += code.len() as i64;
-            let mut waiting = planner.debts.waiting_for(*hash).peekable();
+            out.codes.push((hash, code.put(&mut out.records)));
+            out.added_bytes += code.bytes.len() as i64;
+            let mut waiting = planner.debts.waiting_for(hash).peekable();
             // Code that nobody waits for may never be named at all. Its record can be many times its size.
             if waiting.peek().is_none() {
-                out.released_codes.push((*hash, (out.records.len() - start) as u64));
+                out.released_codes.push((hash, (out.records.len() - start) as u64));
             }
             for (account, debt) in waiting.filter(|(it, _)| touched.binary_search(it).is_err()) {
                 let debt = debt.owes_storage().then(|| Debt { code: None, ..debt.clone() });
@@ -230,7 +237,7 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
         }
         Ok(())
     })?;
-    changes.debts.sort_by_key(|it| it.account);
+    changes.debts.sort_by_cached_key(|it| (head(&it.account), it.account));
     Ok(())
 }
 

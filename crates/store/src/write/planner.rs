@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
-use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
 
 use super::changes::Changes;
@@ -14,6 +14,7 @@ use super::locate::Target;
 use super::owed::needs_only_debts;
 use super::set::{Layout, StorageRoots};
 use super::writer::Writer;
+use crate::code::NewCode;
 use crate::cores::{BLOCK_PAGES_A_CORE, PARALLEL_PAGES, map_on_cores};
 use crate::debts::Debts;
 use crate::files::Log;
@@ -185,9 +186,9 @@ impl Work for Target<'_> {
     }
 }
 
-impl Work for &(B256, Bytes) {
+impl Work for NewCode<'_> {
     fn old_and_new_bytes(&self, _: &Planner<'_>) -> (usize, usize) {
-        (0, self.1.len())
+        if self.packed.is_some() { (self.bytes.len(), 0) } else { (0, self.bytes.len()) }
     }
 }
 

@@ -7,6 +7,7 @@ use larkspur_chain::{AccountPatch, AccountState};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, Span, Tree, precedes};
 
 use crate::Packed;
+use crate::code::NewCode;
 use crate::pages::Edit;
 
 /// Where the storage roots of a write set's accounts come from.
@@ -38,7 +39,7 @@ pub(crate) enum Layout {
 pub(crate) struct WriteSet<'a> {
     /// Ascending by tree and key, and without overlaps.
     pub edits: Vec<Edit<'a>>,
-    pub codes: Vec<&'a (B256, Bytes)>,
+    pub codes: Vec<NewCode<'a>>,
     pub roots: StorageRoots,
     pub layout: Layout,
 }
@@ -48,16 +49,19 @@ impl<'a> WriteSet<'a> {
     pub(crate) fn of_proven(all: &'a [Proven]) -> Self {
         let edits =
             all.iter().flat_map(|it| it.ranges().iter().map(move |range| Edit::of(it, range)));
-        Self::named(edits.collect(), all.iter().flat_map(Proven::codes).collect())
+        Self::named(
+            edits.collect(),
+            all.iter().flat_map(Proven::codes).map(NewCode::loose).collect(),
+        )
     }
 
     /// The same, once it has been packed.
     pub(crate) fn of_packed(all: &'a [Packed]) -> Self {
         let edits = all.iter().flat_map(Packed::edits);
-        Self::named(edits.collect(), all.iter().flat_map(Packed::codes).collect())
+        Self::named(edits.collect(), all.iter().flat_map(Packed::new_codes).collect())
     }
 
-    fn named(mut edits: Vec<Edit<'a>>, codes: Vec<&'a (B256, Bytes)>) -> Self {
+    fn named(mut edits: Vec<Edit<'a>>, codes: Vec<NewCode<'a>>) -> Self {
         sort_and_merge(&mut edits);
         Self { edits, codes, roots: StorageRoots::Named, layout: Layout::Usual }
     }
@@ -190,6 +194,11 @@ impl Batch {
         for (at, patch) in &self.patches {
             edits[*at].patch = Some(patch);
         }
-        WriteSet { edits, codes: self.codes.iter().collect(), roots, layout: Layout::Usual }
+        WriteSet {
+            edits,
+            codes: self.codes.iter().map(NewCode::loose).collect(),
+            roots,
+            layout: Layout::Usual,
+        }
     }
 }
