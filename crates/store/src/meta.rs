@@ -60,6 +60,11 @@ impl Default for Meta {
 }
 
 impl Meta {
+    /// Whether the store has never been complete, and still lacks ranges of accounts.
+    pub(crate) fn is_first_download(&self) -> bool {
+        self.position.base().is_none() && !self.gaps.is_empty()
+    }
+
     pub(crate) fn after(mut self, step: Step) -> Self {
         if matches!(step, Step::Declare(_)) {
             self.gaps = Gaps::default();

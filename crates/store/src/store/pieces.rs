@@ -18,6 +18,10 @@ use crate::{Error, Result};
 /// attempt that fails has cost as much as the largest write.
 const PIECES: usize = 4;
 
+/// Among writes in bulk, one that is this much smaller joins their queue too, and does not wait for it to
+/// empty. Still smaller ones would be mostly the two partial blocks at their ends.
+const AMONG_BULK_DIVISOR: usize = 16;
+
 /// Where a write is to take the store.
 #[derive(Clone, Copy)]
 pub(super) enum Goal<'a> {
@@ -170,9 +174,12 @@ impl Store {
     ) -> Result<Written> {
         let bytes = changes.records.len();
         let bulk_bytes = self.writer.options().bulk_bytes();
+        let is_among_bulk =
+            self.writer.meta().is_first_download() && self.maintenance.is_bulk(&self.writer);
         let durability = if self.cache_credit_bytes >= bulk_bytes.max(bytes) {
             Durability::LaterQueued
-        } else if bytes >= bulk_bytes {
+        } else if bytes >= bulk_bytes || (is_among_bulk && bytes >= bulk_bytes / AMONG_BULK_DIVISOR)
+        {
             Durability::LaterInBulk
         } else {
             Durability::Later
