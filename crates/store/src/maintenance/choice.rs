@@ -54,7 +54,9 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> 
     let options = writer.options();
     let own = space.files().filter(|(_, file)| !file.is_shared);
     let own_garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
-    let is_routine_due = own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
+    // A download begins with the garbage of many debts, and soon outgrows that.
+    let is_routine_due = !writer.meta().is_first_download()
+        && own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
     // Each step of moving a file ends in a commit, which is garbage at once. Without counting those,
     // compaction could go round and round among the files that it has written itself.
     let commit_bytes = commit_bytes(writer);
