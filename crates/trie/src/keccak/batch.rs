@@ -5,6 +5,7 @@
 //! node is *ready* once it has the hashes of the others. Ready nodes wait until enough have the same number
 //! of blocks, and then fill the lanes in step.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use alloy_primitives::B256;
@@ -23,7 +24,7 @@ const TURN_NODES: usize = 32;
 const USUAL_NODES: usize = TURN_NODES + MAX_BLOCKS * LANES;
 
 /// A node is encoded anywhere in the first 540 bytes. The rest is for its padding.
-pub(crate) type Buffer = [u8; 680];
+pub(crate) type Buffer = [u8; 676];
 
 /// Names a node until it is sealed or discarded.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,6 +45,8 @@ struct Node {
     place: Place,
     /// Where in [`NodeBatch::kept`] a copy of it goes.
     kept_at: Option<u32>,
+    /// The next in its stack, once it is ready.
+    ready_before: NodeId,
     start: u16,
     len: u16,
     /// Its number of blocks, less one.
@@ -66,17 +69,31 @@ impl Node {
 
 /// The ready nodes, by their number of blocks, less one.
 #[derive(Debug, Default)]
-struct Ready([Vec<NodeId>; MAX_BLOCKS]);
+struct Ready {
+    /// The top of each stack, unless that is empty.
+    last: [NodeId; MAX_BLOCKS],
+    counts: [usize; MAX_BLOCKS],
+}
 
 impl Ready {
     /// Notes that `node` misses one thing less. Whether that was the last cannot be predicted, so this has no branch.
     #[inline(always)]
     fn count_down(&mut self, id: NodeId, node: &mut Node) {
         node.missing -= 1;
-        let queue = &mut self.0[usize::from(node.queue) % MAX_BLOCKS];
-        let len = queue.len() + usize::from(node.missing == 0);
-        queue.push(id);
-        queue.truncate(len);
+        let queue = usize::from(node.queue) % MAX_BLOCKS;
+        node.ready_before = self.last[queue];
+        self.last[queue] = select_unpredictable(node.missing == 0, id, self.last[queue]);
+        self.counts[queue] += usize::from(node.missing == 0);
+    }
+
+    /// Moves `count` of one stack to `out`.
+    #[inline(always)]
+    fn take(&mut self, queue: usize, count: usize, nodes: &[Node], out: &mut Vec<NodeId>) {
+        self.counts[queue] -= count;
+        let last = &mut self.last[queue];
+        out.extend(
+            (0..count).map(|_| std::mem::replace(last, nodes[last.0 as usize].ready_before)),
+        );
     }
 }
 
@@ -98,7 +115,6 @@ impl NodeBatch {
         let nodes = nodes.min(USUAL_NODES);
         Self {
             leaves: LeafBatch::with_capacity(leaves),
-            ready: Ready(std::array::from_fn(|_| Vec::with_capacity(nodes))),
             nodes: Vec::with_capacity(nodes),
             free: Vec::with_capacity(nodes),
             ..Self::default()
@@ -138,6 +154,7 @@ impl NodeBatch {
         self.nodes.push(Node {
             place,
             kept_at: None,
+            ready_before: NodeId(0),
             start: 0,
             len: 0,
             queue: 0,
@@ -228,11 +245,9 @@ impl NodeBatch {
     #[inline(never)]
     fn hash_alike(&mut self, count: usize) {
         self.sealed_in_turn = 0;
-        while let Some(queue) = self.ready.0.iter().position(|queue| queue.len() >= count) {
+        while let Some(queue) = self.ready.counts.iter().position(|ready| *ready >= count) {
             let first = self.free.len();
-            let ready = &mut self.ready.0[queue];
-            self.free.extend_from_slice(&ready[ready.len() - count..]);
-            ready.truncate(ready.len() - count);
+            self.ready.take(queue, count, &self.nodes, &mut self.free);
             let mut padded = [&[0; MAX_BLOCKS * RATE][..]; LANES];
             for (message, id) in padded.iter_mut().zip(&self.free[first..]) {
                 let node = &self.nodes[id.0 as usize];
@@ -278,8 +293,8 @@ impl NodeBatch {
             self.hash_alike(LANES / 2);
             // The longest go first, so that the lanes finish together.
             let first = self.free.len();
-            for queue in self.ready.0.iter_mut().rev() {
-                self.free.append(queue);
+            for queue in (0..MAX_BLOCKS).rev() {
+                self.ready.take(queue, self.ready.counts[queue], &self.nodes, &mut self.free);
             }
             if self.free.len() == first {
                 return;
