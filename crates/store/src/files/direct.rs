@@ -33,8 +33,8 @@ const READ_BYTES: usize = 64 << 10;
 /// One thread fills its buffer while the other's is written, so that the device is never idle.
 const THREADS: usize = 2;
 
-/// A thread ends after so long without work.
-const IDLE_TIME: Duration = Duration::from_millis(100);
+/// A thread ends after so long without work, which is several times the pause between a download's writes.
+const IDLE_TIME: Duration = Duration::from_millis(500);
 
 /// An append waits while the queue has this much. It is enough to outlast the writer's reads and snapshots.
 const MAX_QUEUED_BYTES: u64 = 32 << 20;
