@@ -19,6 +19,9 @@ const TABLES: usize = 256;
 /// The codes in one chunk of the list, which then has 176 KiB.
 const CHUNK_CODES: usize = 4096;
 
+/// Lookups whose misses overlap. More would push each other out of the first cache.
+const FOUND_TOGETHER: usize = 64;
+
 /// A map from hashes to locations, in no particular order. It takes 50 to 56 bytes for each code.
 pub(crate) struct Codes {
     list: List,
@@ -63,6 +66,27 @@ impl Codes {
 
     pub(crate) fn contains_key(&self, hash: &B256) -> bool {
         self.find(hash).is_some()
+    }
+
+    /// Each of `hashes` with its location.
+    pub(crate) fn get_each<'a>(
+        &'a self,
+        mut hashes: impl Iterator<Item = &'a B256>,
+    ) -> impl Iterator<Item = (&'a B256, Option<&'a Location>)> {
+        let next_few = move || {
+            let few = Vec::from_iter(hashes.by_ref().take(FOUND_TOGETHER));
+            self.prefetch(few.iter().copied());
+            (!few.is_empty()).then_some(few)
+        };
+        std::iter::from_fn(next_few).flatten().map(|hash| (hash, self.get(hash)))
+    }
+
+    /// Those of `hashes` that it lacks.
+    pub(crate) fn lacking<'a>(
+        &'a self,
+        hashes: impl Iterator<Item = &'a B256>,
+    ) -> impl Iterator<Item = &'a B256> {
+        self.get_each(hashes).filter(|(_, location)| location.is_none()).map(|(hash, _)| hash)
     }
 
     /// Brings what lookups of these will read into the processor's cache. Each step is taken for all of them
@@ -205,6 +229,8 @@ mod tests {
                 }
             }
             assert_eq!(codes.len(), plain.len());
+            let asked = Vec::from_iter((0..=255).map(B256::with_last_byte));
+            assert!(codes.get_each(asked.iter()).eq(asked.iter().map(|it| (it, plain.get(it)))));
             assert_eq!(BTreeMap::from_iter(codes.iter().map(|(hash, at)| (*hash, *at))), plain);
         }
         assert!(codes.list.0.is_empty());

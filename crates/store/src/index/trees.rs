@@ -391,7 +391,7 @@ impl Index {
 
     /// What that will be once the codes `added`, and then those `dropped`, have been set.
     pub(crate) fn codes_digest_after(&self, added: &B256Set, dropped: &B256Set) -> u64 {
-        let new = added.difference(dropped).filter(|hash| !self.codes.contains_key(hash));
+        let new = self.codes.lacking(added.difference(dropped));
         let gone = dropped.iter().filter(|hash| self.codes.contains_key(hash));
         new.chain(gone).fold(self.codes_digest, |digest, hash| digest ^ code_digest(hash))
     }

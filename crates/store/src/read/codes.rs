@@ -50,7 +50,9 @@ impl Shared {
     /// For each of `hashes`, its code if that is small and has been read without any trouble.
     fn small_codes(&self, hashes: &[B256]) -> Vec<Option<Bytes>> {
         let index = self.index.read();
-        let records = Vec::from_iter(hashes.iter().map(|hash| index.codes().get(hash).copied()));
+        let records = Vec::from_iter(
+            index.codes().get_each(hashes.iter()).map(|(_, record)| record.copied()),
+        );
         drop(index);
         let records = Vec::from_iter(records.iter().map(|it| it.filter(|it| is_small_code(*it))));
 

@@ -149,8 +149,7 @@ pub(crate) fn plan_portions(
 }
 
 fn new_codes(index: &Index, set: &WriteSet<'_>) -> B256Set {
-    let hashes = set.codes.iter().map(|code| *code.hash);
-    hashes.filter(|hash| !index.codes().contains_key(hash)).collect()
+    index.codes().lacking(set.codes.iter().map(|code| code.hash)).copied().collect()
 }
 
 /// Adds the code of `set` to the `changes` of the leaves, and works out the store's state after them.
