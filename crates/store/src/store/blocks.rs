@@ -198,7 +198,7 @@ impl Store {
         next_block: NextBlock,
     ) -> Result<Written> {
         let accounts: usize = blocks.iter().map(BlockChanges::account_count).sum();
-        self.cache_credit_bytes += accounts * self.writer.options().page_bytes;
+        self.cache_credit_bytes += (2 * accounts * self.writer.options().page_bytes) as i64;
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
     }
 

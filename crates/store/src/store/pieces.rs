@@ -176,7 +176,7 @@ impl Store {
         let bulk_bytes = self.writer.options().bulk_bytes();
         let is_among_bulk =
             self.writer.meta().is_first_download() && self.maintenance.is_bulk(&self.writer);
-        let durability = if self.cache_credit_bytes >= bulk_bytes.max(bytes) {
+        let durability = if self.cache_credit_bytes >= bulk_bytes.max(bytes) as i64 {
             Durability::LaterQueued
         } else if bytes >= bulk_bytes || (is_among_bulk && bytes >= bulk_bytes / AMONG_BULK_DIVISOR)
         {
@@ -184,7 +184,7 @@ impl Store {
         } else {
             Durability::Later
         };
-        self.cache_credit_bytes = self.cache_credit_bytes.saturating_sub(bytes);
+        self.cache_credit_bytes -= bytes as i64;
         self.heal_bytes += changes.bytes();
         self.write_unchecked(changes, meta, progress, durability, false)
     }
