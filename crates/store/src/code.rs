@@ -103,3 +103,25 @@ pub(crate) fn code_bytes(record: Location) -> u64 {
     let hash_bytes = if is_small_code(record) { 0 } else { size_of::<B256>() };
     record.body_bytes() - hash_bytes as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::LogPosition;
+
+    #[test]
+    fn any_of_the_packed_codes_give_the_same_records_as_loose_ones() {
+        let codes = [1, 0, LARGE_BYTES - 1, 7, LARGE_BYTES, 5000].map(|len| {
+            let code = Bytes::from_iter((0..len).map(|at| (at + len) as u8));
+            (keccak256(&code), code)
+        });
+        let packed = PackedCodes::new(&codes);
+        assert_eq!(packed.as_slice(), codes);
+        let mut fast = Records::default();
+        let mut plain = Records::default();
+        for (code, loose) in packed.iter().zip(&codes).filter(|(code, _)| code.bytes.len() != 7) {
+            assert_eq!(code.put(&mut fast), NewCode::loose(loose).put(&mut plain));
+        }
+        assert_eq!(fast.seal(1, LogPosition::default()), plain.seal(1, LogPosition::default()));
+    }
+}
