@@ -43,7 +43,7 @@ Extensions no longer allocate, which had taken 2.0 ns a leaf in a join's profile
 
 ## Wrong guesses
 
-- *That the new hasher would save 40 ns.* It saved 5 to 10. What is left of the pass over the branches seems to be the mispredicted end of each, and not instructions.
+- *That the new hasher would save 40 ns.* It saved 5 to 10. Encoding a slot still takes about 100 instructions, and placing it about 70.
 - *That the scalar loops would gain from newer instructions on a Zen 3*, whose `bsr` is slow. They gained nothing. That is in commit "Hash sixteen messages at once with AVX2, in slices of their bits", and was removed.
 
-**Left.** 80 ns are about 43 cycles for a round of four messages, where four operations a cycle would allow 31. Such a round also makes 80 loads and stores, which may be the limit.
+**Left.** 80 ns are about 43 cycles for a round of four messages, where four operations a cycle would allow 31. Loads are not the limit: without half of them it still took 79 ns, and without its shuffles 70.

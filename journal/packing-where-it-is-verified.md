@@ -1,6 +1,6 @@
 # A reply is packed into pages by the job that verifies it
 
-**Status: stands**, but the fall after 8,400 MiB has since been [traced to the virtual disk](the-slow-end-of-a-fast-join.md). It overturns the choice of [straight into records](straight-into-records.md).
+**Status: stands**, but the fall after 8,400 MiB has since been [traced to the virtual disk](the-slow-end-of-a-fast-join.md). What it left undone is in [a later entry](a-joiner-stage-by-stage.md). It overturns the choice of [straight into records](straight-into-records.md).
 
 **Problem.** A join stopped at about 8 Gbit/s whatever it was given, and took 343 to 445 ns a leaf where the hardware allows 85. Replies waited for the writer, which
 cut them, had its workers pack leaves that had long left the cache, and then waited for the last append to reach the device.

@@ -1,0 +1,63 @@
+# A joiner's time, stage by stage
+
+**Status: stands.** It goes on from [packing where it is verified](packing-where-it-is-verified.md).
+
+**Problem.** With AVX2 a join took 0.82 to 0.95 of the processor time of `c6ddbc0f`, against an aim of 0.65. `eight-cores.toml` had a wire ratio of 1.36 at best, and `one-core.toml` of 1.26.
+We meant to build one pass that decodes, hashes and packs. A profile of the whole process, with the kernel and by the half second, showed larger gaps.
+
+## The profile
+
+Nanoseconds a leaf by `perf`, in `eight-cores.toml` at half its size, on quiet virtual Zen 3s. Each column is one run, on a machine of its own. Both already have [Keccak in slices](keccak-in-slices.md).
+Keccak's code is the same in both, so its row shows how much of each difference is the machine's: probably more of the first one's cores shared a core of the host.
+
+| | limit | before | after |
+|---|--:|--:|--:|
+| Keccak | 92 | 183 | 146 |
+| encoding nodes, and listing subtrees | | 56 | 51 |
+| decoding and checking | | 25 | 25 |
+| packing and checksums | 4 | 22 | 21 |
+| the rest of verifying: copies, allocating, the kernel | | 41 | 25 |
+| the writer, and its workers | 8 | 37, 6 | 24, 3 |
+| receiving and decrypting | 12 | 31 | 22 |
+| appending | 6 | 15 | 10 |
+| the engine, and HTTP | | 11 | 9 |
+| all | | 426 | 333 |
+| join, s; the link needs 4.1 | | 6.56 | 4.76 |
+
+Keccak's limit is 1.54 permutations of 24 rounds of 124 operations for four messages, at four a cycle, with absorbing. Receiving's is its copy and its cipher as measured. The others are calculated, and the writer's is an aim.
+
+**The first seconds waited for the writer.** A download begins with every code missing, so nearly every contract is a debt and nearly every byte is code. In a local run, the writer spent 20 of its 43 ns
+before a quarter was verified. Above, the first three seconds used 5.0 of the eight cores. Now six or more verify from the second second on.
+
+## What each change gave
+
+The machine that we could use for single changes was busy: one program took 259 and 409 ns a leaf in two runs. So these are the samples of just the code that changed, in a join of 40 million leaves
+with AVX-512, scaled so that Keccak takes 80. Each is one run.
+
+| | what was sampled | before | after |
+|---|---|--:|--:|
+| Appends go from huge pages that outlast a file. | the kernel, in appending | 15.4 | 6.4 |
+| The lookups of many codes overlap. | `Codes::find` | 3.0 | under 1.5 |
+| The verifying job makes the records of code. Smaller writes join the queue of the large ones. A first download is compacted only when room is short. | the writer and its workers | 40.4 | 32.2 |
+| On a busy core the network's threads wait for the time slice to end, until the node serves (`SCHED_BATCH`). One core, twelve peers of 100 Mbit/s. | interrupts of verifying; the network | 19.6; 65 | 3.7; 59 |
+
+The three changes of the third row were not timed apart. In the first quarter of a profile before them, copying took the writer 2.6 ns, cached writes 2.3, and compaction 2.4 with its workers.
+
+**A download is cached whole or not at all.** For each page that blocks read, one page had gone through the page cache. On a light chain that is a tenth of them, which saves a tenth of the reads.
+In `one-core.toml` it cost the appending threads 19 ns a leaf, on memory that the virtual machine had not touched. Now it is cached only while blocks read at least half as much as it writes.
+
+## What lost
+
+| | gain | why not |
+|---|---|---|
+| `SO_RCVLOWAT` of 32 KiB, only on a connection that has been busy for a second. Commit "Wake the reader of a busy connection for 32 KiB at a time". | the network on one core: 59 to 41 | In three cases of `scripts/uplink` at 15 and 100 Mbit/s a block took 991, 994 and 798 ms, for 823, 795 and 666. That may be noise, since the first case later took 1,188 without it. But it [had done harm before](windows.md). |
+| Huge pages for the whole heap. | all: 332 to 331 | |
+| mimalloc keeps free memory for a minute. | on the Zen 3, all: 356 to 367 | |
+
+**The single pass was not built.** Decoding, checking and packing take 46 ns together, and one pass would still do their work. It would save their misses of the second cache. By the samples on
+their loads those are about two fifths of checking and packing. So we estimate a gain of 15 to 25 ns, for a second verifier beside the one that snap/1 needs.
+
+## Wrong guesses
+
+- *That asking for huge pages gives them.* mimalloc forbids them to the whole process, and the first version changed nothing. The program now lifts that where the system gives them only on request.
+- *That the writer's 24 ns were spread evenly.* Half of them came in the first seconds.
