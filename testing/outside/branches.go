@@ -22,6 +22,9 @@ import (
 // What a provider puts in the URL of its endpoint.
 const sourceKey = "the-key-to-the-source"
 
+// The nonce that follows any sender's transactions in its pool.
+const pendingNonce = "0xffffff"
+
 // A source is an Ethereum endpoint that has a chain's headers, for one node.
 type source struct {
 	node                              *node
@@ -66,6 +69,10 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if call.Method == "eth_sendRawTransaction" {
 		refusal := map[string]any{"code": -32000, "message": "nonce too low, at /" + sourceKey}
 		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "error": refusal})
+		return
+	}
+	if call.Method == "eth_getTransactionCount" && call.Params[1] == "pending" {
+		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": pendingNonce})
 		return
 	}
 	wanted := fmt.Sprint(append(call.Params, "")[0])

@@ -178,8 +178,8 @@ type listFollower struct {
 	spoil   func(entries []any) []any // if it is set, what is wrong with the next lists
 }
 
-func followByLists() {
-	c, genesis := newSlowChain("lists", 2*time.Second)
+func newListFollower(name string, branches int) *listFollower {
+	c, genesis := newSlowChain(name, 2*time.Second)
 	f := &listFollower{}
 	c.namesAccessLists = true
 	c.listOf = func(entries []any) []byte {
@@ -188,16 +188,47 @@ func followByLists() {
 		}
 		return encode(entries...)
 	}
-	f.branches = newBranches(c, genesis, "lists", 4)
+	f.branches = newBranches(c, genesis, name, branches)
 	n := f.joiner.ownFile()
 	replaceFile(n.network, fmt.Appendf(readFile(n.network), "[eth]\ngenesis = %q\nfork_hash = \"0x%x\"\n", c.all()[0].id, forkHash))
 	f.listers = []*lister{n.addLister(2, false), n.addLister(1, true), n.addLister(2, true)}
 	f.start()
+	return f
+}
+
+func followByLists() {
+	f := newListFollower("lists", 4)
 	f.followThroughFaults()
 	f.useProvider()
 	f.healOverLists()
 	f.catchForger()
-	n.expect("lists", slices.ContainsFunc(f.listers, func(l *lister) bool { return l.got.Load() > 0 }), "it serves lists")
+	f.joiner.expect("lists", slices.ContainsFunc(f.listers, func(l *lister) bool { return l.got.Load() > 0 }), "it serves lists")
+	f.end()
+}
+
+// reorganiseAtRandom leaves branches at any depth, after blocks that were skipped or applied together, and around crashes.
+func reorganiseAtRandom() {
+	const rounds = 20
+	f := newListFollower("lists-random", rounds+1)
+	n := f.joiner
+	for range rounds {
+		f.allMake(pick[int32](serves, serves, refuses))
+		f.goOn(2+rand.N(4), nil)
+		f.settles("some blocks")
+		f.allMake(serves)
+		pick(n.restart, func() {}, func() {})()
+		sleep(rand.N(1000))
+		f.reorganise(1+rand.N(min(6, f.source.branch.Load().head().Number-2)), 1+rand.N(5))
+		sleep(rand.N(400))
+		pick(n.restart, func() {}, func() {})()
+		f.settles("a reorganisation")
+		sleep(hearingMs)
+	}
+	f.end()
+}
+
+func (f *listFollower) end() {
+	n := f.joiner
 	f.mu.Lock()
 	claimed := n.held()
 	n.losePower()
@@ -298,6 +329,8 @@ func (f *listFollower) useProvider() {
 		return s.heads.Load() > 20
 	})
 	s.hasLateBackend.Store(false)
+	nonce := n.callWith(patient, "eth_getTransactionCount", address(0), "pending")
+	n.expect("as given", string(nonce.Result) == fmt.Sprintf("%q", pendingNonce), "a pending nonce is the source's: %s, %v", nonce.Result, nonce.Error)
 	got := n.callWith(patient, "eth_sendRawTransaction", "0x02c0").Error
 	n.expect("as given", got != nil && got.Code == -32000 && got.Message == "nonce too low", "a client gets only the phrase of a refusal: %v", got)
 }

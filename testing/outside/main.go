@@ -90,7 +90,7 @@ func play() {
 			{"share-messages", floodIdleNode}, {"share-roots", holdLargeRoots}, {"share-processor", floodWithHandshakes}}...),
 		upgrades(),
 		ifLong(crowdsAtLength()...),
-		ifLong(story{"heavy", followHeavyChain}, story{"slowed", followWhileSlowed}),
+		ifLong(story{"heavy", followHeavyChain}, story{"slowed", followWhileSlowed}, story{"lists-random", reorganiseAtRandom}),
 		ifLong(story{"subscribers", subscribeInThousands}, story{"pools", crowdOutServers},
 			whileShortOfRoom("no-room-given-up", giveUpConfirmedRoot), whileShortOfRoom("no-room-freed", freeWhatItAsksFor)),
 		{{"extremes", applyExtremes}},
