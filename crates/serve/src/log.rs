@@ -101,6 +101,15 @@ pub enum Piece {
         /// Its size.
         bytes: u64,
     },
+    /// One chunk of a block.
+    Chunk {
+        /// The block's number.
+        number: u64,
+        /// Its place in the block.
+        index: usize,
+        /// Its size.
+        bytes: u64,
+    },
 }
 
 impl RequestLog {
@@ -180,6 +189,14 @@ impl Entry {
                     bytes: block.len() as u64,
                 };
                 (Subject::Blocks, (*first..=u64::MAX).zip(blocks).map(piece).collect())
+            }
+            (Request::GetChunks { wanted, .. }, Response::Chunks(sent)) => {
+                let piece = |(index, chunk): (usize, &Bytes)| Piece::Chunk {
+                    number: wanted.number,
+                    index,
+                    bytes: chunk.len() as u64,
+                };
+                (Subject::Blocks, sent.indices.iter().zip(&sent.chunks).map(piece).collect())
             }
             _ => return None,
         };

@@ -1,6 +1,6 @@
 //! The request log says what was served.
 
-use alloy_primitives::keccak256;
+use alloy_primitives::{B256, keccak256};
 use larkspur_serve::{Entry, Piece, RequestLog, Subject};
 use larkspur_trie::{Kind, NodeName, Path, Span, Tree};
 use larkspur_wire::{Encoding, Request};
@@ -97,4 +97,19 @@ fn what_is_asked_for_by_hash_is_logged_as_if_its_root_had_been_named() {
         assert!(by_hash.root.is_none() && !by_hash.pieces.is_empty());
         assert_eq!((by_hash.kind, &by_hash.pieces), (by_root.kind, &by_root.pieces));
     }
+}
+
+#[test]
+fn the_chunks_that_were_sent_are_logged_and_those_that_were_lacking_are_not() {
+    let indices = [1, 2, 5].into_iter().collect();
+    let wanted = larkspur_wire::WantedChunks {
+        number: 7,
+        block_hash: B256::ZERO,
+        indices,
+        with_list: false,
+    };
+    let response = wanted.answer(1_000, |index| (index != 2).then(|| vec![0; 9].into()), || None);
+    let request = Request::GetChunks { wanted, bytes: 1_000 };
+    let entry = Entry::new(0, String::new(), &request, &response).unwrap();
+    assert_eq!(entry.pieces, [1, 5].map(|index| Piece::Chunk { number: 7, index, bytes: 9 }));
 }

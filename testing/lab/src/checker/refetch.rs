@@ -16,6 +16,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::Path;
 
 use alloy_primitives::B256;
+use larkspur_chain::Chunking;
 use larkspur_serve::{Entry, Piece};
 use larkspur_state::Model;
 use larkspur_trie::{Path as TriePath, Span};
@@ -170,13 +171,14 @@ impl Changed {
     }
 }
 
-/// What a piece is a part of. A code, a node or a block is always sent whole.
+/// What a piece is a part of. A code, a node or a chunk is always sent whole.
 #[derive(PartialEq, Eq, Hash)]
 enum Whole {
     Tree(Option<B256>),
     Code(B256),
     Node(Option<B256>, alloy_primitives::Bytes, B256),
-    Block(u64),
+    /// The chunk with this index. A small block is its own first chunk.
+    Block(u64, usize),
 }
 
 /// The last time that a span of keys was served.
@@ -233,13 +235,13 @@ impl Joiner {
         answers.sort_by_key(|sent| sent.entry.time_ms);
         for Sent { entry: Entry { time_ms, root, pieces, .. }, due_ms } in answers {
             for (whole, span, bytes) in
-                pieces.into_iter().map(place).filter(|p| p.1.first <= p.1.last)
+                pieces.into_iter().flat_map(in_chunks).map(place).filter(|p| p.1.first <= p.1.last)
             {
                 let healed = bytes <= HEALED_PIECE_BYTES
                     && matches!(whole, Whole::Tree(account) if changed.within(account, span).next().is_some());
                 let new =
                     Serving { span, density: bytes as f64 / span.share(), time_ms, due_ms, root };
-                if let Whole::Block(number) = whole {
+                if let Whole::Block(number, _) = whole {
                     blocks.insert(number, new);
                 }
                 if let Some(outage) = self.lost_blocks(&whole, &new, &blocks, changed) {
@@ -325,13 +327,22 @@ impl Joiner {
     }
 }
 
+/// A large block may be sent whole at one time, and in chunks at another.
+fn in_chunks(piece: Piece) -> Vec<Piece> {
+    let Piece::Block { number, bytes } = piece else { return vec![piece] };
+    let chunking = Chunking::new(bytes as usize);
+    let chunk = |index| Piece::Chunk { number, index, bytes: chunking.range(index).len() as u64 };
+    if chunking.is_used() { (0..chunking.count()).map(chunk).collect() } else { vec![piece] }
+}
+
 fn place(piece: Piece) -> (Whole, Span, u64) {
     match piece {
         Piece::Range { account, first, last, bytes } => {
             (Whole::Tree(account), Span { first, last }, bytes)
         }
         Piece::Tree { account, bytes } => (Whole::Tree(Some(account)), Span::ALL, bytes),
-        Piece::Block { number, bytes } => (Whole::Block(number), Span::ALL, bytes),
+        Piece::Block { number, bytes } => (Whole::Block(number, 0), Span::ALL, bytes),
+        Piece::Chunk { number, index, bytes } => (Whole::Block(number, index), Span::ALL, bytes),
         Piece::Code { hash, bytes } => (Whole::Code(hash), Span::ALL, bytes),
         Piece::Node { account, path, hash, bytes } => {
             (Whole::Node(account, path, hash), Span::ALL, bytes)

@@ -148,3 +148,19 @@ fn a_block_that_a_fault_lost_is_refetched_whether_it_is_sent_again_or_healed() {
         assert_eq!(count(&[(10, Action::Kill)], &served).refetched_bytes, expected, "{served:?}");
     }
 }
+
+#[test]
+fn a_chunk_is_refetched_if_it_had_come_by_itself_or_in_its_whole_block() {
+    let bytes = larkspur_chain::Chunking::new(MB as usize).chunk_bytes() as u64;
+    let chunk = |index| Piece::Chunk { number: 1, index, bytes };
+    let block = Piece::Block { number: 1, bytes: MB };
+    for (first, again, expected) in [
+        (chunk(2), chunk(2), bytes),
+        (chunk(2), chunk(3), 0),
+        (block.clone(), chunk(3), bytes),
+        (chunk(3), block, bytes),
+    ] {
+        let total = count(&[(10, Action::Kill)], &[(1, first), (20, again)]);
+        assert_eq!(total.refetched_bytes, expected);
+    }
+}
