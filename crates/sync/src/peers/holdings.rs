@@ -7,8 +7,8 @@ use larkspur_wire::ChunkSet;
 
 use crate::earlier_roots::EarlierRoots;
 
-/// A peer on a slow uplink offers only the blocks that it knows us to have, and one more in our turn. It hears
-/// of ours late, so its offer may end this far before the block that we need.
+/// A node of version 0.1.0 on a slow uplink offers only the blocks that it knows us to have, and one more in our
+/// turn. It hears of ours late, so its offer may end this far before the block that we need.
 const TRAILING_BLOCKS: u64 = 4;
 
 /// The numbers of the roots and blocks that one peer offers.

@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-/// Time with a root makes up for one part in this many of as much time without.
+/// This many seconds with a readable root make up for one second without.
 const RECOVERY_DIVISOR: u32 = 3;
 
-/// One blackout counts for at most a root interval, and they are too long beyond this many. So a join does not
-/// put the next heal off, nor do the two heals after it.
+/// One blackout counts for at most a root interval, and their sum is too long beyond this many intervals. So a
+/// join does not put the next heal off, nor do the two heals after it.
 const MAX_ROOTS: u32 = 3;
 
 /// How much a node has lately been without a root.

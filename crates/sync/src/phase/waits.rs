@@ -1,11 +1,12 @@
-//! Whether it has paid to keep a pivot for peers that were about to get it.
+//! Whether to keep the pivot for late peers that are about to have it, when the majority has moved on.
 //!
 //! An honest peer may be a few roots late, and must then be waited for. But a peer that never delivers can
 //! always seem about to, and each root that the node waits for it makes the heal longer. Until the wait is
 //! over the two look alike. So after each wait that was in vain, more pivots go without one.
 //!
 //! A peer can also deliver, and too late each time. The heals that it keeps a pivot for then end at stale roots,
-//! where a few short passes with the others might have done. Nothing tells which would, so the two take turns.
+//! where a few short passes with the others might have done. The node cannot tell which would, so it alternates
+//! between waiting for such peers and going by the majority alone.
 
 use larkspur_wire::PeerId;
 
@@ -18,9 +19,9 @@ const FIRST_PIVOTS: u32 = 16;
 /// A late peer that connects afterwards is waited for again within this many.
 const MAX_PIVOTS: u32 = 256;
 
-/// The plain vote gets its first turn after this many pivots that were served and brought no fresh root, and each
-/// later one after as many more again. Heals from a slow and honest peer get shorter one by one, and the longer
-/// a turn has put them back, the more of them it takes in a row.
+/// After this many pivots that were served and still brought no fresh root, the majority alone chooses for a while.
+/// The next time takes twice as many, then three times, and so on. Heals from a slow, honest peer get shorter
+/// one by one, so each longer interruption must be followed by more of them in a row.
 const FRUITLESS_PER_TURN: u32 = 4;
 
 /// The current wait, and what the earlier ones have shown.
@@ -31,16 +32,16 @@ pub(super) struct Waits {
     /// For how many pivots waiting was last given up, and how many of those are left.
     given_up_for: u32,
     pivots_left: u32,
-    /// How many turns the plain vote has had since a heal last ended at a fresh root, and how many pivots
+    /// How many turns the majority has had since a heal last ended at a fresh root, and how many pivots
     /// have been served without bringing one since then, or since the last turn began.
     turns: u32,
     fruitless: u32,
-    /// For how many more pivots the plain vote has its turn.
+    /// For how many more pivots the majority has its turn.
     turn_left: u32,
 }
 
 impl Waits {
-    /// Whether it is the turn of the plain vote, in which no pivot is kept for a few peers.
+    /// Whether it is the turn of the majority, in which no pivot is kept for a few peers.
     pub(super) fn is_votes_turn(&self) -> bool {
         self.turn_left > 0
     }
