@@ -22,7 +22,7 @@ The first verdict was that no fix exists, because a network whose nodes are all 
 
 ## Test
 
-`a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought` and `the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed` in `crates/sync/tests/traps/blocks.rs`.
+`a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought` and `the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed` in `crates/sync/tests/traps/blocks/`.
 
 ## With real nodes
 

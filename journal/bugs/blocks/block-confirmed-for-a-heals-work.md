@@ -22,4 +22,4 @@ Peers' blocks that were replayed over the heal are taken back with it, and must 
 
 ## Test
 
-`a_block_is_not_confirmed_for_a_root_that_a_small_heal_has_brought` in `crates/sync/tests/traps/blocks.rs`.
+`a_block_is_not_confirmed_for_a_root_that_a_small_heal_has_brought` in `crates/sync/tests/traps/blocks/`.

@@ -20,4 +20,4 @@ A heal that is taken back is fetched again: at most 64 MiB. After a large heal, 
 
 ## Test
 
-`a_node_in_a_small_heal_checks_each_block_and_commands_see_what_it_confirms` in `crates/sync/tests/traps/all_or_nothing.rs`, and `a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitted_blocks` in `crates/sync/tests/traps/blocks.rs`.
+`a_node_in_a_small_heal_checks_each_block_and_commands_see_what_it_confirms` in `crates/sync/tests/traps/all_or_nothing.rs`, and `a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitted_blocks` in `crates/sync/tests/traps/blocks/`.

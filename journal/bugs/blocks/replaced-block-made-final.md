@@ -25,5 +25,5 @@ A store with much garbage asks the disk for room once more for each such block.
 
 ## Test
 
-`a_peers_blocks_are_not_replayed_over_a_block_that_the_validators_have_replaced` in `crates/sync/tests/traps/blocks.rs`, and
+`a_peers_blocks_are_not_replayed_over_a_block_that_the_validators_have_replaced` in `crates/sync/tests/traps/blocks/`, and
 `a_disk_that_something_else_has_filled_does_not_make_a_wrong_block_final` in `crates/store/tests/store/unchecked.rs`.

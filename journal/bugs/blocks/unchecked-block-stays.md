@@ -31,4 +31,4 @@ Each such block is planned twice and takes two more syncs. It [shares a file](..
 
 ## Test
 
-`a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wrong_root` and `no_kill_during_such_a_block_leaves_a_part_of_it`, in `crates/sync/tests/traps/blocks.rs`.
+`a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wrong_root` and `no_kill_during_such_a_block_leaves_a_part_of_it`, in `crates/sync/tests/traps/blocks/`.

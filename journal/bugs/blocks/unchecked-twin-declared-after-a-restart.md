@@ -25,4 +25,4 @@ A node that is stopped just then needs to hear of the header again, or needs the
 
 ## Test
 
-`a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root` and `a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_was_given_up`, in `crates/sync/tests/traps/blocks.rs`.
+`a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root` and `a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_was_given_up`, in `crates/sync/tests/traps/blocks/`.

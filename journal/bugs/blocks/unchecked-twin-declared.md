@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root` in `crates/sync/tests/traps/blocks.rs`.
+`a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root` in `crates/sync/tests/traps/blocks/`.

@@ -32,5 +32,5 @@ Among such peers a node heals to nearly every root, and not to every second one.
 
 ## Test
 
-`a_node_whose_peers_have_no_blocks_stays_within_three_roots_of_the_head` runs both seeds, among the simulator's tests. In `crates/sync/tests/traps/blocks.rs`:
+`a_node_whose_peers_have_no_blocks_stays_within_three_roots_of_the_head` runs both seeds, among the simulator's tests. In `crates/sync/tests/traps/blocks/`:
 `a_node_whose_peers_have_no_blocks_waits_for_one_only_once_until_it_gets_one`.

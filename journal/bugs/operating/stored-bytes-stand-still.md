@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`the_size_that_is_reported_follows_the_blocks` in `crates/sync/tests/traps/blocks.rs`.
+`the_size_that_is_reported_follows_the_blocks` in `crates/sync/tests/traps/blocks/`.

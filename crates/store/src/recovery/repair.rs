@@ -115,22 +115,10 @@ pub(crate) fn repair(
     move_up(&writer, &lone, &mut changes)?;
     writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
     writer.name_all_holes(&repair.lost_pages)?;
-    let shared = writer.shared().clone();
-    rehash(&mut shared.index.write())?;
+    rehash(&mut writer.shared().index.write())?;
 
-    let listing = list_debts(&shared, B256::ZERO, writer.debts(), go_on)?;
-    let mut debts = Debts::default();
-    for (account, debt) in listing.debts {
-        debts.set(account, Some(debt));
-    }
-    let index = shared.index.read();
-    let mut orphans =
-        Vec::from_iter(index.trees(Tree::Accounts).filter_map(|(tree, _)| tree.account()));
-    orphans.retain(|account| listing.owners.binary_search(account).is_err());
-    let root = index.root_hash(Tree::Accounts);
-    let unlisted = listing.unlisted;
-    drop(index);
-    let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
+    let (mut meta, debts) = list_what_is_left(&writer, go_on)?;
+    let root = meta.root;
     if root != writer.meta().root || !debts.is_empty() || may_differ {
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
@@ -150,6 +138,25 @@ pub(crate) fn repair(
     }
     maintenance.snapshot_as(&mut writer, &meta, &debts)?;
     Ok(repair)
+}
+
+/// The root, the orphaned trees and the debts of the pages that a repair has kept.
+fn list_what_is_left(writer: &Writer, go_on: &dyn Fn() -> bool) -> Result<(Meta, Debts)> {
+    let shared = writer.shared();
+    let listing = list_debts(shared, B256::ZERO, writer.debts(), go_on)?;
+    let mut debts = Debts::default();
+    for (account, debt) in listing.debts {
+        debts.set(account, Some(debt));
+    }
+    let index = shared.index.read();
+    let mut orphans =
+        Vec::from_iter(index.trees(Tree::Accounts).filter_map(|(tree, _)| tree.account()));
+    orphans.retain(|account| listing.owners.binary_search(account).is_err());
+    let root = index.root_hash(Tree::Accounts);
+    let unlisted = listing.unlisted;
+    drop(index);
+    let meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
+    Ok((meta, debts))
 }
 
 /// Reads the whole store, and leaves out of its index what is damaged. It writes nothing.

@@ -221,14 +221,7 @@ impl Writer {
         meta: Meta,
         durability: Durability,
     ) -> Result<Vec<DebtChange>> {
-        if self.options.read_only {
-            return Err(Error::Io("the store is open for reading only".into()));
-        }
-        if self.version() == Version::MAX {
-            return Err(Error::Io(
-                "the store has run out of versions, and must be reopened".into(),
-            ));
-        }
+        self.ensure_writable()?;
         let log = &self.shared.log;
         self.holed_trees.name_holes((log, &self.shared.index.read()), &mut changes)?;
         let mut records = changes.spare_clears(self.options.sector_bytes());
@@ -238,25 +231,11 @@ impl Writer {
         if !self.meta.repairing {
             self.deletions.carry(&mut records);
         }
-        let differs =
-            |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
-        let debt = |change: &DebtChange| AccountDebt {
-            account: change.account,
-            debt: change.debt.clone(),
-        };
-        let added = B256Set::from_iter(changes.codes.iter().map(|(hash, _)| *hash));
-        let dropped = B256Set::from_iter(changes.dropped_codes.iter().copied());
         // Only the new file's header, and this commit, say that the torn write is no part of the log.
         if std::mem::take(&mut self.follows_torn_write) {
             records.pad(self.options.sector_bytes().saturating_sub(records.len()));
         }
-        let commit = Commit {
-            previous: self.last_commit,
-            debts: changes.debts.iter().filter(differs).map(debt).collect(),
-            dropped_codes: changes.dropped_codes.clone(),
-            codes_digest: self.shared.index.read().codes_digest_after(&added, &dropped),
-            meta,
-        };
+        let commit = self.commit_for(&changes, meta);
         let mut digest = commit.put(&mut records);
         // Only a commit says which header the pages belong to, so one that moves the base has a copy.
         if commit.meta.position.base() != self.meta.position.base() {
@@ -300,6 +279,37 @@ impl Writer {
             self.shared.log.unpin_snapshot()?;
         }
         Ok(changes.debts)
+    }
+
+    fn ensure_writable(&self) -> Result<()> {
+        if self.options.read_only {
+            return Err(Error::Io("the store is open for reading only".into()));
+        }
+        if self.version() == Version::MAX {
+            return Err(Error::Io(
+                "the store has run out of versions, and must be reopened".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// The record that ends a write of `changes`.
+    fn commit_for(&self, changes: &Changes, meta: Meta) -> Commit {
+        let differs =
+            |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
+        let debt = |change: &DebtChange| AccountDebt {
+            account: change.account,
+            debt: change.debt.clone(),
+        };
+        let added = B256Set::from_iter(changes.codes.iter().map(|(hash, _)| *hash));
+        let dropped = B256Set::from_iter(changes.dropped_codes.iter().copied());
+        Commit {
+            previous: self.last_commit,
+            debts: changes.debts.iter().filter(differs).map(debt).collect(),
+            dropped_codes: changes.dropped_codes.clone(),
+            codes_digest: self.shared.index.read().codes_digest_after(&added, &dropped),
+            meta,
+        }
     }
 
     /// Makes the next version of the store from a write of an earlier opening. It gets a new undo

@@ -1,140 +1,20 @@
-//! Blocks that validators submit, and blocks that turn up after a heal has begun.
+//! Blocks that come while a heal is under way, and so cannot be checked at once.
 
 use std::time::Duration;
 
-use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{AccountChange, Block, Header, MAX_BLOCK_BYTES, TrustedHeader};
-use larkspur_store::Options;
+use alloy_primitives::B256;
+use larkspur_chain::{AccountChange, Block, Header};
 use larkspur_sync::{Event, Rejection, Submission};
 use larkspur_trie::Tree;
-use larkspur_wire::{Encoding, Gossip, Request, Response};
+use larkspur_wire::{Encoding, Gossip, Request};
 
-use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
+use super::{
+    follow, half_healed, heal_for, in_small_heal, left_behind, left_behind_without_slack,
+    serve_only_blocks, submit, submit_block, submit_real,
+};
+use crate::chain::Chain;
 use crate::floor::meet_peer_at;
-use crate::joiner::{Exchange, Joiner, options};
-
-pub(crate) fn submit(
-    joiner: &mut Joiner,
-    chain: &Chain,
-    header: TrustedHeader,
-) -> Result<(), Rejection> {
-    let block = chain.blocks[header.number as usize].clone();
-    submit_block(joiner, chain, header, block)
-}
-
-fn submit_block(
-    joiner: &mut Joiner,
-    chain: &Chain,
-    header: TrustedHeader,
-    block: Bytes,
-) -> Result<(), Rejection> {
-    let (submission, answer) = Submission::new(header, block)?;
-    joiner.handle(Event::Submitted(submission));
-    joiner.turn(chain, |_| false);
-    answer.try_recv().expect("it is answered once the disk has done its work")
-}
-
-pub(crate) fn submit_real(
-    joiner: &mut Joiner,
-    chain: &Chain,
-    number: usize,
-) -> Result<(), Rejection> {
-    submit(joiner, chain, chain.headers[number].clone())
-}
-
-#[test]
-fn a_node_whose_peers_have_no_blocks_waits_for_one_only_once_until_it_gets_one() {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    let heals_at_once = |joiner: &mut Joiner, chain: &mut Chain| {
-        chain.change_every(100);
-        chain.window = 0..=chain.head().number;
-        joiner.answered.clear();
-        joiner.run_for(chain, Duration::from_millis(500), |_| true);
-        joiner.answered.iter().any(Exchange::is_nodes)
-    };
-    assert!(!heals_at_once(&mut joiner, &mut chain));
-    assert!(!heals_at_once(&mut joiner, &mut chain));
-    joiner.finish(&chain);
-    assert!(heals_at_once(&mut joiner, &mut chain));
-    joiner.finish(&chain);
-
-    chain.change_every(100);
-    submit_real(&mut joiner, &chain, 4).unwrap();
-    assert!(!heals_at_once(&mut joiner, &mut chain), "its validator's next block may be late");
-}
-
-#[test]
-fn a_misdated_header_while_no_root_is_fresh_does_not_make_a_node_refuse_the_next_block() {
-    for timestamp_ms in [0, u64::MAX] {
-        let chain = Chain::new();
-        let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-        let extend = |joiner: &mut Joiner, parent: &Header| {
-            let block = Block::default().encode();
-            let header = chain.sign(parent.child(joiner.unix_ms, parent.root, &block));
-            let (submission, answer) = Submission::new(header.clone(), block).unwrap();
-            joiner.handle(Event::Submitted(submission));
-            joiner.turn(&chain, |_| false);
-            assert_eq!(answer.try_recv(), Ok(Ok(())));
-            assert_eq!(joiner.synced_at().as_ref(), Some(&header));
-            header
-        };
-        joiner.unix_ms = 1_000;
-        let last = extend(&mut joiner, chain.head());
-
-        joiner.unix_ms = 100_000;
-        let stray = chain.sign(Header { number: 5_000, timestamp_ms, ..*last });
-        joiner.gossip(0, &Gossip::Headers(vec![stray.signed().clone()]));
-        joiner.run_for(&chain, Duration::from_secs(10), |_| true);
-        extend(&mut joiner, &last);
-    }
-}
-
-#[test]
-fn a_node_that_is_synced_at_a_submitted_block_names_it_as_the_head_before_the_engine_hears() {
-    let chain = Chain::new();
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    joiner.unix_ms = 100_000;
-    let submitted = chain.sign(chain.head().child(joiner.unix_ms, chain.head().root, &[]));
-    let head = |joiner: &Joiner, synced| joiner.engine.chain().head_number(synced, joiner.unix_ms);
-    assert_eq!([None, Some(&submitted)].map(|synced| head(&joiner, synced)), [Some(0), Some(1)]);
-
-    let stray = chain.sign(Header { number: 5_000, timestamp_ms: u64::MAX, ..**chain.head() });
-    joiner.gossip(0, &Gossip::Headers(vec![stray.signed().clone()]));
-    joiner.turn(&chain, |_| false);
-    assert_eq!(
-        [None, Some(&submitted)].map(|synced| head(&joiner, synced)),
-        [Some(5_000), Some(1)]
-    );
-}
-
-/// A node that is complete at block 0 and has no peers, and a chain that has gone on to block 4.
-pub(crate) fn left_behind() -> (Joiner, Chain) {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
-    chain.change_every(2);
-    chain.change(|state| {
-        state.remove(&SMALL);
-        state.insert(hashed(1_000), Contents { code: Some(2), ..Contents::contract(600) });
-    });
-    chain.change_slots(GIANT, |slots| slots.values_mut().step_by(3).for_each(|value| *value += 1));
-    chain.change_every(3);
-    (joiner, chain)
-}
-
-/// The same, but the node has healed toward block 4 for `writes` changes of its root or debts.
-/// Nothing if that is enough to finish.
-pub(crate) fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
-    heal_for(writes, left_behind())
-}
-
-pub(crate) fn left_behind_without_slack() -> (Joiner, Chain) {
-    let (mut joiner, chain) = left_behind();
-    (joiner.options.heal_bytes, joiner.options.slack_bytes) = (0, 0);
-    joiner.crash();
-    (joiner, chain)
-}
+use crate::joiner::{Exchange, Joiner};
 
 /// A half-healed node that has had to pass its size limit to keep its root.
 fn half_healed_past_the_limit(writes: usize) -> Option<(Joiner, Chain)> {
@@ -157,22 +37,6 @@ fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
 fn all_half_healed() -> impl Iterator<Item = (Joiner, Chain)> {
     let kinds = [half_healed, half_healed_for_good, half_healed_past_the_limit];
     kinds.into_iter().flat_map(|kind| (1..).map_while(kind))
-}
-
-fn heal_for(writes: usize, (mut joiner, chain): (Joiner, Chain)) -> Option<(Joiner, Chain)> {
-    joiner.connect(0);
-    joiner.answers_per_turn = 1;
-    let state = |joiner: &Joiner| (joiner.store().root(), joiner.store().debts().len());
-    for _ in 0..writes {
-        let before = state(&joiner);
-        let is_done = |joiner: &Joiner| joiner.store().is_complete_at(chain.head().root);
-        joiner.run(&chain, |_| true, |joiner| state(joiner) != before || is_done(joiner));
-        if is_done(&joiner) {
-            return None;
-        }
-    }
-    joiner.disconnect(0);
-    Some((joiner, chain))
 }
 
 /// Submits a block to a half-healed node, which must take it. It confirms it exactly if it can check it.
@@ -344,28 +208,6 @@ fn the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed()
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
-/// Answers as a peer that has the blocks up to `last`, and no root.
-fn serve_only_blocks(chain: &Chain, last: usize, exchange: &mut Exchange) -> bool {
-    let Request::GetBlocks { first, count, bytes } = exchange.request else { return false };
-    let all = chain.headers.iter().map(|it| it.signed().clone()).zip(chain.blocks.clone());
-    exchange.response = Response::blocks(all.take(last + 1).skip(first as usize), count, bytes);
-    true
-}
-
-/// Has a peer with no root bring the blocks up to `last`, and leave.
-pub(crate) fn follow(joiner: &mut Joiner, chain: &Chain, last: usize) {
-    let header = &chain.headers[last];
-    joiner.connect_quietly(7);
-    joiner.gossip(7, &Gossip::Headers(vec![header.signed().clone()]));
-    joiner.gossip(
-        7,
-        &Gossip::Holding { roots: None, blocks: Some(1..=header.number), state_bytes: None },
-    );
-    let is_there = |joiner: &Joiner| joiner.store().head().as_ref() == Some(header);
-    joiner.run(chain, |exchange| serve_only_blocks(chain, last, exchange), is_there);
-    joiner.disconnect(7);
-}
-
 #[test]
 fn a_peers_blocks_are_not_replayed_over_a_block_that_the_validators_have_replaced() {
     for (wrong, then_submits) in (1..=2).flat_map(|wrong| [(wrong, true), (wrong, false)]) {
@@ -419,47 +261,12 @@ fn a_half_healed_node_is_never_synced_at_a_root_before_a_block_that_it_has_confi
     assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
 }
 
-/// A node without peers that has begun to heal from block 0 to block 2, and still holds its root.
-pub(crate) fn in_small_heal() -> (Joiner, Chain) {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    chain.change_every(40);
-    chain.change_every(17);
-    joiner.answers_per_turn = 1;
-    let before = joiner.store().root();
-    joiner.run(&chain, |_| true, |joiner| joiner.store().root() != before);
-    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
-    assert_eq!(joiner.synced_at().unwrap().root, before);
-    (joiner, chain)
-}
-
 #[test]
 fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
     let (mut joiner, chain) = half_healed(2).unwrap();
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4), state_bytes: None });
     joiner.finish_with(&chain, |exchange| serve_only_blocks(&chain, 4, exchange));
-}
-
-#[test]
-fn blocks_that_are_too_large_for_one_write_are_applied_without_a_heal_however_they_come() {
-    for is_submitted in [true, false] {
-        let (mut joiner, mut chain) = left_behind();
-        joiner
-            .restart(|disk| disk.open_store(Options { write_bytes: 5_000, ..options() }).unwrap());
-        let first = Block::decode(&chain.blocks[1]).unwrap();
-        assert!(joiner.store().prepare(&[first]).is_err());
-        if is_submitted {
-            (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
-        } else {
-            chain.offers_blocks = true;
-            chain.window = 0..=4;
-            joiner.connect(0);
-        }
-        joiner.finish(&chain);
-        assert!(!joiner.answered.iter().any(Exchange::is_nodes));
-        assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
-    }
 }
 
 /// A node that has replayed four blocks over a heal, and has found that they do not give their root.
@@ -526,79 +333,6 @@ fn a_node_that_returns_fetches_the_blocks_after_its_pivot_while_it_heals_and_sav
     joiner.crash();
     assert!(joiner.last_waiting_block().as_ref() == Some(&chain.blocks[131]));
     joiner.finish(&chain);
-}
-
-#[test]
-fn a_block_that_is_not_applied_is_refused_with_the_reason_and_is_not_passed_on() {
-    let (mut joiner, chain) = left_behind();
-    joiner.connect_quietly(5);
-    let (first, other) = (*chain.headers[1], B256::repeat_byte(1));
-    for (header, rejection) in [
-        (Header { root: other, ..first }, Rejection::WrongRoot),
-        (Header { parent: other, ..first }, Rejection::WrongParent(first.parent)),
-        (Header { timestamp_ms: u64::MAX, ..first }, Rejection::ImpossibleTime),
-        (Header { block_bytes: 1, ..first }, Rejection::Malformed),
-        (*chain.headers[2], Rejection::MissingParent(0)),
-    ] {
-        assert_eq!(submit(&mut joiner, &chain, chain.sign(header)), Err(rejection));
-    }
-    assert!(joiner.announced.iter().all(|(_, header)| header.number == 0));
-
-    (0..2).for_each(|_| assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(())));
-    assert!(joiner.announced.contains(&(5, first)));
-    let equivocating = chain.sign(Header { timestamp_ms: 1, ..first });
-    assert_eq!(
-        submit(&mut joiner, &chain, equivocating),
-        Err(Rejection::Equivocation(first.hash()))
-    );
-    assert_eq!(joiner.engine.chain().equivocations().count(), 1);
-
-    let too_large = Bytes::from(vec![0; MAX_BLOCK_BYTES + 1]);
-    let refused = Submission::new(chain.sign(first.with_block(&too_large)), too_large);
-    assert_eq!(refused.err(), Some(Rejection::TooLarge(MAX_BLOCK_BYTES + 1)));
-}
-
-#[test]
-fn a_node_without_a_state_refuses_a_block_and_one_with_a_stalled_disk_does_not_answer_yet() {
-    let (mut joiner, chain) = left_behind();
-    let mut empty = Joiner::with(&chain, 0, |_| {});
-    assert_eq!(submit_real(&mut empty, &chain, 1), Err(Rejection::NoState));
-
-    joiner.disk_stalled = true;
-    let answers = [2, 1].map(|at| {
-        let submitted = Submission::new(chain.headers[at].clone(), chain.blocks[at].clone());
-        let (submission, answer) = submitted.unwrap();
-        joiner.handle(Event::Submitted(submission));
-        answer
-    });
-    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
-    assert!(answers.iter().all(|answer| answer.try_recv().is_err()));
-    joiner.disk_stalled = false;
-    joiner.turn(&chain, |_| true);
-    assert!(answers.iter().all(|answer| answer.try_recv() == Ok(Ok(()))));
-}
-
-#[test]
-fn a_submitted_block_displaces_a_head_whose_time_is_impossible() {
-    let (mut joiner, chain) = left_behind();
-    joiner.crash();
-    joiner.connect_quietly(5);
-    let wrong = Header { number: 5_000, timestamp_ms: u64::MAX, ..*chain.headers[4] };
-    joiner.gossip(5, &Gossip::Headers(vec![chain.sign(wrong).signed().clone()]));
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
-}
-
-#[test]
-fn the_size_that_is_reported_follows_the_blocks() {
-    let mut chain = Chain::new();
-    chain.offers_blocks = true;
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    let before = joiner.store().stored_bytes();
-    chain.change(|state| drop(state.remove(&crate::chain::GIANT)));
-    joiner.finish(&chain);
-    assert!(joiner.store().stored_bytes() < before);
-    assert_eq!(joiner.engine.report().progress.stored_bytes, Some(joiner.store().stored_bytes()));
 }
 
 #[test]
