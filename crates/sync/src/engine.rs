@@ -171,7 +171,8 @@ impl Engine {
 
     /// The engine as of the last step.
     pub fn report(&self) -> Report {
-        let (now, syncer) = (self.clock.now(), self.syncer.as_ref());
+        let now = self.clock.now();
+        let syncer = self.syncer.as_ref();
         let backlog = syncer.map(|syncer| syncer.backlog().plus(self.requests.verifying_bytes()));
         Report {
             head: self.head().cloned(),

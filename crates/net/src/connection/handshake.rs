@@ -192,8 +192,12 @@ impl<'a> Handshake<'a> {
 
     fn our_hello(&self, theirs: Option<&Hello>) -> Hello {
         let mut offered = vec![Protocol::Snap];
-        offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
-        offered.extend(self.eth.map(|_| Protocol::Eth));
+        if self.hub.config.lark {
+            offered.push(Protocol::Lark);
+        }
+        if self.eth.is_some() {
+            offered.push(Protocol::Eth);
+        }
         let mut ours = Hello::new(self.hub.config.key.public_key(), &offered);
         if self.eth.is_some() && self.offers_snap_2(theirs) {
             ours.capabilities.push(Capability::snap(2));

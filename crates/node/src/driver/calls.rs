@@ -26,7 +26,8 @@ impl Backend for Node {
         if !has_reported_store && self.shared.store.failure().is_none() {
             report.progress.stored_bytes = self.first_stored_bytes;
         }
-        let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
+        let chain = &self.shared.chain;
+        let now_ms = Now::unix_ms();
         let mut held = self.reader().map(|reader| reader.held()).unwrap_or_default();
         // The earlier roots are not on the disk without the newest.
         if held.last().is_some_and(|newest| chain.is_abandoned(newest, now_ms)) {

@@ -149,8 +149,8 @@ impl Node {
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
         let config = config::engine(&network, &settings);
-        let (freshness, engine) =
-            (Freshness(config.max_age()), Engine::with_validators(history, config));
+        let freshness = Freshness(config.max_age());
+        let engine = Engine::with_validators(history, config);
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
         let start = || {
             Supervisor::start(config::folder(&datadir, &network, &settings), shared.store.clone())
@@ -212,7 +212,8 @@ impl Node {
         name: &str,
         run: impl FnOnce(Arc<Shared>, larkspur_net::NetworkHandle) + Send + 'static,
     ) -> io::Result<Thread> {
-        let (shared, net) = (self.shared.clone(), self.net.clone());
+        let shared = self.shared.clone();
+        let net = self.net.clone();
         let thread = thread::Builder::new().name(name.into()).spawn(move || run(shared, net))?;
         let handle = thread.thread().clone();
         self.threads.lock().push(thread);

@@ -171,7 +171,8 @@ impl Watcher {
         };
         let held = if head.has_access_list() { self.held_from(edge) } else { Vec::new() };
         let first_new = self.told.back().map_or(0, |newest| newest.number.saturating_add(1));
-        let (mut branch, mut fetched) = (vec![head], Vec::<TrustedHeader>::new());
+        let mut branch = vec![head];
+        let mut fetched = Vec::<TrustedHeader>::new();
         while let Some(child) = branch.last()
             && (child.number > lowest || may_descend_from_any(child, &held))
             && !self.is_told(child.parent)

@@ -59,7 +59,8 @@ impl Monitor {
 
         let cores = crate::machine::cores();
         repeat("monitor", Arc::downgrade(&monitor), move |monitor| monitor.sample(cores))?;
-        let (datadir, mut saved) = (datadir.clone(), monitor.watch.lock().forecast.pace());
+        let datadir = datadir.clone();
+        let mut saved = monitor.watch.lock().forecast.pace();
         repeat("monitor-disk", Arc::downgrade(&monitor), move |monitor| {
             monitor.visit_disk(&datadir, &mut saved);
         })?;

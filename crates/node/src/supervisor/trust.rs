@@ -85,7 +85,8 @@ impl Trust {
             warn!("cannot read {}: {error}; starting from the network file", path.display());
             ValidatorHistory::new(network.clone())
         });
-        let (epoch, proofs) = (history.epoch(), proofs(&history));
+        let epoch = history.epoch();
+        let proofs = proofs(&history);
         let saved =
             Mutex::new(Saved { epoch, proofs, is_due, tried_proofs: proofs, deadline: None });
         let save_ended = Condvar::new();
@@ -159,7 +160,8 @@ impl Trust {
         let validators = history.current_network().validators.len();
         let spare_bytes = SPARE_HEADERS * (HEADER_BYTES + validators * BYTES_PER_VALIDATOR);
         let written = two_copies::write(&*self.fs, &self.path, &history.to_record(), spare_bytes);
-        let (epoch, proofs) = (history.epoch(), proofs(&history));
+        let epoch = history.epoch();
+        let proofs = proofs(&history);
         let mut saved = self.saved.lock();
         saved.tried_proofs = proofs;
         saved.deadline = None;
@@ -210,7 +212,8 @@ impl Trust {
         if self.network.validators.is_empty() {
             return false;
         }
-        let (saved, epoch) = (self.saved.lock(), history.epoch());
+        let saved = self.saved.lock();
+        let epoch = history.epoch();
         let longer_ms = epoch.timestamp_ms.saturating_sub(saved.epoch.timestamp_ms);
         saved.is_due
             || epoch.number != saved.epoch.number

@@ -127,7 +127,8 @@ impl Blocks {
 
     /// All blocks from number `first` on, early ones too, whether or not any are missing between.
     pub(crate) fn all_from(&self, first: u64) -> Vec<SavedBlock> {
-        let (early, usable) = (self.early.read(), self.usable.read());
+        let early = self.early.read();
+        let usable = self.usable.read();
         let blocks = BTreeMap::from_iter(early.range(first..).chain(usable.range(first..)));
         let saved = |(header, block): &(TrustedHeader, Bytes)| SavedBlock {
             signed: header.signed().clone(),

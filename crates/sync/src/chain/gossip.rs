@@ -236,7 +236,8 @@ impl Announcer {
         chunks: &[(u64, ChunkSet)],
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
-        let (newest, interval) = (newest_signed(headers), self.root_interval);
+        let newest = newest_signed(headers);
+        let interval = self.root_interval;
         let in_turn = self.take_turns(headers, chunks, now);
         let mut messages = Vec::new();
         for (&peer, listener) in &mut self.listeners {

@@ -80,7 +80,8 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub(crate) fn new(config: &Config, validators: ValidatorHistory) -> Self {
-        let (blocks, freshness) = (Blocks::default(), Freshness(config.max_age()));
+        let blocks = Blocks::default();
+        let freshness = Freshness(config.max_age());
         let headers = Headers::new(config.network.retained_roots, freshness);
         let mut equivocations = Equivocations::default();
         if let Some(equivocation) = validators.equivocation() {

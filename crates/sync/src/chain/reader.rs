@@ -171,7 +171,8 @@ impl ChainReader {
         mut held: Vec<TrustedHeader>,
     ) -> Vec<TrustedHeader> {
         let snapshot = self.snapshot.read();
-        let (mut ancestors, mut parent) = (Vec::new(), head.parent);
+        let mut ancestors = Vec::new();
+        let mut parent = head.parent;
         for number in (0..head.number).rev() {
             while held.pop_if(|header| header.number > number).is_some() {}
             // A heal skips roots, and then the headers that were heard of bridge the gap.

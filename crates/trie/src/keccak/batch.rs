@@ -234,7 +234,8 @@ impl NodeBatch {
 
     #[inline(never)]
     fn hash_leaves(&mut self) {
-        let (nodes, refs) = (&mut self.nodes[..], &mut self.refs[..]);
+        let nodes = &mut self.nodes[..];
+        let refs = &mut self.refs[..];
         self.leaves.flush(|place, hash| match place {
             Place::Ref(index) => refs[index as usize] = (*hash).into(),
             Place::Parent(id, at) => nodes[id.0 as usize].put(at, hash),

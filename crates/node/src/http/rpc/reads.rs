@@ -23,7 +23,9 @@ pub(super) fn balance(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
 }
 
 pub(super) fn nonce(hot: &Hot, params: &mut Params) -> Result<Answer, Error> {
-    let (address, is_pending, block) = (params.address()?, params.is_pending(), params.block()?);
+    let address = params.address()?;
+    let is_pending = params.is_pending();
+    let block = params.block()?;
     let account = hot.open(block)?.account(&keccak256(address))?.unwrap_or_default();
     let nonce = U64::from(account.nonce);
     if is_pending {
@@ -58,7 +60,8 @@ pub(super) fn account_json(account: Account) -> Value {
 
 /// Slots of several accounts, all at one root.
 pub(super) fn storage_values(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
-    let (wanted, block) = (params.slots_by_address()?, params.block()?);
+    let wanted = params.slots_by_address()?;
+    let block = params.block()?;
     let state = hot.open(block)?;
     let mut values = BTreeMap::new();
     for (address, slots) in wanted {
@@ -70,7 +73,9 @@ pub(super) fn storage_values(hot: &Hot, params: &mut Params) -> Result<Value, Er
 }
 
 pub(super) fn storage(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
-    let (address, slot, block) = (params.address()?, params.slot()?, params.block()?);
+    let address = params.address()?;
+    let slot = params.slot()?;
+    let block = params.block()?;
     let value = hot.open(block)?.slot(&keccak256(address), &slot_key(slot))?;
     Ok(json!(B256::from(value)))
 }
@@ -79,8 +84,11 @@ pub(super) fn storage(hot: &Hot, params: &mut Params) -> Result<Value, Error> {
 ///
 /// It is nearly all hex, and is written as text: serde would copy that twice, and search it for quotes.
 pub(super) fn proof(hot: &Hot, params: &mut Params) -> Result<Answer, Error> {
-    let (address, slots, block) = (params.address()?, params.slots()?, params.block()?);
-    let (key, state) = (keccak256(address), hot.open(block)?);
+    let address = params.address()?;
+    let slots = params.slots()?;
+    let block = params.block()?;
+    let key = keccak256(address);
+    let state = hot.open(block)?;
     let found = state.account(&key)?;
     let mut cursor = state.view.cursor();
     let mut prove =
@@ -124,7 +132,8 @@ fn nodes_json(nodes: &[Bytes]) -> String {
 
 /// The account that an address and a block name. In Ethereum an absent one is an empty one.
 fn account(hot: &Hot, params: &mut Params) -> Result<Account, Error> {
-    let (address, block) = (params.address()?, params.block()?);
+    let address = params.address()?;
+    let block = params.block()?;
     Ok(hot.open(block)?.account(&keccak256(address))?.unwrap_or_default())
 }
 
@@ -133,7 +142,8 @@ fn account_with_code(
     source: &dyn StateSource,
     params: &mut Params,
 ) -> Result<(Account, Bytes), Error> {
-    let (address, block) = (params.address()?, params.block()?);
+    let address = params.address()?;
+    let block = params.block()?;
     let (_, view) = source.open(block)?;
     let account = view.account(&keccak256(address))?.unwrap_or_default();
     let code = named_code(&source.reader()?, &account.code_hash)?;

@@ -215,7 +215,8 @@ impl ChunkFetcher {
         chain: &Chain,
         now: Duration,
     ) -> BTreeSet<PeerId> {
-        let (headers, blocks) = (chain.headers(), chain.blocks());
+        let headers = chain.headers();
+        let blocks = chain.blocks();
         let end = headers.newest().map_or(0, |newest| newest.number.saturating_add(1));
         let recent = wanted.start.max(end.saturating_sub(MAX_CHUNKED_BLOCKS as u64))..wanted.end;
         let is_over = |number: &u64, assembly: &mut Assembly| {

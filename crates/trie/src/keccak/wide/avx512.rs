@@ -54,7 +54,8 @@ pub(super) fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B
         let mut busy = unfinished;
         for (at, lane) in lanes.iter_mut().enumerate().filter(|(at, _)| unfinished >> at & 1 == 0) {
             let Some(message) = messages.next() else { break };
-            (*lane, busy) = (message, busy | 1 << at);
+            *lane = message;
+            busy |= 1 << at;
         }
         if busy == 0 {
             return;

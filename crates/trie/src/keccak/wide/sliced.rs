@@ -32,7 +32,8 @@ const ZERO: __m256i = unsafe { transmute([0u8; 32]) };
 static CONSTANTS: [Word; 24] = {
     let (mut bytes, mut step) = ([[[0u8; 32]; SLICES]; 24], 0);
     while step < 24 * 128 {
-        let (round, bit) = (step / 128, step % 128);
+        let round = step / 128;
+        let bit = step % 128;
         if ROUND_CONSTANTS[round] >> (bit % 64) & 1 == 1 {
             bytes[round][bit % SLICES][bit / SLICES] = u8::MAX;
         }
@@ -209,7 +210,8 @@ fn finish(state: &State, hashes: &mut [B256; LANES]) {
 #[inline]
 #[target_feature(enable = "avx2")]
 fn two_words(low: &[u8; RATE], high: &[u8; RATE], at: usize) -> __m256i {
-    let (low, high) = (&low[8 * at..][..16], &high[8 * at..][..16]);
+    let low = &low[8 * at..][..16];
+    let high = &high[8 * at..][..16];
     // SAFETY: each has the sixteen bytes that are read, which need no alignment.
     unsafe { _mm256_loadu2_m128i(high.as_ptr().cast(), low.as_ptr().cast()) }
 }
