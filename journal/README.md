@@ -137,6 +137,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Millions of small codes cost the joiner's writer, and still do](millions-of-small-codes.md)
 - [Held roots outlast a restart](undo-log.md)
 - [The check after a crash can run in the background](background-check.md)
+- [With AVX2, Keccak works on slices of bits](keccak-in-slices.md)
+- [A joiner's time, stage by stage](a-joiner-stage-by-stage.md)
 
 ### The network
 
@@ -161,6 +163,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The bootnodes know every subnet](bootnodes-know-every-subnet.md)
 - [Ports behind a home router](port-mapping.md)
 - [From page to frame in one pass saves a server a sixth, and not a half](serving-in-one-pass.md)
+- [A follower's messages cost it wake-ups, and there are now fewer](the-cost-of-messages.md)
 
 ### On many machines
 
@@ -205,6 +208,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The store is fuzzed with a random subset of features for each seed](fuzzing-the-store.md)
 - [Hundreds of real nodes in virtual time](many-nodes.md)
 - [Are the tests that changed since 0.1.0 as strict as before?](review-of-changed-tests.md)
+- [Tests that only compute run side by side](tests-side-by-side.md)
 
 ### The lab
 

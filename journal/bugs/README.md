@@ -14,7 +14,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
 | [Unchecked blocks pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit`, `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
-| [A clock that has been ahead since the start is only suspected](trust/clock-ahead-since-the-start.md) | `known_issue_a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [A crowd at two thin servers takes longer than one copy](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md) | `known_issue_nodes_that_get_no_blocks_settle_near_the_head` |
@@ -69,7 +68,7 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [Beside lagging peers, the blocks before a misdated handover were fetched again](trust/blocks-before-a-handover-fetched-again.md)
 - [A node that was away threw out the fresh blocks before a misdated handover](trust/blocks-before-a-misdated-handover.md)
 - [A read error between two failed writes cost both copies of the validators](trust/both-copies-of-the-validators-torn.md)
-- [A clock that has been ahead since the start is only suspected](trust/clock-ahead-since-the-start.md)
+- [A clock that had been ahead since the start was only suspected](trust/clock-ahead-since-the-start.md)
 - [A clock that had been ahead left a node stuck after it was set](trust/clock-was-ahead.md)
 - [A crash shortened the trust by up to a 64th of its period](trust/crash-shortens-trust.md)
 - [A network file with a damaged handover was taken, and a misdated one was dropped from it](trust/damaged-handover-in-the-file.md)
