@@ -6,6 +6,7 @@
 mod end;
 mod handshake;
 mod keepalive;
+mod low_water;
 mod socket;
 
 use std::convert::Infallible;

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use larkspur_queue::Class;
 use larkspur_wire::Host;
@@ -13,8 +14,10 @@ use secp256k1::PublicKey;
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
+use tokio::time::timeout;
 
 use super::end::ConnectionError;
+use super::low_water::{self, LowWater};
 use crate::bind;
 use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
@@ -76,6 +79,7 @@ fn split(
     let half = BufReader::with_capacity(READ_BUFFER_BYTES, read);
     let source = Source {
         half,
+        low_water: LowWater::new(),
         hub: hub.clone(),
         meter: hub.download.meter(host),
         traffic: traffic.clone(),
@@ -178,6 +182,7 @@ impl Writer {
 /// Bytes in, counted and within the download cap.
 struct Source {
     half: BufReader<OwnedReadHalf>,
+    low_water: LowWater,
     hub: Arc<Hub>,
     meter: Meter,
     traffic: Arc<Traffic>,
@@ -197,15 +202,30 @@ impl Source {
         bytes.reserve_exact(count - bytes.len());
         while bytes.len() < count {
             let turn = (count - bytes.len()).min(self.meter.turn_bytes());
-            let read = (&mut self.half).take(turn as u64).read_buf(bytes).await?;
+            let read = self.read_some(bytes, turn).await?;
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            self.low_water.on_read(read, Instant::now());
             self.unfinished_bytes += read;
             self.traffic.count_received(read);
             self.traffic.pause_for(self.meter.pay(read)).await;
         }
         Ok(())
+    }
+
+    /// Appends up to `count` to `bytes`, and nothing at the end of the stream.
+    async fn read_some(&mut self, bytes: &mut Vec<u8>, count: usize) -> io::Result<usize> {
+        if self.half.buffer().is_empty()
+            && self.low_water.expect(self.half.get_ref().as_ref(), count)
+        {
+            let mut part = (&mut self.half).take(count as u64);
+            if let Ok(read) = timeout(low_water::MAX_WAIT, part.read_buf(bytes)).await {
+                return read;
+            }
+            self.low_water.expect(self.half.get_ref().as_ref(), 1);
+        }
+        (&mut self.half).take(count as u64).read_buf(bytes).await
     }
 
     /// A whole packet of the handshake.

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use larkspur_net::rlpx::{self, DisconnectReason, Initiator};
 use larkspur_net::{Config, Event, Reputation, random_key, record};
@@ -55,6 +55,29 @@ fn a_silent_peer_is_dropped_while_an_idle_one_and_one_that_we_do_not_read_are_ke
     drop(waiting);
     (3..8).for_each(|_| drop(deaf.message()));
     assert!(sender.events.try_recv().is_err());
+}
+
+#[test]
+fn bytes_that_trickle_in_after_a_flood_still_count_as_signs_of_life() {
+    let node = Node::start(config());
+    let mut client = Client::snap(&node);
+    let (peer, _) = node.connected();
+    let start = Instant::now();
+    for id in 0..4 {
+        let raw = reply(id, 1 << 20);
+        let mut bytes = Vec::new();
+        client.sealer.seal(client.layout.id(&raw).unwrap(), &raw.payload, &mut bytes);
+        let mut rest = &bytes[..];
+        // The connection counts as busy in its second second.
+        while id == 3 && start.elapsed() < Duration::from_secs(2) {
+            std::thread::sleep(Duration::from_millis(20));
+            let received = node.network.received(peer);
+            client.stream.write_all(rest.split_off(..10).unwrap()).unwrap();
+            until("they were read", || node.network.received(peer) > received);
+        }
+        client.stream.write_all(rest).unwrap();
+        assert_eq!(node.message().0, raw);
+    }
 }
 
 #[test]
