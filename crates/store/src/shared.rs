@@ -10,6 +10,9 @@ use crate::files::Log;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
 
+/// So many codes take 11 MB in a list. Each list costs a pass over the places of all.
+const LISTED_TOGETHER: usize = 250_000;
+
 /// Pages that one thread asks for at a time, which is enough to keep a device busy.
 pub(crate) const READ_TOGETHER: usize = 64;
 
@@ -53,11 +56,17 @@ impl Shared {
         }
     }
 
-    /// The hashes of all code, in the order in which it lies in the log.
-    pub(crate) fn code_hashes(&self) -> Vec<B256> {
-        let mut codes =
-            Vec::from_iter(self.index.read().codes().iter().map(|(hash, at)| (*at, *hash)));
-        codes.sort_unstable();
-        codes.into_iter().map(|(_, hash)| hash).collect()
+    /// The hashes of all code, in the order in which it lies in the log. They are listed a few files at a time.
+    /// Code moves only to later files, so one that is moved meanwhile may come twice, but none is passed over.
+    pub(crate) fn code_hashes(&self) -> impl Iterator<Item = B256> {
+        let portions = self.index.read().codes().portions(LISTED_TOGETHER);
+        portions.into_iter().flat_map(|files| {
+            let index = self.index.read();
+            let inside = index.codes().iter().filter(|(_, at)| files.contains(&at.start.file));
+            let mut codes = Vec::from_iter(inside.map(|(hash, at)| (*at, *hash)));
+            drop(index);
+            codes.sort_unstable();
+            codes.into_iter().map(|(_, hash)| hash)
+        })
     }
 }

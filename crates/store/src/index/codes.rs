@@ -4,8 +4,10 @@
 //! misses of the processor's cache, and a pass over all locations reads nothing else. It grows in small steps:
 //! one table would take three times its size for a moment whenever it doubled, and hold up every reader meanwhile.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::hint::black_box;
+use std::ops::RangeInclusive;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::DefaultHashBuilder;
@@ -114,6 +116,29 @@ impl Codes {
         self.iter().map(|(_, location)| location)
     }
 
+    /// All numbers of files, in ranges that end as soon as they have `count` codes.
+    pub(crate) fn portions(&self, count: usize) -> Vec<RangeInclusive<u32>> {
+        let mut files = BTreeMap::<u32, usize>::new();
+        for chunk in &self.list.0 {
+            for run in chunk.locations.chunk_by(|a, b| a.start.file == b.start.file) {
+                *files.entry(run[0].start.file).or_default() += run.len();
+            }
+        }
+        let mut portions = Vec::new();
+        let mut first = 0;
+        let mut taken = 0;
+        for (file, codes) in files {
+            if taken >= count {
+                portions.push(first..=file - 1);
+                first = file;
+                taken = 0;
+            }
+            taken += codes;
+        }
+        portions.push(first..=u32::MAX);
+        portions
+    }
+
     pub(super) fn insert(&mut self, hash: B256, location: Location) -> Option<Location> {
         if let Some(index) = self.find(&hash) {
             return Some(self.list.replace(index, hash, location));
@@ -205,12 +230,20 @@ impl List {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use rand::{Rng, SeedableRng};
 
     use super::*;
     use crate::files::LogPosition;
+
+    #[test]
+    fn portions_cover_every_file_that_there_is_or_will_be_and_are_no_larger_than_they_must_be() {
+        let mut codes = Codes::default();
+        assert_eq!(codes.portions(2), [0..=u32::MAX]);
+        for (byte, file) in (0..).zip([3, 9, 3, 3, 5, 7, 9]) {
+            codes.insert(B256::repeat_byte(byte), LogPosition { file, offset: 0 }.locate(0..1));
+        }
+        assert_eq!(codes.portions(2), [0..=4, 5..=8, 9..=u32::MAX]);
+    }
 
     #[test]
     fn it_agrees_with_a_plain_map_as_it_grows_over_chunks_and_is_emptied() {

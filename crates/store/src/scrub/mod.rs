@@ -132,7 +132,9 @@ impl Shared {
                 break;
             }
         }
-        for hashes in self.code_hashes().chunks(SCRUB_ROUND) {
+        let mut rest = self.code_hashes().peekable();
+        while rest.peek().is_some() {
+            let hashes = Vec::from_iter(rest.by_ref().take(SCRUB_ROUND));
             let locate =
                 |hash: &B256| Some(Live::Code(*hash, *self.index.read().codes().get(hash)?));
             if !read(&Vec::from_iter(hashes.iter().filter_map(locate)))? {
