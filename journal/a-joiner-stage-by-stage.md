@@ -40,8 +40,18 @@ with AVX-512, scaled so that Keccak takes 80. Each is one run.
 | The lookups of many codes overlap. | `Codes::find` | 3.0 | under 1.5 |
 | The verifying job makes the records of code. Smaller writes join the queue of the large ones. A first download is compacted only when room is short. | the writer and its workers | 40.4 | 32.2 |
 | On a busy core the network's threads wait for the time slice to end, until the node serves (`SCHED_BATCH`). One core, twelve peers of 100 Mbit/s. | interrupts of verifying; the network | 19.6; 65 | 3.7; 59 |
+| A connection that has been busy for a second wakes its reader for 32 KiB (`SO_RCVLOWAT`). The same join. | the network | 59 | 41 |
 
 The three changes of the third row were not timed apart. In the first quarter of a profile before them, copying took the writer 2.6 ns, cached writes 2.3, and compaction 2.4 with its workers.
+
+With `SO_RCVLOWAT` alone those two figures were 10.1 and 51, so both stay. It [had slowed blocks](windows.md) when it applied from a connection's first byte. These are a block's median milliseconds
+in `scripts/uplink` now, over the kernel's TCP, with all runs at once:
+
+| | without | with |
+|---|--:|--:|
+| `--mbit 15 --joiners 1` | 678, 700, 721 | 702, 702, 741 |
+| `--mbit 15` | 719, 811, 901 | 706, 719, 789 |
+| `--mbit 100 --joiners 1` | 1,009, 1,053, 1,128 | 985, 992, 1,014 |
 
 **A download is cached whole or not at all.** For each page that blocks read, one page had gone through the page cache. On a light chain that is a tenth of them, which saves a tenth of the reads.
 In `one-core.toml` it cost the appending threads 19 ns a leaf, on memory that the virtual machine had not touched. Now it is cached only while blocks read at least half as much as it writes.
@@ -50,7 +60,6 @@ In `one-core.toml` it cost the appending threads 19 ns a leaf, on memory that th
 
 | | gain | why not |
 |---|---|---|
-| `SO_RCVLOWAT` of 32 KiB, only on a connection that has been busy for a second. Commit "Wake the reader of a busy connection for 32 KiB at a time". | the network on one core: 59 to 41 | In three cases of `scripts/uplink` at 15 and 100 Mbit/s a block took 991, 994 and 798 ms, for 823, 795 and 666. That may be noise, since the first case later took 1,188 without it. But it [had done harm before](windows.md). |
 | Huge pages for the whole heap. | all: 332 to 331 | |
 | mimalloc keeps free memory for a minute. | on the Zen 3, all: 356 to 367 | |
 
@@ -60,4 +69,5 @@ their loads those are about two fifths of checking and packing. So we estimate a
 ## Wrong guesses
 
 - *That asking for huge pages gives them.* mimalloc forbids them to the whole process, and the first version changed nothing. The program now lifts that where the system gives them only on request.
+- *That `SO_RCVLOWAT` still slowed blocks.* One run of each case was a fifth slower, and we took it out. Then runs without it differed as much.
 - *That the writer's 24 ns were spread evenly.* Half of them came in the first seconds.

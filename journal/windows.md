@@ -43,7 +43,7 @@ The relay carries 25.0 Gbit/s on 8.8 cores. A node has a network thread for each
 A socket now holds 10 ms of unsent bytes, from 32 KiB to 1 MiB. What that gains by itself was not measured.
 
 `SO_RCVLOWAT` was to spare a reader the wake-up for each packet of a large frame ("Wake a socket's reader and writer for more bytes at a time"). It slowed blocks, probably because the receiver's window then grows later,
-and was removed. These are a block's median milliseconds in `scripts/uplink`, one run each.
+and was removed. It is [back for busy connections](a-joiner-stage-by-stage.md). These are a block's median milliseconds in `scripts/uplink`, one run each.
 
 | the reader waits for | `--mbit 15` | and `--slow 8` | and `--loss-percent 1` |
 |---|--:|--:|--:|
