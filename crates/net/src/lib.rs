@@ -5,6 +5,7 @@
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
 //! - `connection` drives that over one socket, and `handle` is the part of it that other threads see;
 //! - [`limits`] charges each connection for the memory, processor time and downlink that it takes;
+//! - `helpers` moves connections to more threads while one is not enough;
 //! - `uplink` writes to every socket, in the order and at the rate of the one sending queue;
 //! - [`discv5`] is the protocol by which nodes find each other, without I/O, and `discovery` drives it;
 //! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
@@ -25,6 +26,7 @@ mod discovery;
 pub mod discv5;
 mod event;
 mod handle;
+mod helpers;
 mod hub;
 mod identity;
 pub mod limits;

@@ -17,6 +17,7 @@ use crate::close_reasons::CloseReason;
 use crate::config::{Config, Error};
 use crate::discovery::Discovery;
 use crate::event::{Event, PeerInfo};
+use crate::helpers::Helpers;
 use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::peer_manager::PeerManager;
@@ -24,11 +25,11 @@ use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::waking::Waking;
 use crate::{bind, dialler, listener};
 
-/// One thread receives more than this many cores can verify. Threads that have little to do only wake each other.
-const CORES_PER_THREAD: usize = 4;
+/// One thread receives more than this many cores can verify.
+const CORES_PER_HELPER: usize = 4;
 
 /// So many send 25 Gbit/s.
-const MAX_THREADS: usize = 4;
+const MAX_HELPERS: usize = 4;
 
 /// Tasks stop at once, unless [`NetworkHandle::stop`] was called from one of them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,17 +53,19 @@ impl NetworkHandle {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads = (cores / CORES_PER_THREAD).clamp(1, MAX_THREADS);
+        let threads = Arc::new(Threads::default());
         let waking = Arc::new(Waking::default());
-        let for_threads = waking.clone();
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name("net")
-            .on_thread_park(move || for_threads.apply())
-            .enable_all()
-            .build()?;
-        let handle = runtime.handle().clone();
-        let threads = Arc::new(Threads(Mutex::new(Some(runtime))));
+        let builder = |count| {
+            let waking = waking.clone();
+            let mut builder = runtime::Builder::new_multi_thread();
+            builder.worker_threads(count).thread_name("net").on_thread_park(move || waking.apply());
+            builder
+        };
+        let handle = threads.start(builder(1).enable_all())?;
+        let helpers = match (cores / CORES_PER_HELPER).min(MAX_HELPERS) {
+            0 | 1 => None,
+            count => Some(threads.start(&mut builder(count))?),
+        };
         let _inside = handle.enter();
 
         let addr = config.listen;
@@ -72,7 +75,8 @@ impl NetworkHandle {
             advertise.set_port(config.listen.port());
         }
         let (to_discovery, exchanges) = mpsc::unbounded_channel();
-        let hub = Arc::new(Hub::new(config, to_discovery, Box::new(on_event)));
+        let hub =
+            Arc::new(Hub::new(config, Helpers::new(helpers), to_discovery, Box::new(on_event)));
         let discovery = Discovery::start(&hub, udp, exchanges)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
@@ -283,14 +287,25 @@ impl NetworkHandle {
     }
 }
 
-/// Owns the runtime, and can end it from anywhere.
-struct Threads(Mutex<Option<Runtime>>);
+/// Owns the runtimes, and can end them from anywhere.
+#[derive(Default)]
+struct Threads(Mutex<Vec<Runtime>>);
 
 impl Threads {
+    fn start(&self, builder: &mut runtime::Builder) -> std::io::Result<runtime::Handle> {
+        let runtime = builder.build()?;
+        let handle = runtime.handle().clone();
+        self.0.lock().push(runtime);
+        Ok(handle)
+    }
+
+    /// The first ends last, since the tasks of all use its timers.
     fn stop(&self) {
-        let Some(runtime) = self.0.lock().take() else { return };
-        // Tokio refuses to wait on a thread that runs tasks, and the caller's may be one.
-        let _ = thread::spawn(|| runtime.shutdown_timeout(STOP_TIMEOUT)).join();
+        let runtimes = std::mem::take(&mut *self.0.lock());
+        for runtime in runtimes.into_iter().rev() {
+            // Tokio refuses to wait on a thread that runs tasks, and the caller's may be one.
+            let _ = thread::spawn(|| runtime.shutdown_timeout(STOP_TIMEOUT)).join();
+        }
     }
 }
 

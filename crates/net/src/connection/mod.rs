@@ -65,6 +65,11 @@ pub(crate) async fn accept(
 }
 
 async fn run(hub: Arc<Hub>, established: Established) {
+    let helpers = hub.helpers.clone();
+    helpers.run(Box::pin(exchange_messages(hub, established))).await;
+}
+
+async fn exchange_messages(hub: Arc<Hub>, established: Established) {
     let Established { handle, admission, mut reader, writer } = established;
     let peer = admission.peer;
     let info = handle.info.clone();
