@@ -49,3 +49,20 @@ Times are seconds from a root's making until it is applied, as median and 99%.
 Larger requests were the first guess, and save little: a peer has only a few chunks to offer.
 
 Applied to all blocks, the turns made the median of `home-blocks` 4 to 9% slower in three seeds, and that of `large-blocks` 2 to 13%. So they apply only to chunks of the least size, which blocks of up to 256 KiB have.
+
+## Threads that wake each other
+
+On five cores a node has one network thread, and so the runs above missed a cost. On a quiet EPYC with 32 cores it had four. These are the 50 servers of `giant --scale 0.15` during the join, one run each:
+
+| | the network, s | its turns on a core | all threads, s |
+|---|--:|--:|--:|
+| 0.1.0, two threads | 3.4 | 39,700 | 12.0 |
+| four threads | 4.7 | 62,400 | 14.3 |
+| one thread | 3.7 | 43,200 | 12.7 |
+
+One thread cannot send 25 Gbit/s. So one waits for all sockets and timers, and a connection's task moves to the helpers only while connections take half of a core.
+
+## Not kept
+
+A single slow reply makes a node give way to others for an unsigned block, and jitter is enough for that. Asking for two slow replies in a row took the honest, unsigned `home-blocks` from 4.66, 6.64 s to 4.29, 5.47.
+But beside a gang on slow uplinks a follower then fell 8 roots behind, where the test allows 7. The test also failed if the first reply after a pause counted alone.
