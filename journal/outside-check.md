@@ -704,3 +704,9 @@ On a quiet machine a crowd's move takes a moment, so `orphans` had passed there.
 
 **The check's own mistakes.** A run in which indexers asked thirteen times as often found no answer that the judge misjudges. One hazard was found: the shapes' tries shared a process and an act with the taps of `chunks`,
 and a block was stale before it had passed them. Large states now come last, in one act, and the crowds play beside `window`. The judge also copied the whole record once for each claim, and no longer does.
+Runs of `orphans` side by side found a real one: `chain.head` read the chain twice, and a block that came between the two reads ended the check with a panic. Go's race detector, over 18 kinds of story, found only a flag that is set to the value it has.
+
+**Two bugs under a root source.** Each now has a step in `lists` that fails without its fix.
+
+- `lists-random` sent a subscriber an old block as a new head (P28), in four runs of six. After a heal and a restart, a held root cannot be linked to the head. A reorganisation then brought the headers between, and the subscriber's cursor did not know that root. A cursor now knows all older roots.
+- `going-back` once refused a read of a fresh root (P41). Reads wait while a head is being linked, but not while the source is in trouble, and its last failure was forgotten only after the link. It is now forgotten before.

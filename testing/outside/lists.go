@@ -197,10 +197,11 @@ func newListFollower(name string, branches int) *listFollower {
 }
 
 func followByLists() {
-	f := newListFollower("lists", 4)
+	f := newListFollower("lists", 5)
 	f.followThroughFaults()
 	f.useProvider()
 	f.healOverLists()
+	f.goBackAcrossRestart()
 	f.catchForger()
 	f.joiner.expect("lists", slices.ContainsFunc(f.listers, func(l *lister) bool { return l.got.Load() > 0 }), "it serves lists")
 	f.end()
@@ -218,7 +219,11 @@ func reorganiseAtRandom() {
 		f.allMake(serves)
 		pick(n.restart, func() {}, func() {})()
 		sleep(rand.N(1000))
-		f.reorganise(1+rand.N(min(6, f.source.branch.Load().head().Number-2)), 1+rand.N(5))
+		left := f.reorganise(1+rand.N(min(6, f.source.branch.Load().head().Number-2)), 1+rand.N(5)).head()
+		if next := f.source.branch.Load().head(); next.Number < left.Number && next.TimeMs/1000 == left.TimeMs/1000 {
+			n.begin("root_source") // only a later time tells a shorter branch from a source that has fallen behind
+			n.finish("root_source", noticeMs)
+		}
 		sleep(rand.N(400))
 		pick(n.restart, func() {}, func() {})()
 		f.settles("a reorganisation")
@@ -323,16 +328,57 @@ func (f *listFollower) useProvider() {
 	f.follows("a crash in a reorganisation")
 	n.fault("a source with a late backend")
 	s.hasLateBackend.Store(true)
-	n.until("willing", "it asks its source", func(status) bool {
-		got := n.call("eth_getBalance", address(0), "latest")
-		n.expect("willing", got.Error == nil, "a late backend costs no read: %v", got.Error)
-		return s.heads.Load() > 20
-	})
+	f.readsThrough("a late backend", func(status) bool { return s.heads.Load() > 20 })
 	s.hasLateBackend.Store(false)
+
+	n.fault("a source that fails for a moment")
+	n.begin("root_source")
+	s.isDown.Store(true)
+	s.parentMs.Store(100)
+	f.goOn(2, nil)
+	missed := s.branch.Load().head().Number
+	sleep(hearingMs)
+	s.isDown.Store(false)
+	f.readsThrough("a source's return", func(s status) bool { return number(s) >= missed })
+	s.parentMs.Store(0)
+	n.finish("root_source", 0)
+
 	nonce := n.callWith(patient, "eth_getTransactionCount", address(0), "pending")
 	n.expect("as given", string(nonce.Result) == fmt.Sprintf("%q", pendingNonce), "a pending nonce is the source's: %s, %v", nonce.Result, nonce.Error)
 	got := n.callWith(patient, "eth_sendRawTransaction", "0x02c0").Error
 	n.expect("as given", got != nil && got.Code == -32000 && got.Message == "nonce too low", "a client gets only the phrase of a refusal: %v", got)
+}
+
+func (f *listFollower) readsThrough(what string, isOver func(status) bool) {
+	f.joiner.until("willing", "it goes on despite "+what, func(s status) bool {
+		got := f.joiner.call("eth_getBalance", address(0), "latest")
+		f.joiner.expect("willing", got.Error == nil, "%s costs no read: %v", what, got.Error)
+		return isOver(s)
+	})
+}
+
+// goBackAcrossRestart has a common ancestor that is held, but that a heal and a restart have cut off from the head.
+// Subscribers must not get it as a new head.
+func (f *listFollower) goBackAcrossRestart() {
+	f.follows("its heals")
+	f.withheld.Store(false)
+	f.mu.Lock()
+	n, left := f.joiner, f.source.branch.Load()
+	n.reaches(left, "recovers", "a block")
+	ancestor := left.head().Number
+	f.allMake(refuses)
+	f.grow(left, 3)
+	n.reaches(left, "recovers", "lists that nobody has")
+	f.allMake(serves)
+	n.terminate()
+	n.start()
+	f.grow(left, 1)
+	n.reaches(left, "recovers", "a restart")
+	sleep(hearingMs) // until its subscribers are back
+	n.fault("a reorganisation")
+	f.grow(left.fork(ancestor), 5)
+	f.mu.Unlock()
+	f.settles("a reorganisation across a restart")
 }
 
 func (f *listFollower) catchForger() {

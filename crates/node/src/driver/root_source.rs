@@ -117,6 +117,10 @@ impl Watcher {
             return Ok(false);
         }
         let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
+        // Reads wait for a head that is being linked, but not while the source is in trouble.
+        if !is_late && !is_next && self.shared.source_limit().is_some() {
+            note_trouble(&self.shared, None);
+        }
         let awaited = if is_next { None } else { Some(head.hash()) };
         let awaited_before = std::mem::replace(&mut *self.shared.awaited_head.lock(), awaited);
         if last == Some(head.hash()) {

@@ -115,7 +115,11 @@ impl Heads {
         let make = || {
             let mut blocks = self.source.ancestors(&head);
             blocks.push(head.clone());
-            Arc::new(Readable { cursor: HeadCursor::after(Some(head), &blocks), blocks })
+            // Older roots may be linked to a later head, and must not then pass for new.
+            let mut known = self.source.reader().map(|it| it.held()).unwrap_or_default();
+            known.retain(|held| held.number < blocks[0].number);
+            known.extend_from_slice(&blocks);
+            Arc::new(Readable { cursor: HeadCursor::after(Some(head), &known), blocks })
         };
         Ok(last.get_or_insert_with(make).clone())
     }
