@@ -195,13 +195,14 @@ impl Drop for Batch<'_> {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_chain::{Header, TrustedHeader};
     use larkspur_net::{Config, Event as NetEvent, NetworkHandle, random_key};
     use larkspur_wire::Gossip;
 
     use super::*;
 
-    /// How many messages the engine gets of a peer that sent `count` and left while it was busy.
-    fn handled_of(count: usize) -> usize {
+    /// Gives `inbox` a peer that sends `gossip` so many times. Returns it, and whether each message wakes the engine.
+    fn receive(inbox: &Inbox, gossip: &Gossip, count: usize) -> (PeerId, Vec<bool>) {
         let start = |static_peers| {
             let (sender, events) = crossbeam_channel::unbounded();
             let config = Config::new(random_key(), 1, ([127, 0, 0, 1], 0).into());
@@ -211,16 +212,34 @@ mod tests {
         let (ours, events) = start(Vec::new());
         let (theirs, their_events) = start(vec![ours.enode()]);
         let Ok(NetEvent::Connected { peer: us, .. }) = their_events.recv() else { panic!() };
-        let holding = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
-        (0..count).for_each(|_| theirs.send(us, holding.encode()));
+        (0..count).for_each(|_| theirs.send(us, gossip.encode()));
 
-        let inbox = Inbox::new();
         let Ok(NetEvent::Connected { peer, info }) = events.recv() else { panic!() };
         inbox.on_connected(peer, &info);
+        let mut wakes = Vec::new();
         for event in events.iter().take(count) {
             let NetEvent::Message { raw, permit, .. } = event else { panic!() };
-            inbox.on_message(peer, raw, permit);
+            wakes.push(inbox.push_message(peer, raw, permit));
         }
+        (peer, wakes)
+    }
+
+    #[test]
+    fn old_news_waits_for_the_next_step_unless_a_peer_sends_much_of_it() {
+        let head = Header { number: 5, ..Header::default() };
+        let old_news = OldNews::up_to(&TrustedHeader::vouched(head, head.hash()));
+        let inbox = Inbox::new();
+        drop(inbox.batch(Duration::ZERO, Some(old_news)));
+        let holding =
+            Gossip::Holding { roots: Some(0..=5), blocks: Some(0..=5), state_bytes: None };
+        assert_eq!(receive(&inbox, &holding, LAST_MESSAGES).1, [false, false, false, true]);
+    }
+
+    /// How many messages the engine gets of a peer that sent `count` and left while it was busy.
+    fn handled_of(count: usize) -> usize {
+        let inbox = Inbox::new();
+        let holding = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
+        let (peer, _) = receive(&inbox, &holding, count);
         inbox.on_disconnected(peer);
 
         let inputs = std::iter::repeat_with(|| inbox.batch(BATCH_TIME, None)).flatten();
