@@ -26,7 +26,7 @@ Keccak's code is the same in both, so its row shows how much of each difference 
 
 Keccak's limit is 1.54 permutations of 24 rounds of 124 operations for four messages, at four a cycle, with absorbing. Receiving's is its copy and its cipher as measured. The others are calculated, and the writer's is an aim.
 
-**The first seconds waited for the writer.** A download begins with every code missing, so nearly every contract is a debt and nearly every byte is code. In a local run, the writer spent 20 of its 43 ns
+**The first seconds waited for the writer.** A download begins with every code missing, so nearly every contract is a debt and nearly every byte is code. In a run on the busy machine, the writer spent 20 of its 43 ns
 before a quarter was verified. Above, the first three seconds used 5.0 of the eight cores. Now six or more verify from the second second on.
 
 ## What each change gave
@@ -53,8 +53,26 @@ in `scripts/uplink` now, over the kernel's TCP, with all runs at once:
 | `--mbit 15` | 719, 811, 901 | 706, 719, 789 |
 | `--mbit 100 --joiners 1` | 1,009, 1,053, 1,128 | 985, 992, 1,014 |
 
-**A download is cached whole or not at all.** For each page that blocks read, one page had gone through the page cache. On a light chain that is a tenth of them, which saves a tenth of the reads.
-In `one-core.toml` it cost the appending threads 19 ns a leaf, on memory that the virtual machine had not touched. Now it is cached only while blocks read at least half as much as it writes.
+**A download is cached whole or not at all.** For each page that blocks read, one page had gone through the page cache. On a light chain that is a tenth of them, by calculation, and can save only a tenth of the reads.
+In `one-core.toml` the kernel's copying cost the appending threads 19 ns a leaf. Now it is cached only while blocks read at least half as much as it writes. That change was not timed, on a light chain or a heavy one.
+
+## At full size
+
+`eight-cores.toml` at full size on a quiet virtual EPYC of 32 cores with AVX2 only. The joiner was `c6ddbc0f` and the new program by turns, and the servers were always the new one. Every join passed its audit.
+In the third pair the machine waited 20 s a run for its host's processors. The first old run followed the state's generation, when [the disk may be slow](the-slow-end-of-a-fast-join.md).
+
+| | `c6ddbc0f` | now | aim |
+|---|--:|--:|--:|
+| wire ratio | 2.07, 1.64, 1.90 | 1.23, 1.24, 1.43 | 1.0: **missed** |
+| join, s | 16.8, 13.3, 15.5 | 10.0, 10.1, 11.6 | |
+| a plain direct write of 11.1 GB after it, s | | 4.9, 4.9, 6.5 | |
+| processor time, ns a leaf | 518, 476, 542 | 366, 368, 420 | 0.65 of the old: 0.71 to 0.77, **missed** |
+| peak memory, MiB | 573, 562, 545 | 444, 455, 470 | |
+
+So the processor is the limit: the join uses 7.3 of its eight cores. One run of `twenty-five-gig.toml` took 7.7 s, a wire ratio of 2.36, just after the plain write of 6.5 s.
+`one-core.toml` was run only at half its size, once, and before the change to caching: 1.01, with 391 ns a leaf and 255 MiB.
+
+With AVX-512, a join of 40 million leaves on three cores of a Zen 5 under a load of about 170 took 372, 357 and 300 ns a leaf, by turns with 429, 494 and 399. The aim of half is **missed**.
 
 ## What lost
 

@@ -30,6 +30,9 @@ The index has 256 tables of positions in a list of chunks, so nothing large ever
 Lookups are still over a quarter of the writer's time, since one that succeeds misses the cache four times, and cleaning makes three for each code.
 The next step is not to make the garbage: write accounts together with their code, or keep codes in files of their own.
 
+Later the verifying job made the records of code, and lookups came to overlap. One run on a quiet EPYC with AVX2 then took **15.6 s** and 602 MiB, and wrote 1.56 GB, so both aims are still missed.
+On the busy machine the writer went only from 7.2 µs a code to 6.9. The rise in memory was probably the scrub, which begins after 30 s and listed every code twice: 76 bytes each. It now lists a few files at a time.
+
 ## A join from go-ethereum has the same shape
 
 snap/1 sends no storage with an account, so each contract is a debt. `make bench-geth` ran once with four servers and two cores for the joiner, at a load of 130.
@@ -43,3 +46,5 @@ The aim was 1.5 times for both. Of those 24 s, the store had 33%, verifying 26%,
 RLPx's Keccak MAC alone took 3.8 s, nearly half of a whole join from our servers. It is serial within a connection, so only hashing several connections' frames in one set of lanes would help. That was not built.
 
 Since then the usual slot's headers are compared and not parsed, which took decoding from 27 ns a leaf to 13 or 14.
+
+With 5 million leaves at a load of 200, two later runs took 4.7 and 4.3 s against 2.0 and 2.1, and 472 and 297 MB against 258 and 289. Nothing was changed for this path.
