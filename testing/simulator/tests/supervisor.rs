@@ -21,8 +21,12 @@ fn start(disk: &SimFs) -> (Supervisor, Arc<Access>) {
 }
 
 fn start_with(disk: &SimFs, access: Access) -> (Supervisor, Arc<Access>) {
+    start_with_options(disk, access, Options::default())
+}
+
+fn start_with_options(disk: &SimFs, access: Access, options: Options) -> (Supervisor, Arc<Access>) {
     let (fs, path) = (Arc::new(disk.clone()), SimFs::STORE.into());
-    let folder = Folder { fs, path, options: Options::default(), room_bytes: 0 };
+    let folder = Folder { fs, path, options, room_bytes: 0 };
     let access = Arc::new(access);
     let mut supervisor = Supervisor::start(folder, access.clone()).unwrap();
     assert!(supervisor.open(|| true).is_some());
@@ -42,6 +46,36 @@ fn a_clean_stop_before_the_files_are_checked_does_not_make_up_for_a_crash() {
         supervisor.close();
     }
     assert!(start(&disk).1.is_checked());
+}
+
+#[test]
+fn a_base_that_the_check_after_a_crash_has_not_read_is_checked_once_the_store_is_back_at_it() {
+    let (disk, options) =
+        (SimFs::default(), Options { heal_bytes: 0, history_bytes: 0, ..small_files() });
+    let start = || start_with_options(&disk, Access::new(drop), options.clone());
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let empty = Header { root: EMPTY_ROOT, ..Header::default() };
+    store.declare(TrustedHeader::vouched(empty, B256::ZERO)).unwrap();
+    change_accounts(&mut store, 1, (0..3).map(B256::repeat_byte));
+    for key in (0..2).map(B256::repeat_byte) {
+        let accounts = vec![AccountChange { key, ..Default::default() }];
+        store.roll_forward(&[Block { accounts, codes: Vec::new() }], Default::default()).unwrap();
+    }
+    drop(store);
+    drop(start());
+
+    let (mut supervisor, access) = start();
+    assert!(supervisor.store().unwrap().unheld_base().is_some());
+    access.check_files(|| true);
+    assert!(access.is_checked());
+    supervisor.close();
+    disk.open_store(options.clone()).unwrap().roll_back().unwrap();
+
+    let (mut supervisor, access) = start();
+    assert!(supervisor.store().unwrap().head().is_some() && !access.is_checked());
+    access.check_files(|| true);
+    supervisor.close();
+    assert!(start().1.is_checked());
 }
 
 #[test]

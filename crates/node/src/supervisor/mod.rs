@@ -52,6 +52,8 @@ pub struct Supervisor {
     logged: Option<Error>,
     last_repair: Option<Repair>,
     has_met_damage: bool,
+    /// The number of the base that the store had when its files last needed a check.
+    base_at_check: Option<u64>,
 }
 
 /// What has to be done before the store is opened again.
@@ -85,6 +87,7 @@ impl Supervisor {
             logged: None,
             last_repair: None,
             has_met_damage: false,
+            base_at_check: None,
         };
         match supervisor.folder.open() {
             Ok(store) => supervisor.store = Some(store),
@@ -134,6 +137,9 @@ impl Supervisor {
         self.access.tell(Event::Closed);
         let mut store = self.store.take();
         let was_checked = self.access.is_checked();
+        // The check does not read a base that is not held, and the store may yet be rolled back to it.
+        let unheld_base = store.as_ref().and_then(Store::unheld_base).map(|base| base.number);
+        let has_missed_base = unheld_base.is_some() && unheld_base == self.base_at_check;
         let closed = self.access.close();
         if let Err(Error::Damaged(_)) = closed {
             self.remedy.mend = store.take().map(|store| (store, was_checked));
@@ -141,7 +147,7 @@ impl Supervisor {
         let closed = closed.and_then(|is_checked| {
             store.map_or(Ok(()), Store::close)?;
             // If the check after an unclean stop did not finish, the next start must check again.
-            if is_checked { self.folder.mark_stopped() } else { Ok(()) }
+            if is_checked && !has_missed_base { self.folder.mark_stopped() } else { Ok(()) }
         });
         if let Err(error) = closed {
             self.on_failure(error);
@@ -181,6 +187,9 @@ impl Supervisor {
         } else {
             Files::Unchecked
         };
+        if files != Files::Sound {
+            self.base_at_check = store.base().map(|base| base.number);
+        }
         let ready = self.access.open(store.reader(), files);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))

@@ -139,8 +139,8 @@ impl Life {
         self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_block_log_harmed = false;
         self.last_without_undo = None;
-        self.is_harmed &= !(is_repaired || scrubs);
-        if !self.is_harmed {
+        self.is_harmed &= !(is_repaired || (scrubs && store.unheld_base().is_none()));
+        if !self.is_harmed || scrubs {
             world::assert_consistent(&store);
             self.assert_log_is_enough(&store);
         }
