@@ -79,7 +79,7 @@ impl Rates {
             limit_bytes,
             asked_bytes: Default::default(),
             spares_far_fellows: far_rate < servers_rate / NEGLIGIBLE_DIVISOR,
-            usual_time: QUEUE_TIME.max(peers.quick_reply_time()),
+            usual_rate: peers.usual_fellows_rate(),
             now,
             spares_servers: self.are_servers_the_limit(peers, now),
             has_near_fellows: !crowd.near.is_empty(),
@@ -118,8 +118,8 @@ pub(super) struct Windows {
     has_near_fellows: bool,
     /// Whether the servers are the limit, and so are asked only for what no fellow has or is fetching.
     pub spares_servers: bool,
-    /// How long a fellow whose uplink is not overloaded takes to reply.
-    usual_time: Duration,
+    /// See [`Peers::usual_fellows_rate`].
+    usual_rate: f64,
     now: Duration,
 }
 
@@ -130,7 +130,7 @@ impl Windows {
             && source == Source::Far
             && peer.pace().measured_rate().is_some();
         !is_spared
-            && !peer.is_overloaded(self.usual_time, self.now)
+            && !peer.needs_rest(self.usual_rate, self.now)
             && self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]
     }
 

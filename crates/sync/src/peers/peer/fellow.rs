@@ -21,10 +21,10 @@ const NEAR_TIME: Duration = Duration::from_millis(100);
 /// No piece is smaller, unless the window or the settings call for that.
 const MIN_PIECE_BYTES: usize = 24 << 10;
 
-/// A fellow that is slower than usual rests for this many times the difference, up to the longest. It has a few dozen
-/// askers, of which only one or two may be waiting if its own requests are to get through a slow uplink.
-const REST_FACTOR: u32 = 10;
-const MAX_REST: Duration = Duration::from_secs(8);
+/// A fellow with under this share of the usual rate rests for this long after each piece. It has a few dozen askers,
+/// of which only one or two may be waiting if its own requests are to get through a slow uplink.
+const SLOW_SHARE: f64 = 0.4;
+const SLOW_REST: Duration = Duration::from_secs(4);
 
 impl Peer {
     pub(crate) fn stock(&self) -> Option<&Arc<Stock>> {
@@ -105,13 +105,11 @@ impl Peer {
         }
     }
 
-    /// Whether it is a fellow whose uplink needs a rest, because its replies take longer than `usual`.
-    pub(crate) fn is_overloaded(&self, usual: Duration, now: Duration) -> bool {
-        let excess = self.pace.reply_time().unwrap_or_default().saturating_sub(usual);
-        let is_resting = |at| now < at + MAX_REST.min(excess * REST_FACTOR);
+    /// Whether it is a fellow whose uplink needs a rest, because it sends at far less than the `usual_rate`.
+    pub(crate) fn needs_rest(&self, usual_rate: f64, now: Duration) -> bool {
         self.is_fellow()
-            && !excess.is_zero()
-            && (!self.pace.is_idle() || self.delivered_at.is_some_and(is_resting))
+            && self.pace.measured_rate().is_some_and(|rate| rate < usual_rate * SLOW_SHARE)
+            && (!self.pace.is_idle() || self.delivered_at.is_some_and(|at| now < at + SLOW_REST))
     }
 
     pub(crate) fn was_just_searched(&self, now: Duration) -> bool {
