@@ -130,6 +130,11 @@ impl Stock {
         self.refused[1] = std::mem::take(&mut self.refused[0]);
     }
 
+    /// Forgets what it had when it finished.
+    pub(crate) fn expire(&mut self) {
+        *self = Self { pivot: self.pivot, grown_at: self.grown_at, ..Self::default() };
+    }
+
     /// The cells of `item` that it may be asked for.
     pub(crate) fn offered(&self, item: Item) -> Cells {
         let at = |pivot: Option<u64>, parts: &Parts| {

@@ -69,7 +69,10 @@ impl Engine {
             return;
         }
         let server_time = self.peers.reply_time(Source::Server);
-        self.peers.iter_mut().for_each(|(_, peer)| peer.age_stock(server_time, now));
+        for (_, peer) in self.peers.iter_mut() {
+            peer.age_stock(server_time, now);
+            peer.expire_stock(self.chain.headers().oldest_number());
+        }
         syncer.reconsider_pivot();
         let fellows = self.peers.iter().filter(|(_, peer)| peer.is_joining());
         let fellows = BTreeSet::from_iter(fellows.map(|(id, _)| id));

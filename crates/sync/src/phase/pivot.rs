@@ -180,6 +180,8 @@ impl PivotSelector {
         let is_trading = inputs.shared.is_some_and(|download| !download.has_run_dry);
         let is_voter = |peer: &Peer| match inputs.pivot.filter(|_| is_trading) {
             Some(pivot) if peer.has_left(pivot.number, inputs.now) => !peer.is_fellow(),
+            // It may have failed us only by refusing a pivot that it had left.
+            _ if inputs.shared.is_some() && !is_trading && peer.has_delivered() => true,
             _ => peer.is_credible(inputs.now) && !(is_trading && peer.is_fellow()),
         };
         let mut candidates = self.count_votes(inputs, floor, is_voter);
@@ -207,8 +209,9 @@ impl PivotSelector {
         let choice = chosen.filter(|pivot| pivot.number >= floor);
         let Some(download) = inputs.shared else { return choice };
         let needed = QUORUM_TO_MOVE * most_votes(candidates.iter());
+        let have_a_say = are_young || (download.has_run_dry && !candidates.is_empty());
         let holds = |pivot| {
-            are_young.then(|| candidates.iter().any(|it| it.pivot == pivot && it.votes >= needed))
+            have_a_say.then(|| candidates.iter().any(|it| it.pivot == pivot && it.votes >= needed))
         };
         let is_fresh = |pivot: Pivot| {
             let header = inputs.headers.get(pivot.number);

@@ -99,6 +99,16 @@ impl Peer {
         }
     }
 
+    /// A fellow that has finished serves its last pivot only while that is in the window, which begins at `oldest`.
+    pub(crate) fn expire_stock(&mut self, oldest: u64) {
+        let has_expired = self.finished_at().is_some_and(|pivot| pivot < oldest)
+            && self.holdings.newest_root() >= Some(oldest);
+        if let Some(stock) = self.stock.as_mut().filter(|it| has_expired && it.account_cells() > 0)
+        {
+            Arc::make_mut(stock).expire();
+        }
+    }
+
     pub(crate) fn on_searched_in_vain(&mut self, now: Duration) {
         if self.is_fellow() {
             self.searched_until = now + SEARCH_INTERVAL;
