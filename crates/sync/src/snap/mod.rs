@@ -580,7 +580,10 @@ impl SnapSync {
     /// Frees what is still open of a task.
     pub(crate) fn release(&mut self, task: &Task) {
         match task {
-            Task::AccountRange(span) => self.accounts.release(*span),
+            Task::AccountRange(span) => {
+                self.accounts.release(*span);
+                self.sharing.on_not_brought(self.accounts.open_within(*span));
+            }
             Task::StorageRanges { trees, span } => {
                 trees.iter().for_each(|(account, _)| self.debts.release_storage(*account, *span));
             }

@@ -35,6 +35,10 @@ const MAX_ACCOUNTS_SHARE: f64 = 1.0 / 16.0;
 /// no more than this, which keeps the debts of a large state few.
 const MAX_ACCOUNT_BYTES: f64 = 256e6;
 
+/// Below that they count this many times, and so are in before the debts. The trees of the last accounts would
+/// otherwise be all that is left to ask for, one round trip after another.
+const ACCOUNTS_FACTOR: f64 = 3.0;
+
 /// A pass may need nodes from a fellow whose own pass needs ours. So after this many offers, about a second,
 /// what has been compared is offered without waiting for the rest.
 const PATIENT_OFFERS: u32 = 4;
@@ -81,7 +85,7 @@ pub(super) struct Sharing {
     unwritten: Vec<(u64, Tree, Span)>,
     /// What has been asked for since the last offer, because no fellow had it.
     fetching: Vec<(Part, Cells)>,
-    /// All cells of accounts that have been asked for so.
+    /// All cells of accounts that have come so, or are on their way.
     brought: Cells,
 }
 
@@ -154,6 +158,13 @@ impl Sharing {
             if self.fetching.len() < MAX_PARTS {
                 self.fetching.push((item.part, *cells));
             }
+        }
+    }
+
+    /// Notes that the accounts in these `spans` were asked for, and have not come.
+    pub(super) fn on_not_brought(&mut self, spans: impl Iterator<Item = Span>) {
+        if !self.brought.is_empty() {
+            self.brought = self.brought & Cells::touching(without(Gaps::all(), spans).spans());
         }
     }
 
@@ -274,7 +285,8 @@ impl SnapSync {
             let new = picker.cells(Item::accounts(pivot.number), pivot)
                 & Cells::touching(self.accounts.free().spans());
             let cell_bytes = self.accounts.total_bytes().unwrap_or(0.0) / f64::from(CELLS);
-            let all_bytes = debt_bytes + MAX_ACCOUNT_BYTES.min(cell_bytes * new.len() as f64);
+            let all_bytes =
+                debt_bytes + MAX_ACCOUNT_BYTES.min(cell_bytes * new.len() as f64 * ACCOUNTS_FACTOR);
             are_debts_first = picker.rng.random::<f64>() * all_bytes < debt_bytes;
         }
         let payable = self.debts.payable();
