@@ -343,13 +343,13 @@ impl Heal {
         }
     }
 
-    /// Nodes for `peer`. A pass that `is_hurried` hands them out in small pieces, and spends
-    /// what the peer has to spare on saving round trips.
+    /// Nodes for `peer`. A pass that `is_hurried` spends what the peer has to spare on saving round trips.
+    /// It hands them out in small pieces, unless replies queue: more messages would then only add to the queue.
     pub(super) fn take(&mut self, peer: &Capacity, is_hurried: bool) -> Option<Assignment> {
         let pass = self.pass.as_mut()?;
         let size = peer.urgent_bytes;
-        let piece = if is_hurried { peer.hurried_bytes } else { size };
         let may_waste = is_hurried && peer.spare_bytes > 0;
+        let piece = if may_waste { peer.hurried_bytes } else { size };
         let (count, each) = fit(&self.node_bytes, peer, piece);
         let mut nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
         if nodes.is_empty() {

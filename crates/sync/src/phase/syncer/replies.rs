@@ -161,6 +161,10 @@ impl TaskSource for Syncer {
         self.snap.known_free_bytes()
     }
 
+    fn has_been_complete(&self) -> bool {
+        self.base().is_some()
+    }
+
     fn is_sharing(&self) -> bool {
         self.snap.is_sharing()
     }
