@@ -9,13 +9,9 @@ use std::time::Duration;
 /// node in half a million. That node falls behind, and then swaps them quickly.
 const SYNCED_SERVERS: usize = 12;
 
-/// A node that has fallen behind dials this many more. If it took every slot, an outage would load the
+/// A node that has fallen behind, or starts on an old root, dials this many more. If it took every slot, an outage would load the
 /// nodes that it has spared.
 pub(super) const EXTRA_SERVERS: usize = 5;
-
-/// A node that starts on an old root dials this many. It has only what changed to fetch, and after a power cut
-/// many do so at once.
-const RETURNING_SERVERS: usize = 50;
 
 /// With this many dials each, a thousand joiners are within five hops of each other, even
 /// if a third are bad and half cannot be dialled.
@@ -103,7 +99,8 @@ impl Demand {
         let crowd = if self.knows_joiner { small.min(KEPT_FELLOWS) } else { 0 };
         let (kept, most) = match pool {
             Pool::Servers => {
-                let most = if self.was_stale { all.min(RETURNING_SERVERS) } else { all };
+                let most =
+                    if self.was_stale { all.min(SYNCED_SERVERS + EXTRA_SERVERS) } else { all };
                 (most.min(all - 2 * crowd - 3 * near), most)
             }
             Pool::Fellows => {

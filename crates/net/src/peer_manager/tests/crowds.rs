@@ -278,12 +278,12 @@ fn a_node_that_falls_behind_dials_five_more_servers_and_not_every_slot() {
 }
 
 #[test]
-fn a_node_that_starts_on_an_old_root_dials_a_third_of_the_usual_slots() {
+fn a_node_that_starts_on_an_old_root_dials_no_more_than_one_that_has_fallen_behind() {
     let mut world = World::new(150, true);
     world.manager.on_stale();
     world.discover(0..200, true);
     world.run(3, |_| Some(Useful));
-    assert_eq!(world.dials.len(), 50);
+    assert_eq!(world.dials.len(), 17);
 }
 
 #[test]
