@@ -71,13 +71,13 @@ impl Change {
         }
     }
 
-    /// The first root that it changes stored leaves for. A range only adds to them.
+    /// The last root that it changes stored leaves for. A range only adds to them.
     fn leads_to(&self) -> Option<u64> {
         match self {
             Self::Healed(_, pivot) => Some(*pivot),
-            Self::Blocks { blocks, .. } | Self::RollForward(blocks, _) => {
-                Some(blocks.first()?.0.number)
-            }
+            Self::Blocks { blocks, .. }
+            | Self::RollForward(blocks, _)
+            | Self::RollOverDebts(blocks, _) => Some(blocks.last()?.0.number),
             _ => None,
         }
     }

@@ -80,6 +80,8 @@ pub(super) struct Sharing {
     /// For how many offers the pass has had nobody to ask.
     offers_stuck: u32,
     was_stuck: bool,
+    /// Whether any have come since the store last worked out storage roots.
+    has_new_ranges: bool,
     lots: Lots,
     /// The ranges that are being written, each with the number of its write.
     unwritten: Vec<(u64, Tree, Span)>,
@@ -108,6 +110,7 @@ impl Sharing {
             offered: None,
             offers_stuck: 0,
             was_stuck: false,
+            has_new_ranges: false,
             offers_at_pivot: 0,
             lots: Lots(config.seed),
             unwritten: Vec::new(),
@@ -144,6 +147,7 @@ impl Sharing {
     /// Notes that a range of `pivot` goes into write number `write`.
     pub(super) fn on_accepted(&mut self, tree: Tree, span: Span, pivot: Pivot, write: u64) {
         if self.is_on {
+            self.has_new_ranges = true;
             self.unwritten.push((write, tree, span));
             let next = pivot.number.saturating_add(1);
             self.lacked_block = Some(self.lacked_block.map_or(next, |first| first.min(next)));
@@ -340,8 +344,9 @@ impl SnapSync {
     pub(crate) fn take_blocks_over_debts(&mut self) -> Option<Vec<(TrustedHeader, Bytes)>> {
         let is_due = std::mem::take(&mut self.sharing.was_stuck)
             && !self.is_downloading()
-            && self.debts.needs_healing();
-        is_due.then(|| std::mem::take(&mut self.sharing.rolled)).filter(|blocks| !blocks.is_empty())
+            && self.debts.needs_healing()
+            && std::mem::take(&mut self.sharing.has_new_ranges);
+        is_due.then(|| self.sharing.rolled.clone()).filter(|blocks| !blocks.is_empty())
     }
 
     /// What can be passed on now.

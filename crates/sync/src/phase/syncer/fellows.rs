@@ -31,7 +31,9 @@ impl Syncer {
         if !is_late && (!heals_each_move || has_near()) {
             return false;
         }
-        let is_server = |peer: &&Peer| !peer.is_fellow() && peer.has_delivered();
+        let is_server = |peer: &&Peer| {
+            !peer.is_fellow() && peer.has_delivered() && peer.holdings().roots().is_some()
+        };
         let servers = peers.all().filter(is_server).count();
         let is_ending = is_late && self.snap.is_download_ending(0.0);
         let are_enough = || servers >= peers.credible_fellows(now).count();
