@@ -130,9 +130,13 @@ impl Grid {
             && !download.has_run_dry
             && is_alive(current, peers, now);
         let is_dropped = votes.choice != Some(current) && !is_traded;
+        let keeps_up = download.rolls_forward && !download.are_heals_late;
         let is_replaced = headers.get(current.number).is_some_and(|it| Pivot::of(it) != current);
         if is_dropped && ((votes.holds)(current).is_some() || is_replaced) {
-            return newer.or(votes.choice);
+            // What was fetched at a root that we pass over could not be had from its holders until they had moved too.
+            let mut between = usable.iter().copied().filter(|it| it.number > current.number);
+            let offered = between.rfind(|it| keeps_up && !download.has_run_dry && is_offered(*it));
+            return offered.or(newer).or(votes.choice);
         }
         let Some(newer) = newer else {
             return votes.choice.filter(|_| !is_offered(current)).or(Some(current));
@@ -145,7 +149,6 @@ impl Grid {
         let since = *self.waiting_since.get_or_insert(now);
         let is_due = has_leader
             || now >= since + self.lots.wait(newer.number, peers.traders(now), self.longest_wait);
-        let keeps_up = download.rolls_forward && !download.are_heals_late;
         let is_left = common >= Some(newer.number) && (keeps_up || is_dropped);
         // Blocks take a complete store on for much less than a move costs.
         let is_ending = inputs.seconds_left < (self.longest_wait * 2).as_secs_f64() && !is_dropped;

@@ -118,6 +118,15 @@ impl Syncer {
         };
         let newest = chain.headers().newest().map_or(pivot, |newest| newest.number);
         let (oldest, rolled_to) = (chain.headers().oldest_number(), self.roller.applied_to());
+        // Fellows get blocks late, and would outvote a server that has one. What a skipped block has changed
+        // must be healed, by nodes that only servers have.
+        let is_due_from_a_server = |number| {
+            let mut servers =
+                context.peers.all().filter(|it| !it.is_fellow() && it.is_credible(now));
+            self.snap.is_sharing()
+                && chain.can_check_block(number)
+                && servers.any(|server| server.holdings().has_block(number))
+        };
         let roll = self.roller.advance(RollInputs {
             together: &|next| {
                 self.pace.rolled_together(newest.saturating_sub(next), self.roll_time)
@@ -126,7 +135,10 @@ impl Syncer {
             blocks: chain.blocks(),
             oldest_block: oldest.min(first_block_offered(rolled_to, context).unwrap_or(oldest)),
             is_old: &|number| chain.headers().is_old(number),
-            first_offered: &|number| first_block_offered(number, context),
+            first_offered: &|number| match is_due_from_a_server(number) {
+                true => Some(number),
+                false => first_block_offered(number, context),
+            },
             old_ranges_are_coming: &|| {
                 !self.snap.is_sharing()
                     && (requests.expects(&is_old_range)
