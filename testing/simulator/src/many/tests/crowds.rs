@@ -55,6 +55,8 @@ fn a_crowd_that_has_every_piece_finishes_without_its_server_whenever_in_a_move_t
             while copies_from_server(world.figures()) < 2.5 && world.now() < seconds(60) {
                 world.run_until(world.now() + Duration::from_millis(100));
             }
+            // It may have sent some pieces many times, and others not yet.
+            dead_server::run_until_the_crowd_has_all(world);
             assert_eq!(synced(world, JOINERS), 0);
             world.strike(0, Fault::Kill, None);
             finish(world);
@@ -77,6 +79,23 @@ fn a_crowd_finishes_among_bad_joiners_while_some_of_it_crash() {
         }
         finish(world);
     });
+}
+
+/// The servers stall three times, each for longer than a pivot lasts, and the joiners lose up to four passes in a row.
+#[test]
+fn lost_heal_passes_do_not_end_the_trade_of_a_long_join() {
+    let machines = [vec![peer(500); 3], vec![fellow(); 3]].concat();
+    let figures = run(Plan::new(1, state(200_000), chain(1, 8, 5), machines), |world| {
+        for second in [8, 20, 32] {
+            world.run_until(seconds(second));
+            (0..3).for_each(|place| world.strike(place, Fault::Pause, Some(seconds(5))));
+        }
+        run_until_synced(world, 3..6, seconds(300));
+        assert_eq!(synced(world, 3..6), 3);
+    });
+    let sent_bytes: u64 = figures.nodes[..3].iter().map(|server| server.bytes_out).sum();
+    let copies = sent_bytes as f64 / figures.flat_bytes as f64;
+    assert!(copies <= 1.5, "{copies} copies");
 }
 
 /// Here the grid has a root every 16 s, and they start 10 s after one. That is no longer fresh.
