@@ -1,5 +1,7 @@
 # Where a crowd's links were idle
 
+**Status: stands, but [the rest by rate is now in the node](outliving-the-servers.md).**
+
 **The problem.** With real processes `flash-crowd.toml` took 1.29 to 1.33 times its bound at the median, and 1.50 to 1.61 at the slowest.
 
 Every request and reply was traced, in the lab and in the simulator. "1.05 / 1.22" is the median and the slowest over the bound. Each figure is one run. *Real* runs had five cores

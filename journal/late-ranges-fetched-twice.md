@@ -1,6 +1,6 @@
 # A lone join fetches late ranges twice
 
-**Status: not adopted.** The fix below is the commit "Leave a late range with a peer that delivers", and the next one takes it out. Its gain is within the spread, and it has not been tried against gangs or on a heavy chain.
+**Status: overturned. [The cause was at the end of the join](the-last-blocks-of-a-join.md), and this was not adopted.** The fix below is the commit "Leave a late range with a peer that delivers", and the next one takes it out. Its gain is within the spread, and it has not been tried against gangs or on a heavy chain.
 
 **Problem.** On 32 quiet cores, at `--scale 0.15`, lone joins of `ac82a9cd` were slower than those of 0.1.0. Three runs each, in turn, in seconds:
 
