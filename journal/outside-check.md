@@ -710,3 +710,6 @@ Runs of `orphans` side by side found a real one: `chain.head` read the chain twi
 
 - `lists-random` sent a subscriber an old block as a new head (P28), in four runs of six. After a heal and a restart, a held root cannot be linked to the head. A reorganisation then brought the headers between, and the subscriber's cursor did not know that root. A cursor now knows all older roots.
 - `going-back` once refused a read of a fresh root (P41). Reads wait while a head is being linked, but not while the source is in trouble, and its last failure was forgotten only after the link. It is now forgotten before.
+
+**A ring that broke.** In `upgrade-chunks` two nodes were killed while they sent a block to the neighbour that they had dialled. Both neighbours, of 0.1.0, took them again only after 79 s, by when the standing chain was stale.
+That fits [the charge for an unfinished message](bugs/connections/unfinished-messages.md), which both releases make. The story asked for more than is promised. Each node now dials both neighbours, and all that it demands is as it was.
