@@ -59,6 +59,9 @@ That is 0.85 to 1.08, and includes the sending queue, which 0.1.0 did not have. 
 In a profile of 0.1.0, the kernel and the network's threads alone took 50 of 92 ns. So 0.55 would need scanning and encoding to cost nothing.
 What may be left is in sending. With `TCP_NOTSENT_LOWAT` at 2 MB for 32 KiB, the kernel's part of that was 14 ns against 19, in one run each.
 
+A later profile of four servers at 200 Mbit/s, from a tmpfs, found nothing large either. Of the whole process, reading took 14%, sending 9%, GCM 5%, and page faults 5%, fewer as the join went on.
+The servers of `eight-cores --scale 0.3` took 89, 85 and 95 ns a leaf to answer and send, on a quiet EPYC.
+
 ## Sending a piece again
 
 In the request logs of 40 joiners and 10 servers, 26% of the bytes that joiners sent by hash repeated an answer among their last 32 MB. For the servers it was 9%.

@@ -62,6 +62,21 @@ On five cores a node has one network thread, and so the runs above missed a cost
 
 One thread cannot send 25 Gbit/s. So one waits for all sockets and timers, and a connection's task moves to the helpers only while connections take half of a core.
 
+| three runs each, in turn | a thread for each four cores | one, and helpers |
+|---|--:|--:|
+| `giant --scale 0.15`: the servers' network threads, s | 5.1, 4.6, 5.0 | 3.9, 4.4, 4.3 |
+| all their threads, s | 15.6, 14.0, 15.1 | 13.1, 14.1, 14.6 |
+| the join, s | 8.0, 7.3, 7.4 | 7.4, 8.1, 7.6 |
+| `eight-cores --scale 0.3`: the servers, s | 6.5, 5.9, 7.9 | 6.0, 5.6, 6.4 |
+| the joiner, s | 21.3, 20.9, 21.7 | 21.3, 21.1, 23.4 |
+| the join, s | 3.25, 3.33, 3.38 | 3.23, 3.16, 3.41 |
+
+## What is left
+
+- **The servers of `giant` still take 9 to 22% more than 0.1.0's 12.0 s.** Its join is longer than 0.1.0's 6.8 s by about as much. Before the helpers, those of `standard --scale 0.15` took 21.9 s against 22.1, in one run each.
+- **An idle node still misses 2 ms a second.** Among 50 nodes of `scripts/mesh` it took 3.6, 5.5, 4.5 and 4.9, and 0.1.0 beside it 3.7, 5.4, 4.8 and 4.7. So sparing the engine's wake-ups gains nothing that shows where all peers
+  announce in the same moment. Half is the network's thread, which sends and reads about one message for each peer and root. Only telling fewer peers at once would change that, and it was not tried.
+
 ## Not kept
 
 A single slow reply makes a node give way to others for an unsigned block, and jitter is enough for that. Asking for two slow replies in a row took the honest, unsigned `home-blocks` from 4.66, 6.64 s to 4.29, 5.47.
