@@ -57,8 +57,10 @@ impl Refetch {
         if !(is_honest || (is_prompt && blocks.iter().zip(numbers.start..).all(is_true))) {
             return Ok(());
         }
+        // A block that is too large for its request is answered by its header alone.
+        let sent = blocks.iter().filter(|(signed, block)| signed.header.names_block(block));
         // The block of a header that another has replaced is of no use.
-        for (signed, _) in blocks.iter().filter(|(it, _)| !chain.is_replaced(&it.header)) {
+        for (signed, _) in sent.filter(|(it, _)| !chain.is_replaced(&it.header)) {
             let block @ (number, _) = (signed.header.number, signed.header.hash());
             promise(3, !self.kept.contains(&block), || format!("a stop has cost block {number}"))?;
             self.received.entry(block).or_insert(now);
