@@ -176,7 +176,7 @@ impl ChunkFetcher {
                     let is_unsigned = !assembly.has_list() && assembly.without_list.contains(&from);
                     if is_unsigned && 2 * assembly.holders < suppliers {
                         let lot = assembly.lot * (1.0 - assembly.progress());
-                        supplier.give_way(lot, self.root_interval, now);
+                        supplier.give_way(&request, lot, self.root_interval, now);
                     }
                 }
             }

@@ -65,8 +65,6 @@ pub(super) struct Supplier {
     most_open_bytes: usize,
     reply_seconds: Ewma,
     replied_at: Duration,
-    /// How long the last two replies since the last pause took, or `MAX` for one that has not come.
-    last_times: [Duration; 2],
 }
 
 impl Default for Supplier {
@@ -82,7 +80,6 @@ impl Default for Supplier {
             least_recent_time: None,
             reply_seconds: Ewma::default(),
             replied_at: Duration::ZERO,
-            last_times: [Duration::MAX; 2],
         }
     }
 }
@@ -121,7 +118,6 @@ impl Supplier {
         if is_idle && self.least_recent_time.take().is_some() {
             self.window_bytes = self.request_bytes.max(self.window_bytes / 2);
             self.most_open_bytes = 0;
-            self.last_times = [Duration::MAX; 2];
         }
     }
 
@@ -137,7 +133,6 @@ impl Supplier {
         self.round_trip = Some(round_trip);
         self.reply_seconds.add(took.as_secs_f64(), 1.0);
         self.replied_at = now;
-        self.last_times = [self.last_times[1], took];
 
         let factor = REQUEST_DELAY.div_duration_f64(delay.max(REQUEST_DELAY / MAX_GROWTH));
         let fitting_bytes = (bytes as f64 * factor) as usize;
@@ -159,11 +154,17 @@ impl Supplier {
         self.window_bytes = window_bytes.clamp(self.request_bytes, MAX_BLOCK_BYTES);
     }
 
-    /// Leaves it to others for a while if its replies show it to be crowded: the longer the higher our `lot`,
-    /// and at most for `longest`. One slow reply after a prompt one shows nothing: a lost packet is enough for that.
-    pub(super) fn give_way(&mut self, lot: f64, longest: Duration, now: Duration) {
+    /// Leaves it to others for a while if `request` has shown it to be crowded: the longer the higher our `lot`,
+    /// and at most for `longest`.
+    pub(super) fn give_way(
+        &mut self,
+        request: &OpenRequest,
+        lot: f64,
+        longest: Duration,
+        now: Duration,
+    ) {
         let uncrowded = self.round_trip.unwrap_or_default() + self.window_delay();
-        let excess = self.last_times[0].min(self.last_times[1]).saturating_sub(uncrowded);
+        let excess = (now - request.sent_at).saturating_sub(uncrowded);
         let rest = excess.mul_f64(GIVE_WAY_FACTOR * lot * lot * lot).min(longest);
         self.rests_until = self.rests_until.max(now + rest);
     }
@@ -180,32 +181,5 @@ impl Supplier {
         self.request_bytes = MIN_CHUNK_BYTES;
         self.window_bytes = MIN_CHUNK_BYTES;
         self.doubted_until = doubted_until;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether a peer is left alone after each of the replies that take these times.
-    fn rests(times_ms: [u64; 5]) -> [bool; 5] {
-        let mut supplier = Supplier::default();
-        let mut now = Duration::ZERO;
-        times_ms.map(|ms| {
-            let indices = (0..1).collect();
-            let wanted =
-                WantedChunks { number: 1, block_hash: <_>::default(), indices, with_list: false };
-            let chunking = Chunking::new(100_000);
-            let request = OpenRequest { id: 1, wanted, chunking, sent_at: now, is_late: false };
-            now += Duration::from_millis(ms);
-            supplier.on_reply(&request, MIN_CHUNK_BYTES, now);
-            supplier.give_way(1.0, Duration::from_secs(2), now);
-            supplier.room_bytes(now).is_none()
-        })
-    }
-
-    #[test]
-    fn one_slow_reply_is_not_taken_for_a_crowd_and_two_are() {
-        assert_eq!(rests([50, 300, 50, 300, 300]), [false, false, false, false, true]);
     }
 }
