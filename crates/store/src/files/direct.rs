@@ -241,17 +241,8 @@ impl Files {
                 written => return written,
             }
         }
-        self.cached.write_all_at(block, offset)?;
-        if block.len() > 65536 { start_sync(&self.cached); }
-        Ok(())
+        self.cached.write_all_at(block, offset)
     }
-}
-
-#[allow(unsafe_code)]
-pub(super) fn start_sync(file: &fs::File) {
-    use std::os::fd::AsRawFd;
-    unsafe extern "C" { fn sync_file_range(fd: i32, a: i64, b: i64, f: u32) -> i32; }
-    if std::env::var_os("KS").is_some() { unsafe { sync_file_range(file.as_raw_fd(), 0, 0, 2) }; }
 }
 
 #[cfg(target_os = "linux")]

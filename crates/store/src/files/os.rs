@@ -145,10 +145,6 @@ impl File for OsFile {
         self.direct.begin((&self.file, &self.path), parts, offset, cache)
     }
 
-    fn start_sync(&self) {
-        super::direct::start_sync(&self.file);
-    }
-
     fn allocate(&self, len: u64) -> io::Result<()> {
         match fallocate(&self.file, FallocateFlags::empty(), 0, len) {
             // Such a file system cannot promise room, and the store does without its reserve.

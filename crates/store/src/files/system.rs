@@ -116,9 +116,6 @@ pub trait File: Send + Sync {
         self.write_parts(parts, offset)
     }
 
-    /// Has the device start on all that has been written, without waiting for it. A sync is about to follow.
-    fn start_sync(&self) {}
-
     /// Makes the file take `len` bytes of the disk, without writing them.
     fn allocate(&self, len: u64) -> io::Result<()>;
 

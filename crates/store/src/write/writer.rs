@@ -259,7 +259,6 @@ impl Writer {
         let start = log.append(records, file_bytes, queued, |note, end| {
             note_commit(note, &commit.meta, end)
         })?;
-        if durability == Durability::Now && let Some(file) = log.file(start.file) { file.start_sync(); }
         let start = start.after(spare_bytes);
         // From here on the write outlasts a kill, and a kill is likeliest during the sync.
         let write = LoggedWrite { changes: &changes, start, before: &self.meta, commit: &commit };
