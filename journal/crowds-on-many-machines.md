@@ -86,3 +86,30 @@ Every node also warned that it could not be reached. That was the lab's doing: i
 **E. Do A, B and C still hold on ten times the machines?** On forty, every node's table of discovery holds most of the network, a block needs two hops, every joiner has a slot at every server that it wants,
 and sixteen joiners have no "slowest 1%". The design before this one held on forty machines too, and on 275 its busiest tenth sent 55% of the bytes. So the run must be larger than that one.
 It has 391 machines (`fleet/*-tenfold.toml`), which is 1,840 peers and 160 joiners. A thousand machines would add less than one hop, for two and a half times the cost.
+
+The three ran one after another on the same machines, once each, at "Read the chain once when the outside check looks for its head" (`e04115fe`). Serving machines had two cores, and joiners one. No promise was broken.
+[The figures](../docs/results/scale.md).
+
+**B holds for the servers, and fails for the joiners.** 99.0% of roots were on time, and the busiest tenth sent 17%. But the median join took 1.07, and five of 160 had not ended when the run did, at 1.47.
+
+| joiners | how many | ratio | core idle, % | withheld by the host, % | the node's processor time, s |
+|---|--:|--:|--:|--:|--:|
+| with a twentieth of their core idle | 24 | 0.92 to 1.04 | 5 to 25 | 3 to 14 | 108 to 144 |
+| all within 1.15 | 114 | 0.92 to 1.15 | 0 to 25 | 3 to 18 | 108 to 165 |
+| the rest | 46 | over 1.15 | under 1 | 15 to 18 | 158 to 200 |
+
+On every machine the node got 36 to 46% of the core. The tunnel, the lab and the host had the rest. So a join's time followed the speed of its core, and not its peers.
+We had guessed that the slowest of 160 would be like the slowest of sixteen. We should have given the joiners two cores too, and the run a longer limit. It was not run again, since that would have asked about the machines.
+
+**C holds.** Of the 389 honest nodes that were cut off, 366 were synced after about 15 s and the last after about 40. Of the 457 that lost power, half were back in 10.6 s and the last in 40.2.
+The other 384 were never seen unsynced, and once four roots behind. The request logs of all joiners were too large to collect, so promise 3 was judged for those whose ids begin with 0.
+
+**A misses by a little.** With 378 joiners the median took 1.31 and the slowest 1% 1.61, where forty took 1.19 and 1.28. The servers had their default 150 slots.
+The joiners' links carried 12 to 14 of their 15 Mbit/s from the first ten seconds on, headers included. Where we sampled the one-core machines they were 80% busy.
+The few that took over 125 s were not traced. No node warned that it could not be reached.
+
+## The projection
+
+Joiners now pass on state in the model. Two constants are fitted to D: trading begins after 14 s, and fills nine tenths of what the servers leave of a link.
+We first tried to make that delay grow with the number of joiners to a server. But a hundred at four servers lose about 2 s, forty at ten servers over real TCP about 20, and a thousand at ten about 15, so there is no such law.
+For a join of an hour the delay does not matter.

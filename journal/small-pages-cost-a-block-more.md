@@ -32,6 +32,7 @@ What can be done is to have the device start sooner, by `sync_file_range` after 
 | on a tmpfs, where syncs are free | 136,000, 19.8 | 151,000, 19.0 | 122,000, 22.5 |
 
 In two columns the second row also took 6% less processor time, which the change cannot have caused. So it gains about 5%, for an unsafe call in the path of every durable write. Even free syncs miss 150,000.
+The code is in the commit "Start the device on a block's pages before their sync".
 
 ## What is left
 

@@ -81,3 +81,4 @@ One thread cannot send 25 Gbit/s. So one waits for all sockets and timers, and a
 
 A single slow reply makes a node give way to others for an unsigned block, and jitter is enough for that. Asking for two slow replies in a row took the honest, unsigned `home-blocks` from 4.66, 6.64 s to 4.29, 5.47.
 But beside a gang on slow uplinks a follower then fell 8 roots behind, where the test allows 7. The test also failed if the first reply after a pause counted alone.
+The code is in the commit "Take no single slow reply for a crowd".
