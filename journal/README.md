@@ -80,7 +80,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Where a crowd's links were idle](filling-a-crowds-links.md)
 - [A peer's window goes by its rate and round trip, and the backlog stays as it is](windows.md)
 - [Under snap/2 a heal gets its nodes from the proofs of ranges](snap-2.md)
-- [A lone join fetches late ranges twice](late-ranges-fetched-twice.md) (not adopted)
+- [A lone join fetches late ranges twice](late-ranges-fetched-twice.md) (replaced)
 
 ### The chain
 

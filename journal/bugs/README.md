@@ -177,6 +177,7 @@ Crashes, bit rot and lost files in the store.
 
 - [An audit passed a page in which the start of a key was wrong](damage/audit-passes-a-moved-key.md)
 - [A store that had its root back after damage could lose it in a power cut](damage/base-back-but-not-durable.md)
+- [The check after a crash missed a base under a large heal](damage/base-not-checked-after-a-crash.md)
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
 - [The store's fuzzer once opened without the root that it had held](damage/fuzzer-lost-a-held-root.md)
