@@ -81,6 +81,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A peer's window goes by its rate and round trip, and the backlog stays as it is](windows.md)
 - [Under snap/2 a heal gets its nodes from the proofs of ranges](snap-2.md)
 - [A lone join fetches late ranges twice](late-ranges-fetched-twice.md) (replaced)
+- [A join fetches its last blocks beside its last ranges](the-last-blocks-of-a-join.md)
+- [A crowd outlives its servers](outliving-the-servers.md)
 
 ### The chain
 
@@ -139,6 +141,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The check after a crash can run in the background](background-check.md)
 - [With AVX2, Keccak works on slices of bits](keccak-in-slices.md)
 - [A joiner's time, stage by stage](a-joiner-stage-by-stage.md)
+- [Small pages cost a block more than they should, and the rest of a change's cost stays](small-pages-cost-a-block-more.md)
 
 ### The network
 
