@@ -185,9 +185,9 @@ impl Heal {
         self.compared == Some(pivot)
     }
 
-    /// Whether a pass over what is held has nodes open, and waits for no reply, job or write.
+    /// Whether a pass over what is held, or over more, has nodes open and waits for no reply, job or write.
     pub(super) fn is_stuck(&self) -> bool {
-        let pass = self.pass.as_ref().filter(|pass| pass.scope == Scope::Held);
+        let pass = self.pass.as_ref().filter(|pass| pass.scope >= Scope::Held);
         pass.is_some_and(|pass| pass.frontier.are_all_free() && pass.unwritten.is_empty())
     }
 

@@ -386,7 +386,7 @@ impl SnapSync {
     pub(crate) fn on_complete(&mut self, root: B256, stored_bytes: Option<u64>) {
         self.root = root;
         self.stored_bytes = stored_bytes.unwrap_or(self.stored_bytes);
-        self.sharing.passes_lost = 0;
+        self.sharing.on_complete();
         self.heal.forget();
         self.doubt = Doubt::default();
     }

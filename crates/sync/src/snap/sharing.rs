@@ -128,6 +128,18 @@ impl Sharing {
         self.offers_at_pivot = 0;
     }
 
+    /// A store that has been complete trades no more.
+    pub(super) fn on_complete(&mut self) {
+        self.passes_lost = 0;
+        self.offered = None;
+        self.keep_earlier(0);
+    }
+
+    /// A joiner that has gone on alone with its servers trades again if they die, and then needs the blocks.
+    fn has_been_on(&self) -> bool {
+        self.is_on || self.offered.is_some()
+    }
+
     /// Forgets all but the last `count` earlier pivots.
     fn keep_earlier(&mut self, count: usize) {
         self.earlier.truncate(count);
@@ -146,7 +158,7 @@ impl Sharing {
 
     /// Notes that a range of `pivot` goes into write number `write`.
     pub(super) fn on_accepted(&mut self, tree: Tree, span: Span, pivot: Pivot, write: u64) {
-        if self.is_on {
+        if self.has_been_on() {
             self.has_new_ranges = true;
             self.unwritten.push((write, tree, span));
             let next = pivot.number.saturating_add(1);
@@ -182,7 +194,8 @@ impl Sharing {
             if self.lacked_block == Some(header.number) {
                 self.lacked_block = header.number.checked_add(1);
             }
-            if self.is_on && self.rolled.last().is_none_or(|(last, _)| last.number < header.number)
+            if self.has_been_on()
+                && self.rolled.last().is_none_or(|(last, _)| last.number < header.number)
             {
                 self.rolled.push(block.clone());
             }

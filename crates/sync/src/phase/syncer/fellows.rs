@@ -35,7 +35,7 @@ impl Syncer {
             !peer.is_fellow() && peer.has_delivered() && peer.holdings().roots().is_some()
         };
         let servers = peers.all().filter(is_server).count();
-        let is_ending = is_late && self.snap.is_download_ending(0.0);
+        let is_ending = is_late && !self.snap.is_downloading();
         let are_enough = || servers >= peers.credible_fellows(now).count();
         servers > 0 && (is_ending || ((is_window_short || !self.roller.is_on()) && are_enough()))
     }

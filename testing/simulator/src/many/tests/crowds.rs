@@ -56,7 +56,7 @@ fn a_crowd_that_has_every_piece_finishes_without_its_server_whenever_in_a_move_t
                 world.run_until(world.now() + Duration::from_millis(100));
             }
             // It may have sent some pieces many times, and others not yet.
-            dead_server::run_until_the_crowd_has_all(world);
+            dead_server::run_until_the_crowd_has_all(world, seconds(120));
             assert_eq!(synced(world, JOINERS), 0);
             world.strike(0, Fault::Kill, None);
             finish(world);

@@ -26,7 +26,7 @@ impl Entry {
 }
 
 fn store(world: &World, place: usize) -> Option<Reader> {
-    world.nodes[place].as_ref()?.running()?.reader()
+    world.nodes.get(place)?.as_ref()?.running()?.reader()
 }
 
 fn entries(store: &Reader) -> Vec<Entry> {
@@ -49,11 +49,11 @@ fn entries(store: &Reader) -> Vec<Entry> {
 }
 
 /// Runs until each leaf and code of the first state is on some joiner's disk, or has been deleted.
-pub(super) fn run_until_the_crowd_has_all(world: &mut World) {
+pub(super) fn run_until_the_crowd_has_all(world: &mut World, limit: Duration) {
     let server = store(world, 0).unwrap();
     let mut lacking = entries(&server);
     while !lacking.is_empty() {
-        assert!(world.now() < seconds(120), "the crowd does not get the state");
+        assert!(world.now() < limit, "the crowd does not get the state");
         world.run_until(world.now() + Duration::from_millis(100));
         let stores = Vec::from_iter(JOINERS.filter_map(|place| store(world, place)));
         let has_come =
@@ -78,10 +78,53 @@ pub(super) fn plan(seed: u64) -> Plan {
 fn a_crowd_finishes_if_its_server_dies_as_soon_as_each_leaf_has_reached_one_joiner() {
     for seed in [0, 12, 15, 39] {
         run(plan(seed), |world| {
-            run_until_the_crowd_has_all(world);
+            run_until_the_crowd_has_all(world, seconds(120));
             world.strike(0, Fault::Kill, None);
             run_until_synced(world, JOINERS, world.now() + seconds(80));
             assert_eq!(synced(world, JOINERS), JOINERS.len(), "seed {seed}");
         });
     }
+}
+
+/// How many of four joiners finish, if the state has seven large trees that change in most blocks.
+fn far_joiners_that_finish(seed: u64, round_trip: Duration) -> usize {
+    let access = Access { uplink: Some(1_000_000), downlink: Some(100_000) };
+    let giants = vec![5_000, 4_000, 3_000, 3_000, 2_000, 2_000, 2_000];
+    let state = spec::State {
+        accounts: 2_500,
+        contracts: 100,
+        slots: 30_000,
+        giants,
+        codes: 10,
+        ..state(0)
+    };
+    let chain = spec::Chain { hot_skew: 0.0, wipes_per_root: 0.0, ..chain(1, 12, 20) };
+    let fellow = Machine { access, round_trip, ..joiner(0, round_trip) };
+    let machines = [vec![Machine { round_trip, ..peer(1_600) }], vec![fellow; 4]].concat();
+    let mut count = 0;
+    run(Plan::new(seed, state, chain, machines), |world| {
+        run_until_the_crowd_has_all(world, seconds(300));
+        world.strike(0, Fault::Kill, None);
+        run_until_synced(world, 1..5, world.now() + seconds(80));
+        count = synced(world, 1..5);
+    });
+    count
+}
+
+/// They are so far apart that passes outlast pivots, which has a joiner end its download alone with its server.
+#[test]
+fn a_crowd_that_keeps_losing_its_passes_finishes_without_its_server_too() {
+    for seed in 1..4 {
+        assert_eq!(far_joiners_that_finish(seed, Duration::from_millis(700)), 4, "seed {seed}");
+    }
+}
+
+/// This is the one seed of sixty that sticks. A change in the node's timing may make it another.
+#[test]
+#[should_panic = "the crowd has every leaf, and does not finish"]
+fn known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from() {
+    let [usual, rare] =
+        [31, 32].map(|seed| far_joiners_that_finish(seed, Duration::from_millis(400)));
+    assert_eq!(usual, 4, "it has become worse");
+    assert_eq!(rare, 4, "the crowd has every leaf, and does not finish");
 }
