@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::io;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::hex;
 use larkspur::DataDir;
@@ -38,6 +41,8 @@ const SILENCE_MS: u64 = 15_000;
 const CROWD_NODES: usize = 64;
 /// Enough of a log to show why its process ended.
 const LAST_LINES: usize = 4;
+/// A killed process ends only when its writes have, which can take this long on a busy disk.
+const DYING_TIME: Duration = Duration::from_secs(10);
 
 /// What the nodes of a machine share.
 pub(super) struct NodeEnv {
@@ -95,6 +100,9 @@ impl Node {
 
     /// A node with what its folder holds.
     pub(super) fn resume(member: &Member, record: Record, env: &NodeEnv) -> Result<Self> {
+        if record.starts > 0 {
+            wait_until_closed(env.launcher.addresses.http(member.place));
+        }
         let datadir = DataDir::from(env.launcher.datadir(member));
         let scratch = env.launcher.folder.own("disks").join(&member.name);
         let disk =
@@ -470,6 +478,14 @@ impl Node {
         }
         let tally = self.disk.as_ref().and_then(|disk| disk.tally().ok());
         self.record.disk = tally.and_then(|tally| serde_json::to_value(tally).ok());
+    }
+}
+
+/// The nodes of a lab that was killed take a moment to die, and keep their ports until then.
+fn wait_until_closed(address: SocketAddr) {
+    let began = Instant::now();
+    while began.elapsed() < DYING_TIME && TcpStream::connect_timeout(&address, DYING_TIME).is_ok() {
+        sleep(DYING_TIME / 100);
     }
 }
 
