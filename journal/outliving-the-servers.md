@@ -58,11 +58,15 @@ Six of 18 nodes heal, and all share a processor that is 60% busy before that. In
 | | |
 |---|---|
 | before | 53 to 62 |
-| a hurried heal is not cut small for a peer whose replies queue | 49 to 53 |
+| **a hurried heal is not cut small for a peer whose replies queue** | 49 to 53 |
 | a heal is not late before twice the recent time of replies | 50 to 54 |
-| **the first, and four times that time, up to 4 s, for two rounds** | 38 to 43 |
+| the first, and four times that time, up to 4 s, for two rounds | 38 to 43 |
 | the first, and three times the quickest peer's time | 49 to 53 |
 | the first, three times, and no small request to a busy peer | 40 to 43 |
 | the first, and next to no second request ever, which is not safe | 37 to 38 |
 
-So the aim of 30 s cannot be had by asking less twice. It needs a cheaper heal. A joiner keeps the short deadline, since its replies wait behind its own download, and a gang could use that time.
+So the aim of 30 s cannot be had by asking less twice. It needs a cheaper heal.
+
+**The fourth row was kept at first, and that was wrong.** We took it that a slow majority could cost a heal only 8 s. But it costs that at each level of the tree, and the pivot is gone before the pass ends.
+In seed 1002703 thirteen of 14 peers answer after 6.5 s, and neither node was synced after ten minutes. That network stuck in 3 of 24 draws with the longer deadline, and in none without.
+The code is in the commit "Give a returning node's heal as long as replies are taking".

@@ -235,11 +235,6 @@ pub(crate) trait TaskSource {
         false
     }
 
-    /// Whether its store has had a root.
-    fn has_been_complete(&self) -> bool {
-        false
-    }
-
     /// Whether it trades with fellow joiners.
     fn is_sharing(&self) -> bool;
 

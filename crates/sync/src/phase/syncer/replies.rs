@@ -161,10 +161,6 @@ impl TaskSource for Syncer {
         self.snap.known_free_bytes()
     }
 
-    fn has_been_complete(&self) -> bool {
-        self.base().is_some()
-    }
-
     fn is_sharing(&self) -> bool {
         self.snap.is_sharing()
     }
