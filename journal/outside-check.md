@@ -713,3 +713,12 @@ Runs of `orphans` side by side found a real one: `chain.head` read the chain twi
 
 **A ring that broke.** In `upgrade-chunks` two nodes were killed while they sent a block to the neighbour that they had dialled. Both neighbours, of 0.1.0, took them again only after 79 s, by when the standing chain was stale.
 That fits [the charge for an unfinished message](bugs/connections/unfinished-messages.md), which both releases make. The story asked for more than is promised. Each node now dials both neighbours, and all that it demands is as it was.
+
+## Repeated at `252deb81`
+
+With `-long` and `-older`, on 14 cores under a load of about 200. 71 of 72 claims held, and each of the ten fuzzers ran for five minutes and found nothing.
+
+`reason` failed for seven statuses of `going-back`, within half a second. The check took over 5 s to serve a new branch, and its slow source 8 s more to link it. The node's head, on the old branch, grew stale meanwhile, and it said `no_fresh_root` with that head's true age.
+The judge looked the head up by its number on the new branch, where that block was fresh. So the judge took the wrong block, but the better reason would have named the slow source. Neither has been changed.
+
+Ten minutes of `aged.toml` broke no promise in 29,371 reads, and its three joiners' disks were whole. The run does not count: its chain made only 2,440 of the 5,851 roots that were due.
