@@ -64,7 +64,7 @@ on a shared slow link every reply is late, so it had ranges fetched twice. Three
 
 ## A second pass
 
-Other work had brought the constants back up to 275. These went, and were judged by the tests and [the attacks](../docs/results/attacks.md), not one by one.
+Other work had brought the constants back up to 275. These went, and were judged by the tests and [the attacks](earlier-results.md#under-attack), not one by one.
 
 | deleted | |
 |---|---|

@@ -1,6 +1,6 @@
 # Which of the admitted attacks can stop a node
 
-**Status: stands.** It is an argument from the code, except where it links to a bug. None of the joins in [the results](../docs/results/attacks.md) was timed again for it.
+**Status: stands.** It is an argument from the code, except where it links to a bug. None of the joins in [the results](earlier-results.md#under-attack) was timed again for it.
 
 **Problem.** [The bound](../docs/design/bound.md#what-it-does-not-cover) lists attacks that it does not cover. Bad peers may slow a node, but must not stop one.
 

@@ -64,7 +64,7 @@ A lie has two punishments where it had five, and a request four timers. Seventee
 
 ## Measured
 
-Later figures are in [the results](../docs/results/attacks.md).
+Later figures are in [the results](earlier-results.md#under-attack).
 
 With `larkspur-lab run`, on 32 EPYC cores with many runs side by side. Three runs each unless it says otherwise.
 
