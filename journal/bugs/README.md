@@ -16,6 +16,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
+| [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md) | None: it takes a real scheduler and minutes. |
 | [A crowd whose last server dies may rarely not finish, though it has every piece](../outliving-the-servers.md) | `known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from` |
 | [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md) | `known_issue_nodes_that_get_no_blocks_settle_near_the_head` |
 | [Nodes that all heal at once are slow to come back](../one-rule-for-healing.md#copies-of-a-heals-requests) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
@@ -133,6 +134,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A node never joined from snap/1 peers that were two roots behind](sync/refusal-of-a-new-root.md)
 - [A saved block was dropped when the block that it waited for left the window](sync/saved-block-dropped.md)
 - [A sketch from an earlier opening made an honest peer a liar](sync/sketch-of-an-earlier-opening.md)
+- [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md)
 - [The vote's turns could keep a slow honest peer from ever getting its heals in a row](sync/turns-starve-a-slow-peer.md)
 - [One near peer could void all of a heal's guesses](sync/voided-guesses.md)
 - [Blocks that wait had to be sent again after a repair had led back to the base](sync/waiting-blocks-sent-again.md)

@@ -125,6 +125,11 @@ impl Gauge {
         }
     }
 
+    /// The bytes a second that have lately verified, of ranges, code and healing alike.
+    pub(crate) fn verified_rate(&self) -> f64 {
+        self.rate(|it| (it.status.progress.verified_bytes + it.status.progress.heal_bytes) as f64)
+    }
+
     /// The limit, if it can be told.
     pub(crate) fn limit(&self) -> Option<Limit> {
         let senders = self.rates.values().filter(|rate| **rate > 0.0).count().max(FEW_PEERS);
@@ -237,6 +242,15 @@ mod tests {
     }
 
     const STEADY: fn(u64) -> [u64; 2] = |second| [second * 100; 2];
+
+    #[test]
+    fn the_rate_counts_what_is_healed_as_well_as_what_is_downloaded() {
+        let gauge = gauge(None, STEADY, |sample| {
+            sample.status.progress.verified_bytes = sample.seconds as u64 * 30;
+            sample.status.progress.heal_bytes = sample.seconds as u64 * 100;
+        });
+        assert_eq!(gauge.verified_rate(), 130.0);
+    }
 
     #[test]
     fn the_peers_are_the_limit_if_nobody_takes_up_what_one_leaves() {

@@ -82,7 +82,7 @@ impl Monitor {
             progress: watch.forecast.done(&status),
             seconds_left: watch.forecast.seconds_left(&status),
             seconds_left_range: watch.forecast.seconds_left_range(&status),
-            rate: watch.gauge.rate(|sample| sample.status.progress.verified_bytes as f64),
+            rate: watch.gauge.verified_rate(),
             limit: if working { watch.gauge.limit() } else { None },
             heal_gaining,
             disk_free_bytes: watch.disk.free_bytes,
