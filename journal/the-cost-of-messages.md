@@ -82,3 +82,19 @@ One thread cannot send 25 Gbit/s. So one waits for all sockets and timers, and a
 A single slow reply makes a node give way to others for an unsigned block, and jitter is enough for that. Asking for two slow replies in a row took the honest, unsigned `home-blocks` from 4.66, 6.64 s to 4.29, 5.47.
 But beside a gang on slow uplinks a follower then fell 8 roots behind, where the test allows 7. The test also failed if the first reply after a pause counted alone.
 The code is in the commit "Take no single slow reply for a crowd".
+
+## Slower lone joins
+
+`giant` and `gang` turned out slower than in 0.1.0, and we suspected two of these changes. Each was switched off in a build of `6116bfd4`. The four variants ran at once on an idle machine, on eight cores each, once, with seed 8117.
+
+| | `giant`: wire ratio | its servers' CPU, s | `gang --scale 0.3`: wire ratio | its roots, s: 99% / all |
+|---|--:|--:|--:|--:|
+| as it is | 1.164 | 104 | 0.983 | 2.5 / 6.9 |
+| every peer hears of every chunk | 1.178 | 111 | 0.990 | 2.3 / 3.3 |
+| all gossip wakes the engine | 1.192 | 107 | 0.986 | 3.3 / 5.1 |
+| both | 1.165 | 112 | 0.957 | 2.5 / 4.2 |
+
+So neither explains the joins. Turns may lengthen the worst wait for a root beside a gang, which wastes its own.
+
+Alone on all 32 cores, `giant` took 0.964. On a busy machine, with both versions at once on all cores, it took 0.967 against 0.956. So its gap opens when fifty servers apply a block at once on few cores.
+Our guess is that the sending queue keeps less state ready than 0.1.0's sockets did, so that the uplink runs dry meanwhile. That was not tested.
