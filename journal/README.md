@@ -229,7 +229,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### Measuring
 
-- [Earlier results for speed, cost and attacks](earlier-results.md)
+- [Earlier results for speed, cost and attacks](earlier-results.md) (replaced)
 - [The first version is the baseline](first-version.md)
 - [What the fixes for correctness cost a join](cost-of-correctness.md)
 - [Measuring against go-ethereum](against-go-ethereum.md) (partly replaced)

@@ -29,6 +29,7 @@ Programs that may judge in real time run one after another, as before. The other
 Lint runs beside the build, in a folder of its own, and the programs and the tests are built by one command.
 
 Listing the tests through the script and through Cargo gave the same number, 1,932, and the script named none twice.
+From a fresh clone on 32 cores, `.ci/run` then took 21.8 minutes, where it had taken 28.3.
 
 ## The quick tier
 
