@@ -16,6 +16,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
+| [A stop can cost a block that had already been fetched](sync/stop-costs-a-block-in-two-seeds.md) | None: two seeds of the simulator show it. |
 | [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md) | None: it takes a real scheduler and minutes. |
 | [A crowd whose last server dies may rarely not finish, though it has every piece](../outliving-the-servers.md) | `known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from` |
 | [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md) | `known_issue_nodes_that_get_no_blocks_settle_near_the_head` |
