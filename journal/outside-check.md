@@ -722,3 +722,7 @@ With `-long` and `-older`, on 14 cores under a load of about 200. 71 of 72 claim
 The judge looked the head up by its number on the new branch, where that block was fresh. So the judge took the wrong block, but the better reason would have named the slow source. Neither has been changed.
 
 Ten minutes of `aged.toml` broke no promise in 29,371 reads, and its three joiners' disks were whole. The run does not count: its chain made only 2,440 of the 5,851 roots that were due.
+
+## The ring dials one way again
+
+Dialling both neighbours made `upgrade-chunks` easier after it had failed, so that is undone. The story can fail when a node is killed in the middle of a reply, for as long as [that wait](../docs/known-issues.md#nodes-that-stay-behind) stands.

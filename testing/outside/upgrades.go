@@ -142,8 +142,7 @@ func upgradeAmongChunks() {
 		nodes[i].id = nodes[i].keyOfFolder()
 	}
 	for i, n := range nodes {
-		// Each dials both, since a caller that dies in the middle of a reply is not taken again for up to 90 s.
-		n.flags = append(n.flags, "--peer", nodes[(i+1)%len(nodes)].enode(), "--peer", nodes[(i+len(nodes)-1)%len(nodes)].enode())
+		n.flags = append(n.flags, "--peer", nodes[(i+1)%len(nodes)].enode())
 		n.found(genesis)
 		if n.load(); i%2 == 0 {
 			n.loadLark2()
