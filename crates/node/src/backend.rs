@@ -52,6 +52,11 @@ pub trait Backend: Send + Sync {
     /// store may also hold roots of a branch that the chain has abandoned.
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
 
+    /// See [`ChainReader::hash_at`](larkspur_sync::ChainReader::hash_at).
+    fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        head.hash_at(number)
+    }
+
     /// The number of a recent header that it has heard of, whether or not it has that block yet.
     fn number_of(&self, _hash: B256) -> Option<u64> {
         None

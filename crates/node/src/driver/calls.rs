@@ -125,6 +125,10 @@ impl Backend for Node {
         self.shared.chain.ancestors(head, held)
     }
 
+    fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        self.shared.chain.hash_at(number, head)
+    }
+
     fn number_of(&self, hash: B256) -> Option<u64> {
         self.shared.chain.number_of(hash)
     }

@@ -103,6 +103,15 @@ impl Store {
         Ok(Some(Submitted { header, block: block.unwrap_or_default() }))
     }
 
+    /// The header that it has declared or confirmed, if damage has since set it back to an earlier state, or to a
+    /// chain that it had left. Its state must then not be given out as the newest, nor be built on.
+    pub fn gone_back_from(&self) -> Result<Option<TrustedHeader>> {
+        let floor = self.block_log().floor();
+        let apart = self.position().base().and_then(|base| floor.apart_from(base)).cloned();
+        let confirmed = self.lost_block()?.and(floor.confirmed);
+        Ok(self.lost_base().or(confirmed).or(apart))
+    }
+
     /// The highest header that it has declared, if damage has set it back behind that.
     pub fn lost_base(&self) -> Option<TrustedHeader> {
         let base = self.base().map(|base| base.number);

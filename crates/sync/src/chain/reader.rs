@@ -163,6 +163,17 @@ impl ChainReader {
         snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Equivocated))
     }
 
+    /// The hash that parent hashes lead to from `head` at `number`, if all links between the two are known.
+    pub fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        if number >= head.number {
+            return (number == head.number).then(|| head.hash());
+        }
+        let snapshot = self.snapshot.read();
+        (number + 1..head.number).rev().try_fold(head.parent, |hash, later| {
+            Some(snapshot.headers.get(later).filter(|known| known.hash() == hash)?.parent)
+        })
+    }
+
     /// Those of the `held` headers that parent hashes lead to from `head`. Both lists are oldest
     /// first. A signed header is not enough: the validators may have signed two for its number.
     pub fn ancestors(
