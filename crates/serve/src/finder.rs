@@ -8,7 +8,7 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_store::{Cursor, Error, Sources, View};
 use larkspur_trie::{Node, NodeName, NodeRef, Path, Span, Tree, VerifiedNodes};
 
-/// The most views that one answer looks into. A node that is in none costs a look into each.
+/// The most nodes and views that one answer looks into. A node that is in no view costs a look into each.
 const MAX_LOOKS: usize = 16_384;
 
 /// Looks for nodes in all of some [`Sources`].
@@ -39,7 +39,7 @@ pub(crate) enum Part<'f, 'a> {
     Stored(&'f mut Candidate<'a>, Span),
     /// A leaf of a verified node.
     Leaf(B256, Vec<u8>),
-    /// Nothing is known from this key on.
+    /// Nothing is known from this key on, or it would cost too much to find out.
     Unknown(B256),
     /// The span has no more leaves.
     End,
@@ -84,6 +84,11 @@ impl<'a> Finder<'a> {
     pub(crate) fn next(&mut self, walk: &mut Walk) -> Result<Part<'_, 'a>, Error> {
         while let Some((path, node)) = walk.open.pop() {
             let Some(span) = walk.span.intersection(&path.span()) else { continue };
+            // Hashes can name one node in many places, so a few nodes can stand for any number.
+            if self.is_spent() {
+                return Ok(Part::Unknown(span.first));
+            }
+            self.looks += 1;
             let name = NodeName { tree: walk.tree, path, hash: node.hash() };
             let encoded = if let Some(embedded) = node.embedded() {
                 Bytes::copy_from_slice(embedded)

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
-use larkspur_trie::{
-    Anchor, Diff, Malformed, NodeName, NodeRef, Path, Span, Target, Tree, VerifiedNodes,
-};
+use larkspur_trie::{Anchor, Diff, Malformed, NodeRef, Path, Span, Target, Tree, VerifiedNodes};
 use larkspur_wire::{Cells, Encoding, PeerId, Request};
 
 use crate::crowd::{Crowd, Item, Piece, Source, Stock};
@@ -320,12 +318,7 @@ impl Assignment {
                 _ => (Request::GetTrees { trees: trees.clone(), bytes }, Asked::ByHashes),
             }),
             Task::Heal { nodes, .. } if nodes[0].dispute.is_none() => {
-                let name = |HealNode { target, .. }: &HealNode| NodeName {
-                    tree: target.tree,
-                    path: target.path,
-                    hash: target.node.hash(),
-                };
-                let nodes = nodes.iter().map(name).collect();
+                let nodes = nodes.iter().map(|node| node.target.name()).collect();
                 Some((Request::GetNodes { nodes, keys: Vec::new(), bytes }, Asked::ByHashes))
             }
             _ => None,

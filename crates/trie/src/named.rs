@@ -4,7 +4,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use alloy_primitives::{B256, Bytes, keccak256};
 
-use crate::{Generations, Node, NodeRef, Path, Span, Tree};
+use crate::{Generations, Node, NodeRef, Path, ProvenNodes, Span, Tree};
 
 /// Each of the two generations holds about 12,000 branches: the paths to 2,000 debts in a tree of a
 /// billion accounts.
@@ -87,13 +87,11 @@ impl std::fmt::Debug for VerifiedNodes {
 }
 
 impl VerifiedNodes {
-    /// Adds or renews nodes. They are copied, because a slice of a reply would keep all of it in memory.
-    pub fn insert(&self, nodes: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-        for node in nodes {
-            let hash = keccak256(&node);
-            let node = Bytes::copy_from_slice(node.as_ref());
-            let bytes = node.len() + NODE_OVERHEAD_BYTES;
-            self.0.write().unwrap_or_else(PoisonError::into_inner).insert(hash, node, bytes);
+    /// Adds or renews nodes.
+    pub fn insert(&self, nodes: &ProvenNodes) {
+        let mut all = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        for (hash, node) in nodes.iter() {
+            all.insert(*hash, node.clone(), node.len() + NODE_OVERHEAD_BYTES);
         }
     }
 
@@ -135,13 +133,18 @@ impl VerifiedNodes {
 mod tests {
     use super::*;
 
+    fn top(node: &[u8]) -> ProvenNodes {
+        let anchor = Anchor::root(Tree::Accounts, keccak256(node));
+        ProvenNodes::under([anchor], &[Bytes::copy_from_slice(node)])
+    }
+
     #[test]
     fn they_stay_within_their_bound_and_keep_a_node_that_is_renewed() {
         let (nodes, renewed) = (VerifiedNodes::default(), [7; 532]);
         for number in 0..50_000_u32 {
-            nodes.insert([number.to_be_bytes().repeat(133)]);
+            nodes.insert(&top(&number.to_be_bytes().repeat(133)));
             if number % 10_000 == 0 {
-                nodes.insert([renewed]);
+                nodes.insert(&top(&renewed));
             }
             assert!(nodes.get(&keccak256(renewed)).is_some());
             let all = nodes.0.read().unwrap();

@@ -6,8 +6,8 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_serve::{RecentPieces, answer_while_joining};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{
-    Anchor, Kind, Node, NodeName, Path, Proven, Span, Tree, VerifiedNodes, verify_named_nodes,
-    verify_piece, verify_storage_piece, verify_trees,
+    Anchor, Kind, Node, NodeName, NodeRef, Path, Proven, ProvenNodes, Span, Tree, VerifiedNodes,
+    encode_branch, verify_named_nodes, verify_piece, verify_storage_piece, verify_trees,
 };
 use larkspur_wire::{Encoding, Request, Response};
 use tempfile::TempDir;
@@ -81,7 +81,7 @@ impl Joiner {
         let request = Request::GetNodes { nodes: vec![name], keys: keys.to_vec(), bytes: ROOMY };
         let Response::TrieNodes(items) = server.serve(&request) else { panic!() };
         assert!(!verify_named_nodes(&[name], keys, &items).unwrap().is_empty());
-        self.nodes.insert(items);
+        self.nodes.insert(&ProvenNodes::under([Anchor::trusted(name, name.hash)], &items));
     }
 
     /// Fetches, verifies and stores one piece. Returns the keys that it spoke for.
@@ -105,7 +105,7 @@ impl Joiner {
                 }
                 other => panic!("{other:?}"),
             };
-        Some(self.write(&proven.unwrap(), &proof)[0].1)
+        Some(self.write(&proven.unwrap(), &ProvenNodes::under([anchor], &proof))[0].1)
     }
 
     fn all(&mut self, server: &impl Server, top: NodeName, span: Span, bytes: u64) {
@@ -122,13 +122,15 @@ impl Joiner {
         match server.serve(&Request::GetTrees { trees: trees.clone(), bytes }) {
             refusal if refusal.is_refusal() => Vec::new(),
             Response::StorageRanges { slots, counts, proof } => {
-                self.write(&verify_trees(&trees, slots, &counts, &proof).unwrap(), &proof)
+                let tops = trees.iter().map(|(key, root)| Anchor::root(Tree::Storage(*key), *root));
+                let nodes = ProvenNodes::under(tops, &proof);
+                self.write(&verify_trees(&trees, slots, &counts, &proof).unwrap(), &nodes)
             }
             other => panic!("{other:?}"),
         }
     }
 
-    fn write(&mut self, proven: &Proven, proof: &[Bytes]) -> Vec<(Tree, Span)> {
+    fn write(&mut self, proven: &Proven, proof: &ProvenNodes) -> Vec<(Tree, Span)> {
         self.store.write(proven).unwrap();
         self.nodes.insert(proof);
         proven.ranges().iter().map(|range| (range.tree, range.span)).collect()
@@ -293,7 +295,7 @@ fn a_real_hash_in_the_wrong_place_is_no_error() {
         bytes: ROOMY,
     };
     let Response::TrieNodes(path) = world.serve(&request) else { panic!() };
-    joiner.nodes.insert(&path);
+    joiner.nodes.insert(&ProvenNodes::under([Anchor::root(Tree::Accounts, world.root())], &path));
     for (hash, depth) in path.iter().map(keccak256).flat_map(|hash| [(hash, 40), (hash, 64)]) {
         let node = NodeName { tree: Tree::Storage(hash), path: Path::new(&hash, depth), hash };
         for span in [node.path.span(), Span::ALL, Span { first: hash, last: B256::ZERO }] {
@@ -301,4 +303,21 @@ fn a_real_hash_in_the_wrong_place_is_no_error() {
         }
         joiner.serve(&Request::GetNodes { nodes: vec![node], keys: vec![hash], bytes: ROOMY });
     }
+}
+
+#[test]
+fn a_walk_ends_even_if_a_few_nodes_stand_for_countless_ones_without_a_leaf() {
+    let mut nodes = Vec::<Bytes>::new();
+    for _ in 0..6 {
+        let mut branch = Vec::new();
+        encode_branch(&[nodes.last().map(|child| NodeRef::to(child)); 16], &mut branch);
+        nodes.push(branch.into());
+    }
+    let top = Anchor::root(Tree::Storage(B256::ZERO), keccak256(&nodes[5]));
+    let joiner = Joiner::alone();
+    joiner.store.reader().share(0, joiner.nodes.clone());
+    joiner.nodes.insert(&ProvenNodes::under([top], &nodes));
+    // A walk to the end would open a million nodes, and find that the span is empty.
+    let request = Request::GetPiece { node: top.name(), span: Span::ALL, bytes: ROOMY };
+    assert!(joiner.serve(&request).is_refusal());
 }

@@ -12,7 +12,7 @@ use crate::task::{Assignment, Task};
 
 impl Engine {
     pub(super) fn on_verified(&mut self, Verified { id, verdict, proof }: Verified) {
-        self.requests.remember_proof(proof);
+        self.requests.remember_proof(&proof);
         let now = self.clock.now();
         let Some(reply) = self.requests.on_verified(id, &verdict, &mut self.peers, now) else {
             return;

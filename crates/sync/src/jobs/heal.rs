@@ -12,7 +12,7 @@ use crate::task::{HEAL_RANGE_BYTES, HealNode, Place};
 const MAX_DISPUTED_BYTES: usize = 2048;
 
 /// No trie node is longer than a branch with sixteen hashes.
-pub(super) const MAX_NODE_BYTES: usize = 532;
+const MAX_NODE_BYTES: usize = 532;
 
 /// The most that a range counts for: its leaves, and two paths of eight full branches. Only its node has been
 /// checked, so a peer must not earn more by padding it.

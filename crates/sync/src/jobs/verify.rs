@@ -11,13 +11,13 @@ use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Packed, Reader};
 use larkspur_trie::{
-    Forgery, Proven, Tree, VerifiedNodes, keccak_all, verify_accounts, verify_piece,
+    Anchor, Forgery, Proven, ProvenNodes, Tree, VerifiedNodes, verify_accounts, verify_piece,
     verify_storage, verify_storage_piece, verify_trees,
 };
 use larkspur_wire::{Inline, Raw, Response};
 
 use super::headers::{verify_access_lists, verify_blocks, verify_handovers};
-use super::heal::{HealReply, MAX_NODE_BYTES, hash_prefetched};
+use super::heal::{HealReply, hash_prefetched};
 use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
 use crate::task::{Asked, Assignment, HealNode, Task, storage_span};
@@ -42,8 +42,8 @@ pub struct Verify {
 pub struct Verified {
     pub(crate) id: u64,
     pub(crate) verdict: Verdict,
-    /// The nodes that proved a range, each with its hash.
-    pub(crate) proof: Vec<(B256, Bytes)>,
+    /// The nodes that proved a range.
+    pub(crate) proof: ProvenNodes,
 }
 
 /// What a reply turned out to be.
@@ -94,15 +94,22 @@ impl Verify {
     pub fn run(self, reader: &Reader) -> Verified {
         let verified = || {
             let mut reply = Response::decode(&self.reply)?;
-            let proof = self.complete_proof(&mut reply);
-            let nodes = self.nodes_to_keep(&reply);
+            self.complete_proof(&mut reply);
+            let nodes = self.proven_nodes(&reply);
             let verdict = self.verify(reply, reader)?;
-            if verdict.bytes() > 0 || matches!(verdict, Verdict::Proven(_)) {
-                self.nodes.insert(nodes);
+            let is_range = matches!(verdict, Verdict::Proven(_));
+            if is_range && nodes.has_left_any_out() {
+                return Err(Forgery::Surplus);
             }
-            Ok((verdict, proof))
+            // Fellows need them, to be passed the piece.
+            if !self.assignment.pieces.is_empty() {
+                self.nodes.insert(&nodes);
+            }
+            let is_plain_range = is_range && matches!(self.asked, Asked::Plainly(_));
+            Ok((verdict, if is_plain_range { nodes } else { ProvenNodes::default() }))
         };
-        let (verdict, proof) = verified().unwrap_or_else(|why| (self.judge(why), Vec::new()));
+        let (verdict, proof) =
+            verified().unwrap_or_else(|why| (self.judge(why), ProvenNodes::default()));
         Verified { id: self.id, verdict, proof }
     }
 
@@ -114,16 +121,29 @@ impl Verify {
         }
     }
 
-    /// The trie nodes of `reply` that are needed to pass it on to fellows.
-    fn nodes_to_keep(&self, reply: &Response) -> Vec<Bytes> {
-        match reply {
-            _ if self.assignment.pieces.is_empty() => Vec::new(),
-            Response::AccountRange { proof: nodes, .. }
-            | Response::StorageRanges { proof: nodes, .. }
-            | Response::TrieNodes(nodes) => {
-                nodes.iter().filter(|node| node.len() <= MAX_NODE_BYTES).cloned().collect()
+    /// The trie nodes of `reply` that the hashes which were asked for lead to.
+    fn proven_nodes(&self, reply: &Response) -> ProvenNodes {
+        let (Response::AccountRange { proof: sent, .. }
+        | Response::StorageRanges { proof: sent, .. }
+        | Response::TrieNodes(sent)) = reply
+        else {
+            return ProvenNodes::default();
+        };
+        let Assignment { task, pivot, pieces, .. } = &*self.assignment;
+        match (task, &self.asked) {
+            (_, Asked::Under(anchor)) => ProvenNodes::under([**anchor], sent),
+            (Task::AccountRange(_), _) => {
+                ProvenNodes::under([Anchor::root(Tree::Accounts, pivot.root)], sent)
             }
-            _ => Vec::new(),
+            (Task::StorageRanges { trees, .. }, _) => {
+                let top = |&(account, root)| Anchor::root(Tree::Storage(account), root);
+                ProvenNodes::under(trees.iter().map(top), sent)
+            }
+            (Task::Heal { nodes, .. }, _) if !pieces.is_empty() => {
+                let anchor = |node: &HealNode| Anchor::trusted(node.target.name(), pivot.root);
+                ProvenNodes::under(nodes.iter().map(anchor), sent)
+            }
+            _ => ProvenNodes::default(),
         }
     }
 
@@ -137,24 +157,18 @@ impl Verify {
         }
     }
 
-    /// Puts back the nodes that a range's proof has left out, and returns all of its nodes with their
-    /// hashes. No proof at all means a refusal or a whole tree, and stays so.
-    fn complete_proof(&self, reply: &mut Response) -> Vec<(B256, Bytes)> {
-        if !matches!(self.asked, Asked::Plainly(_)) {
-            return Vec::new();
-        }
+    /// Puts back the nodes that a range's proof has left out. No proof at all means a refusal or a whole
+    /// tree, and stays so.
+    fn complete_proof(&self, reply: &mut Response) {
         let (Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. }) = reply
         else {
-            return Vec::new();
+            return;
         };
         for (_, node) in self.known() {
             if !proof.is_empty() && !proof.contains(node) {
                 proof.push(node.clone());
             }
         }
-        let nodes: Vec<_> = proof.iter().map(|node| &node[..]).collect();
-        // They are copied, because a slice of the reply would keep all of it in memory.
-        keccak_all(&nodes).into_iter().zip(nodes.into_iter().map(Bytes::copy_from_slice)).collect()
     }
 
     fn verify(&self, reply: Response, reader: &Reader) -> Result<Verdict, Forgery> {

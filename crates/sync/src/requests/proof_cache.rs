@@ -2,7 +2,7 @@
 //!
 //! Neighbouring ranges share the upper nodes of their proofs, and on a slow link those are a good
 //! part of each reply. Nodes are found by hash, from the trusted root down, so a node of another
-//! root, or one that a liar slipped in, is never taken for one of this tree.
+//! root is never taken for one of this tree.
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{Generations, Kind, Node, Path};

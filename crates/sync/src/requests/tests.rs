@@ -281,7 +281,7 @@ fn a_peer_that_was_late_with_prefetches_does_not_get_the_next_ones_by_being_quic
 fn a_node_that_is_damaged_in_the_cache_of_proofs_gets_no_peer_blamed_and_is_dropped() {
     let mut bench = Bench::with_peers(1);
     bench.work.task = || Task::AccountRange(Span::ALL);
-    bench.scheduler.remember_proof(vec![(Pivot::default().root, Bytes::from([0xc0]))]);
+    bench.scheduler.proof_cache.insert(Pivot::default().root, Bytes::from([0xc0]));
     let mut verdict_of_a_proof_without_its_top = || {
         let (peer, id) = bench.next_round()[0];
         let response = Response::AccountRange {

@@ -6,7 +6,7 @@
 use alloy_primitives::Bytes;
 use larkspur_chain::Block;
 use larkspur_sync::Reputation;
-use larkspur_trie::{Account, Leaves, Tree};
+use larkspur_trie::{Account, Leaves, Tree, encode_branch};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, GIANT, SMALL, leaves};
@@ -82,6 +82,27 @@ fn an_altered_slot_of_a_whole_tree_or_of_a_range_is_never_stored() {
             (proof.is_empty(), counts.len() > 1) == (whole, several) && alter_slot(slots)
         });
     }
+}
+
+#[test]
+fn a_made_up_node_in_a_true_proof_is_a_lie_however_small() {
+    let pad = |proof: &mut Vec<Bytes>| {
+        if proof.is_empty() {
+            return false;
+        }
+        let mut childless = Vec::new();
+        encode_branch(&[None; 16], &mut childless);
+        proof.push(childless.into());
+        true
+    };
+    assert_caught(|response| {
+        let Response::AccountRange { proof, .. } = response else { return false };
+        pad(proof)
+    });
+    assert_caught(|response| {
+        let Response::StorageRanges { proof, .. } = response else { return false };
+        pad(proof)
+    });
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod diffs;
 mod healed;
+mod linked;
 mod nodes;
 mod pieces;
 mod ranges;
@@ -16,6 +17,7 @@ use alloy_primitives::{B256, Bytes};
 
 pub use self::diffs::DiffVerifier;
 pub use self::healed::HealedSpan;
+pub use self::linked::ProvenNodes;
 pub use self::nodes::NodeSet;
 pub use self::pieces::{
     prove_piece, verify_named_nodes, verify_piece, verify_storage_piece, verify_trees,

@@ -8,8 +8,8 @@ use alloy_trie::proof::ProofRetainer;
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_trie::{
     Account, Anchor, Diff, Fingerprints, Forgery, Kind, Leaves, Malformed, NodeRef, NodeSet, Path,
-    Proven, ProvenDiff, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree, VerifiedNodes,
-    prove_piece, verify_piece, verify_range, verify_storage_piece,
+    Proven, ProvenDiff, ProvenNodes, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree,
+    VerifiedNodes, prove_piece, verify_piece, verify_range, verify_storage_piece,
 };
 
 pub(crate) type Leaf = (B256, Vec<u8>);
@@ -92,7 +92,8 @@ impl Oracle {
     /// The deepest node that has all of `span` under it.
     pub(crate) fn anchor(&self, span: Span) -> Anchor {
         let nodes = VerifiedNodes::default();
-        nodes.insert(self.proof(&[span.first]));
+        let top = Anchor::root(self.tree, self.root);
+        nodes.insert(&ProvenNodes::under([top], &self.proof(&[span.first])));
         nodes.anchor(self.tree, self.root, span)
     }
 

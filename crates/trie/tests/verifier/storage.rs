@@ -2,8 +2,8 @@
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_trie::{
-    Account, EMPTY_ROOT, Forgery, Kind, Leaves, Proven, Span, Tree, proof_path_bytes,
-    verify_accounts, verify_storage,
+    Account, Anchor, EMPTY_ROOT, Forgery, Kind, Leaves, Proven, ProvenNodes, Span, Tree,
+    proof_path_bytes, verify_accounts, verify_storage,
 };
 
 use crate::oracle::{Leaf, Oracle};
@@ -197,4 +197,21 @@ fn the_useful_size_of_a_proof_counts_only_the_nodes_on_the_way_to_its_keys() {
     let needed: usize = tree.proof(&[asked]).iter().map(|node| node.len()).sum();
     let padded = tree.proof(&[asked, other]);
     assert_eq!(proof_path_bytes(Kind::Slot, tree.root, [&asked].into_iter(), &padded), needed);
+}
+
+#[test]
+fn only_the_nodes_that_a_trusted_hash_leads_to_are_proven() {
+    let tree = hashed_tree(500);
+    let path = tree.proof(&[tree.leaves[0].0]);
+    let proven = |sent: &[Bytes]| {
+        let nodes = ProvenNodes::under([Anchor::root(tree.tree, tree.root)], sent);
+        (Vec::from_iter(nodes.iter().map(|(_, node)| node.clone())), nodes.has_left_any_out())
+    };
+    let (path, has_left_any_out) = proven(&path);
+    assert!(path.len() >= 3 && !has_left_any_out);
+    let other = hashed_tree(3);
+    let foreign = other.proof(&[B256::ZERO]).swap_remove(0);
+    assert_eq!(proven(&[&[foreign], &path[..]].concat()), (path.clone(), true));
+    // A true node without its parent proves nothing.
+    assert_eq!(proven(&[&path[..1], &path[2..]].concat()), (path[..1].to_vec(), true));
 }

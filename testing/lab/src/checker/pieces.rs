@@ -1,7 +1,9 @@
 //! What a probe asks by hash. A node that is still joining may answer these too.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Account, EMPTY_ROOT, NodeName, Path, Span, Tree, VerifiedNodes};
+use larkspur_trie::{
+    Account, Anchor, EMPTY_ROOT, NodeName, Path, ProvenNodes, Span, Tree, VerifiedNodes,
+};
 use larkspur_wire::{Request, Response};
 
 use super::ranges::BYTES;
@@ -23,7 +25,8 @@ pub(super) fn exchanges(
     let nodes = VerifiedNodes::default();
     let request = Request::GetNodes { nodes: tops, keys: vec![key], bytes: BYTES };
     if let Some(Response::TrieNodes(items)) = ask(request) {
-        nodes.insert(items);
+        let tops = roots.iter().map(|root| Anchor::root(Tree::Accounts, *root));
+        nodes.insert(&ProvenNodes::under(tops, &items));
     }
     let span = Span { first: key, ..Path::new(&key, 1).span() };
     if let Some(root) = roots.iter().find(|root| nodes.get(root).is_some())
