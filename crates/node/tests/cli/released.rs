@@ -1,4 +1,4 @@
-//! The program on the folders that a released version left, in `testing/released`.
+//! The program on the folders that the released versions left, in `testing/released`.
 
 use std::process::Command;
 
@@ -8,17 +8,28 @@ use serde_json::{Value, json};
 use crate::RUN;
 use crate::harness::{Place, Running, files, wait_until};
 
-/// Those that have all of block 4, and the others.
-const WITH_ROOT: [&str; 6] = ["complete", "follower", "backup", "aged", "healing", "on-trial"];
+const FORMATS: [u64; 2] = [10, 11];
+
+/// Those that lack some of block 4.
 const WITHOUT_ROOT: [&str; 3] = ["joining", "unchecked", "repairing"];
 
 /// The root of block 4.
 const ROOT: &str = "0x0f407affeade8371cb7017278a92d4428846c7cdb8b8ffbae5ea49770f59aa25";
 
-fn unpack() -> Place {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released/format-10.tar.xz");
+/// Those that have all of block 4.
+fn with_root(format: u64) -> Vec<&'static str> {
+    let mut names = vec!["complete", "follower", "backup", "aged", "healing", "on-trial"];
+    if format > 10 {
+        names.extend(["waiting", "pinned"]);
+    }
+    names
+}
+
+fn unpack(format: u64) -> Place {
+    let archive =
+        format!("{}/../../testing/released/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let place = Place::new();
-    let status = Command::new("tar").args(["-xJf", archive]).current_dir(place.path("")).status();
+    let status = Command::new("tar").args(["-xJf", &archive]).current_dir(place.path("")).status();
     assert!(status.unwrap().success());
     place
 }
@@ -45,45 +56,57 @@ fn take_to_last_block(place: &Place, name: &str) -> Running {
 
 #[test]
 fn commands_that_only_read_change_nothing_in_them() {
-    let place = unpack();
-    let export = |name: &str| place.output(&format!("export --datadir {name}"));
-    for name in WITH_ROOT {
-        let before = files(&place.path(name));
-        assert!(place.output(&format!("verify --datadir {name}")).contains(ROOT), "{name}");
-        place.output(&format!("backup --datadir {name} --to copy-of-{name}"));
-        place.output(&format!("verify --datadir copy-of-{name}"));
-        place.output(&format!("db stats --datadir {name}"));
-        assert!(export(name) == export("complete"), "{name}");
-        let pinned = place.pin(&format!("pin {name} --root {ROOT} --http 127.0.0.1:0"));
-        assert_eq!(balance(&pinned), "0x3ec", "{name}");
-        drop(pinned);
-        assert!(files(&place.path(name)) == before, "{name}");
+    for format in FORMATS {
+        let place = unpack(format);
+        let export = |name: &str| place.output(&format!("export --datadir {name}"));
+        for name in with_root(format) {
+            let before = files(&place.path(name));
+            assert!(place.output(&format!("verify --datadir {name}")).contains(ROOT), "{name}");
+            place.output(&format!("backup --datadir {name} --to copy-of-{name}"));
+            place.output(&format!("verify --datadir copy-of-{name}"));
+            place.output(&format!("db stats --datadir {name}"));
+            assert!(export(name) == export("complete"), "{name}");
+            let pinned = place.pin(&format!("pin {name} --root {ROOT} --http 127.0.0.1:0"));
+            assert_eq!(balance(&pinned), "0x3ec", "{name}");
+            drop(pinned);
+            assert!(files(&place.path(name)) == before, "{name}");
+        }
     }
 }
 
 /// The blocks are signed by validators whom only the folder's own handover names. The follower has it only in `applied.2`.
 #[test]
 fn a_complete_one_takes_the_next_blocks_with_no_peer() {
-    let place = unpack();
-    for name in WITH_ROOT {
-        take_to_last_block(&place, name).stop();
-        assert!(place.output(&format!("verify --datadir {name}")).contains("block 6"), "{name}");
+    for format in FORMATS {
+        let place = unpack(format);
+        for name in with_root(format) {
+            take_to_last_block(&place, name).stop();
+            assert!(
+                place.output(&format!("verify --datadir {name}")).contains("block 6"),
+                "{name}"
+            );
+        }
     }
 }
 
 #[test]
 fn each_catches_up_with_a_peer() {
-    let place = unpack();
-    let peer = take_to_last_block(&place, "complete");
-    // The archive's roots are stale.
-    place.write("none.json", "[]");
-    place.write("block.json", &place.output("block none.json --datadir complete --key second.key"));
-    place.output("submit block.json --datadir complete");
-    for name in WITH_ROOT[1..].iter().chain(&WITHOUT_ROOT) {
-        let node = place.start(&format!("{RUN} --datadir {name} --peer {}", peer.enode()));
-        node.wait_for_block(7);
-        assert_eq!(balance(&node), "0x3ee", "{name}");
-        node.stop();
-        place.output(&format!("verify --datadir {name}"));
+    for format in FORMATS {
+        let place = unpack(format);
+        let peer = take_to_last_block(&place, "complete");
+        // The archive's roots are stale.
+        place.write("none.json", "[]");
+        place.write(
+            "block.json",
+            &place.output("block none.json --datadir complete --key second.key"),
+        );
+        place.output("submit block.json --datadir complete");
+        for name in with_root(format)[1..].iter().chain(&WITHOUT_ROOT) {
+            let node = place.start(&format!("{RUN} --datadir {name} --peer {}", peer.enode()));
+            node.wait_for_block(7);
+            assert_eq!(balance(&node), "0x3ee", "{name}");
+            node.stop();
+            place.output(&format!("verify --datadir {name}"));
+        }
     }
 }

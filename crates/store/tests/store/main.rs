@@ -17,6 +17,7 @@ mod held_roots;
 mod large_heals;
 mod last_commits;
 mod layout;
+mod make_released;
 mod marks;
 mod mending;
 mod model;

@@ -1,4 +1,4 @@
-//! The folders that a released version left, in `testing/released`. Each opens as it did there and can be
+//! The folders that the released versions left, in `testing/released`. Each opens as it did there and can be
 //! taken further, whenever the power fails in its first opening.
 
 use std::fmt::Write;
@@ -17,20 +17,10 @@ use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
 use crate::snapshots::rebuilt;
 use crate::world::{self, World, in_case};
 
-const FOLDERS: [&str; 9] = [
-    "complete",
-    "follower",
-    "backup",
-    "aged",
-    "healing",
-    "on-trial",
-    "joining",
-    "unchecked",
-    "repairing",
-];
-
-/// Those that have all of block 4.
-const WITH_ROOT: &[&str] = FOLDERS.split_at(6).0;
+/// Those that have all of block 4, and the others.
+pub(crate) const WITH_ROOT: [&str; 8] =
+    ["complete", "follower", "backup", "aged", "healing", "on-trial", "waiting", "pinned"];
+pub(crate) const WITHOUT_ROOT: [&str; 3] = ["joining", "unchecked", "repairing"];
 
 fn options() -> Options {
     Options { network: 9, ..world::options() }
@@ -42,22 +32,23 @@ struct Link {
     block: Bytes,
 }
 
-/// The unpacked archive.
+/// An unpacked archive.
 struct Released {
+    format: u64,
     dir: tempfile::TempDir,
     /// Blocks 1 to 6.
     chain: Vec<Link>,
 }
 
 impl Released {
-    fn unpack() -> Self {
+    fn unpack(format: u64) -> Self {
         let archive =
-            concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released/format-10.tar.xz");
+            format!("{}/../../testing/released/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let dir = tempfile::tempdir().unwrap();
-        let status = Command::new("tar").args(["-xJf", archive]).current_dir(&dir).status();
+        let status = Command::new("tar").args(["-xJf", &archive]).current_dir(&dir).status();
         assert!(status.unwrap().success());
         let chain = alloy_rlp::decode_exact(fs::read(dir.path().join("chain.rlp")).unwrap());
-        Self { dir, chain: chain.unwrap() }
+        Self { format, dir, chain: chain.unwrap() }
     }
 
     fn disk(&self, name: &str) -> SimFs {
@@ -130,8 +121,24 @@ impl Released {
     }
 }
 
+/// Runs `check` on each folder of each release that has one of these `names`.
+fn for_each_of(names: &[&str], check: impl Fn(&Released, &str) + Sync) {
+    [10, 11].into_par_iter().map(Released::unpack).for_each(|released| {
+        let exists = |name: &&&str| released.format > 10 || !["waiting", "pinned"].contains(name);
+        names.par_iter().filter(exists).for_each(|name| {
+            in_case(format_args!("{name} of format {}", released.format), || {
+                check(&released, name)
+            });
+        });
+    });
+}
+
+fn for_each_folder(check: impl Fn(&Released, &str) + Sync) {
+    for_each_of(&[&WITH_ROOT[..], &WITHOUT_ROOT].concat(), check);
+}
+
 /// A disk with the files of `dir`.
-fn load(dir: &Path) -> SimFs {
+pub(crate) fn load(dir: &Path) -> SimFs {
     let disk = SimFs::default();
     disk.create_dir(Path::new(SimFs::STORE)).unwrap();
     disk.sync_dir(Path::new("/")).unwrap();
@@ -153,12 +160,12 @@ fn try_open(name: &str, disk: &SimFs) -> larkspur_store::Result<Store> {
     }
 }
 
-fn open(name: &str, disk: &SimFs) -> Store {
+pub(crate) fn open(name: &str, disk: &SimFs) -> Store {
     try_open(name, disk).unwrap()
 }
 
 /// What a store says of itself. Given the invariant, that fixes every leaf that it has.
-fn describe(store: &Store) -> String {
+pub(crate) fn describe(store: &Store) -> String {
     let spans = |gaps: &Gaps| {
         Vec::from_iter(gaps.spans().iter().map(|it| format!("{}-{}", it.first, it.last))).join(" ")
     };
@@ -181,17 +188,14 @@ fn describe(store: &Store) -> String {
 
 #[test]
 fn each_opens_as_the_release_left_it_and_gets_to_the_last_block() {
-    let released = Released::unpack();
-    let peer = released.peer();
-    for name in FOLDERS {
-        in_case(name, || released.assert_goes_on(name, &released.disk(name), &peer));
-    }
+    for_each_folder(|released, name| {
+        released.assert_goes_on(name, &released.disk(name), &released.peer());
+    });
 }
 
 #[test]
 fn a_crash_at_any_call_of_the_first_opening_and_its_maintenance_loses_nothing() {
-    let released = Released::unpack();
-    FOLDERS.into_par_iter().for_each(|name| {
+    for_each_folder(|released, name| {
         let (disk, peer) = (released.disk(name), released.peer());
         let ((), moments) = disk.record(|| {
             let mut store = open(name, &disk);
@@ -210,8 +214,7 @@ fn a_crash_at_any_call_of_the_first_opening_and_its_maintenance_loses_nothing() 
 
 #[test]
 fn the_failure_of_any_call_of_the_first_opening_loses_nothing() {
-    let released = Released::unpack();
-    FOLDERS.into_par_iter().for_each(|name| {
+    for_each_folder(|released, name| {
         let (sound, peer) = (released.disk(name), released.peer());
         let counted = sound.copy();
         drop(open(name, &counted));
@@ -228,8 +231,7 @@ fn the_failure_of_any_call_of_the_first_opening_loses_nothing() {
 
 #[test]
 fn reading_and_cloning_one_changes_none_of_its_files() {
-    let released = Released::unpack();
-    for name in WITH_ROOT {
+    for_each_of(&WITH_ROOT, |released, name| {
         let (disk, before) = (released.disk(name), released.disk(name));
         let store = disk.open_store(Options { read_only: true, ..options() }).unwrap();
         store.reader().clone_to(Path::new("/clone")).unwrap();
@@ -243,7 +245,7 @@ fn reading_and_cloning_one_changes_none_of_its_files() {
         files.retain(|path| path.starts_with(SimFs::STORE));
         assert_eq!(files, before.files(), "{name}");
         assert!(files.iter().all(|path| disk.read(path) == before.read(path)), "{name}");
-    }
+    });
 }
 
 /// Whether the file has a sound header that makes the release refuse its folder. The mark has four.
@@ -258,8 +260,7 @@ fn is_of_this_format(disk: &SimFs, path: &Path) -> bool {
 /// It would take a record that it does not know for damage, and drop it.
 #[test]
 fn whenever_the_power_fails_the_release_either_refuses_a_folder_or_finds_nothing_new_in_it() {
-    let released = Released::unpack();
-    FOLDERS.into_par_iter().for_each(|name| {
+    for_each_folder(|released, name| {
         let (disk, before) = (released.disk(name), released.disk(name));
         let (_, moments) = disk.record(|| open(name, &disk).close().unwrap());
         for (at, moment) in moments.iter().enumerate() {
@@ -279,9 +280,8 @@ fn whenever_the_power_fails_the_release_either_refuses_a_folder_or_finds_nothing
 
 #[test]
 fn each_opens_on_a_full_disk_and_goes_on_once_there_is_room() {
-    let released = Released::unpack();
-    let peer = released.peer();
-    for name in FOLDERS.into_iter().filter(|name| *name != "repairing") {
+    for_each_of(&[&WITH_ROOT[..], &["joining", "unchecked"]].concat(), |released, name| {
+        let peer = released.peer();
         for free_bytes in (0..1_500).step_by(100) {
             let disk = released.disk(name);
             disk.set_capacity(Some(disk.used_bytes() + free_bytes));
@@ -292,16 +292,15 @@ fn each_opens_on_a_full_disk_and_goes_on_once_there_is_room() {
                 released.assert_goes_on(name, &disk, &peer);
             });
         }
-    }
+    });
 }
 
 #[test]
 fn one_that_has_lost_its_snapshot_keeps_its_root() {
-    let released = Released::unpack();
-    for name in WITH_ROOT {
+    for_each_of(&WITH_ROOT, |released, name| {
         let store = rebuilt(&released.disk(name), &options());
         assert_eq!(store.audit(|_| {}).unwrap().header, released.header(4), "{name}");
-    }
+    });
 }
 
 fn damage_inventories(disk: &SimFs) {
@@ -319,7 +318,7 @@ fn damage_inventories(disk: &SimFs) {
 #[test]
 #[should_panic(expected = "pages that were deleted have come back")]
 fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root() {
-    let released = Released::unpack();
+    let released = Released::unpack(10);
     let mut lost = Vec::new();
     for name in WITH_ROOT {
         let disk = released.disk(name);
@@ -329,7 +328,7 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
         if store.head() == Some(released.header(4)) {
             store.audit(|_| {}).unwrap();
         } else {
-            assert_eq!((*name, store.debts().len()), ("aged", 1), "it has become worse");
+            assert_eq!((name, store.debts().len()), ("aged", 1), "it has become worse");
             lost.push(name);
         }
     }
@@ -338,7 +337,7 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
 
 #[test]
 fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_needs() {
-    let released = Released::unpack();
+    let released = Released::unpack(10);
     let (disk, sound) = (released.disk("aged"), open("aged", &released.disk("aged")));
     damage_inventories(&disk);
     disk.replace(Path::new("/state/index"), None);
@@ -363,7 +362,7 @@ fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_need
 
 #[test]
 fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_compacted_away() {
-    let disk = Released::unpack().disk("aged");
+    let disk = Released::unpack(10).disk("aged");
     // A backup keeps the file with the deleted pages from being compacted.
     disk.link(Path::new("/state/00000001.log"), Path::new("/backup")).unwrap();
     let mut store = open("aged", &disk);
