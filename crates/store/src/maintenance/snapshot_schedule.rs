@@ -8,7 +8,7 @@ use super::choice::MAX_STEP_FILES;
 use super::snapshot::{SnapshotDraft, next_snapshot_bytes};
 use crate::Result;
 use crate::debts::Debts;
-use crate::files::{FORMAT, Name, Snapshot};
+use crate::files::{Name, Snapshot};
 use crate::meta::Meta;
 use crate::write::{FileUse, Writer};
 
@@ -79,10 +79,10 @@ impl SnapshotSchedule {
         let tail_snapshots = if is_bulk { BULK_TAIL_SNAPSHOTS } else { TAIL_SNAPSHOTS };
         // After a giant tree has gone, the snapshot may be the largest thing in the folder.
         let has_shrunk = self.expected_bytes > 2 * next_snapshot_bytes(writer) + file_bytes;
-        // An older format has compacted its deletions away, and a snapshot puts them back in the log.
-        let is_older = self.last.format < FORMAT;
+        // Format 10 has compacted its deletions away, and a snapshot puts them back in the log.
+        let lacks_deletions = self.last.format == 10;
         self.draft.is_some()
-            || is_older
+            || lacks_deletions
             || has_shrunk
             || self.tail_bytes(writer) > tail_snapshots * self.last.bytes + 4 * file_bytes
             || garbage_bytes > garbage_snapshots * self.last.bytes + file_bytes / 2

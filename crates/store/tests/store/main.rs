@@ -17,7 +17,6 @@ mod held_roots;
 mod large_heals;
 mod last_commits;
 mod layout;
-mod make_released;
 mod marks;
 mod mending;
 mod model;

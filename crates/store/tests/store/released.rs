@@ -18,9 +18,9 @@ use crate::snapshots::rebuilt;
 use crate::world::{self, World, in_case};
 
 /// Those that have all of block 4, and the others.
-pub(crate) const WITH_ROOT: [&str; 8] =
+const WITH_ROOT: [&str; 8] =
     ["complete", "follower", "backup", "aged", "healing", "on-trial", "waiting", "pinned"];
-pub(crate) const WITHOUT_ROOT: [&str; 3] = ["joining", "unchecked", "repairing"];
+const WITHOUT_ROOT: [&str; 3] = ["joining", "unchecked", "repairing"];
 
 fn options() -> Options {
     Options { network: 9, ..world::options() }
@@ -49,6 +49,10 @@ impl Released {
         assert!(status.unwrap().success());
         let chain = alloy_rlp::decode_exact(fs::read(dir.path().join("chain.rlp")).unwrap());
         Self { format, dir, chain: chain.unwrap() }
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.format > 10 || !["waiting", "pinned"].contains(&name)
     }
 
     fn disk(&self, name: &str) -> SimFs {
@@ -124,8 +128,7 @@ impl Released {
 /// Runs `check` on each folder of each release that has one of these `names`.
 fn for_each_of(names: &[&str], check: impl Fn(&Released, &str) + Sync) {
     [10, 11].into_par_iter().map(Released::unpack).for_each(|released| {
-        let exists = |name: &&&str| released.format > 10 || !["waiting", "pinned"].contains(name);
-        names.par_iter().filter(exists).for_each(|name| {
+        names.par_iter().filter(|name| released.has(name)).for_each(|name| {
             in_case(format_args!("{name} of format {}", released.format), || {
                 check(&released, name)
             });
@@ -138,7 +141,7 @@ fn for_each_folder(check: impl Fn(&Released, &str) + Sync) {
 }
 
 /// A disk with the files of `dir`.
-pub(crate) fn load(dir: &Path) -> SimFs {
+fn load(dir: &Path) -> SimFs {
     let disk = SimFs::default();
     disk.create_dir(Path::new(SimFs::STORE)).unwrap();
     disk.sync_dir(Path::new("/")).unwrap();
@@ -160,12 +163,12 @@ fn try_open(name: &str, disk: &SimFs) -> larkspur_store::Result<Store> {
     }
 }
 
-pub(crate) fn open(name: &str, disk: &SimFs) -> Store {
+fn open(name: &str, disk: &SimFs) -> Store {
     try_open(name, disk).unwrap()
 }
 
 /// What a store says of itself. Given the invariant, that fixes every leaf that it has.
-pub(crate) fn describe(store: &Store) -> String {
+fn describe(store: &Store) -> String {
     let spans = |gaps: &Gaps| {
         Vec::from_iter(gaps.spans().iter().map(|it| format!("{}-{}", it.first, it.last))).join(" ")
     };
@@ -320,7 +323,7 @@ fn damage_inventories(disk: &SimFs) {
 fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root() {
     let released = Released::unpack(10);
     let mut lost = Vec::new();
-    for name in WITH_ROOT {
+    for name in WITH_ROOT.into_iter().filter(|name| released.has(name)) {
         let disk = released.disk(name);
         damage_inventories(&disk);
         let store = rebuilt(&disk, &options());
