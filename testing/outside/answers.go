@@ -62,6 +62,8 @@ func (h *history) isTrueReason(e event, head place) bool {
 		}
 		// A root source gives whole seconds, and the head may have come just after the reason was chosen.
 		return e.Got-int64(head.block().TimeMs) > head.chain.freshMs()-1000 || h.hasJustHeard(e)
+	case "root_source":
+		return h.during(e, code) || h.during(e, "slow source") && strings.Contains(e.Status.Reason, "is slow")
 	case "headers_rejected", "unsuitable_peers":
 		return h.during(e, "liars")
 	case "disk_stalled":

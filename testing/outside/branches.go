@@ -292,11 +292,13 @@ func (b *branches) changeBranches() {
 	b.settles("a reorganisation while its peers were silent")
 	n.expect("branch", n.call("eth_getBalance", address(0), "safe").Result == nil, "it reads no safe state if its source names an abandoned block")
 
+	n.begin("slow source")
 	b.source.parentMs.Store(4000)
 	b.reorganise(2, 4)
 	b.linger()
 	b.source.parentMs.Store(0)
 	b.settles("a reorganisation by a slow source")
+	n.finish("slow source", 0)
 
 	b.barCode(true)
 	left := b.reorganise(4, 3)

@@ -219,11 +219,7 @@ func reorganiseAtRandom() {
 		f.allMake(serves)
 		pick(n.restart, func() {}, func() {})()
 		sleep(rand.N(1000))
-		left := f.reorganise(1+rand.N(min(6, f.source.branch.Load().head().Number-2)), 1+rand.N(5)).head()
-		if next := f.source.branch.Load().head(); next.Number < left.Number && next.TimeMs/1000 == left.TimeMs/1000 {
-			n.begin("root_source") // only a later time tells a shorter branch from a source that has fallen behind
-			n.finish("root_source", noticeMs)
-		}
+		f.reorganise(1+rand.N(min(6, f.source.branch.Load().head().Number-2)), 1+rand.N(5))
 		sleep(rand.N(400))
 		pick(n.restart, func() {}, func() {})()
 		f.settles("a reorganisation")

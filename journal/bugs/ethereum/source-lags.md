@@ -1,6 +1,6 @@
 # A root source that lagged took the node back
 
-Fixed.
+Fixed. Its rule that any contradicting head is followed is [overturned](late-backend-brings-back-a-branch.md).
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use larkspur_chain::{Distrust, Header, Untrusted};
+use larkspur_chain::{Distrust, Header, TrustedHeader, Untrusted};
 use larkspur_net::{CloseReason, NetworkHandle};
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};
@@ -23,6 +23,9 @@ const STALLED_WRITE: Duration = Duration::from_secs(30);
 /// A change of peers or of the pivot can stop useful replies for a moment, but not for this long.
 const UNSERVED: Duration = Duration::from_secs(5);
 
+/// A root source looks up a header in milliseconds.
+const SLOW_LINK: Duration = Duration::from_secs(2);
+
 pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     if let Some(reason) = disk_trouble(shared).or_else(|| trust_trouble(shared)) {
         return reason;
@@ -35,6 +38,9 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         return Reason::RootSource(format!("it {}", SourceError::Behind { now, before }));
     }
     let stale = report.head.as_ref().filter(|head| !shared.is_fresh(head));
+    if let Some(reason) = stale.and_then(|head| newer_head_coming(shared, head)) {
+        return reason;
+    }
     if let Some(reason) = stale.and_then(|head| clock_trouble(shared, net, head)) {
         return reason;
     }
@@ -81,6 +87,15 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
         Distrust::NoTrustPeriod => Reason::NoTrustPeriod,
         Distrust::Equivocated(equivocation) => Reason::Equivocation((&equivocation).into()),
     })
+}
+
+/// Why the engine still has the `stale` head, if the root source has named another.
+fn newer_head_coming(shared: &Shared, stale: &TrustedHeader) -> Option<Reason> {
+    if shared.linking_since.lock().is_some_and(|since| since.elapsed() > SLOW_LINK) {
+        return Some(Reason::RootSource("it is slow to link its new head to ours".into()));
+    }
+    let awaited = (*shared.awaited_head.lock())?;
+    (awaited != stale.hash()).then_some(Reason::CatchingUp)
 }
 
 /// Whether it is, or may be, our clock that keeps `head` from being fresh.

@@ -48,6 +48,8 @@ pub(super) struct Shared {
     /// A head of the root source that may not descend from the engine's. Only the roots that
     /// are known to lead to it are read.
     pub awaited_head: Mutex<Option<B256>>,
+    /// Since when the root source is being asked for the blocks before a new head.
+    pub linking_since: Mutex<Option<Instant>>,
     /// Told when the root at which the node is synced has changed.
     pub head_moved: watch::Sender<()>,
     started: Instant,
@@ -85,6 +87,7 @@ impl Shared {
             peer_clocks: Mutex::default(),
             source_trouble: Mutex::default(),
             awaited_head: Mutex::default(),
+            linking_since: Mutex::default(),
             head_moved: watch::Sender::new(()),
             started: Instant::now(),
             stopping: AtomicBool::new(false),

@@ -2,6 +2,7 @@
 
 mod forwarding;
 mod heads;
+mod late_heads;
 mod pinned;
 
 use std::sync::Arc;
@@ -58,8 +59,7 @@ impl Sourced {
     fn reach_block(&self, block: Value) {
         let hash = block["hash"].clone();
         self.source.blocks.lock().push(block);
-        let latest = || self.node.call("eth_getBlockByNumber", json!(["latest"]));
-        self.node.wait_until("the block", |_| latest()["result"]["hash"] == hash);
+        self.node.wait_until("the block", |_| self.latest()["result"]["hash"] == hash);
     }
 
     fn balance_at(&self, block: impl serde::Serialize) -> Value {
@@ -68,6 +68,21 @@ impl Sourced {
 
     fn receipt(&self) -> Value {
         self.node.call("eth_getTransactionReceipt", json!([TRANSACTION]))
+    }
+
+    /// Has the source name `head` as its latest block, and waits until the node has been told so `count` times.
+    fn name_as_latest(&self, head: &Value, count: usize) {
+        let polls = Arc::<AtomicUsize>::default();
+        let (counted, reply) = (polls.clone(), json!({ "result": head }));
+        self.source.set_fault(move |_, params| {
+            counted.fetch_add((params[0] == "latest").into(), SeqCst);
+            (params[0] == "latest").then(|| reply.clone())
+        });
+        self.node.wait_until("the polls", |_| polls.load(SeqCst) > count);
+    }
+
+    fn latest(&self) -> Value {
+        self.node.call("eth_getBlockByNumber", json!(["latest"]))
     }
 
     /// Makes the source leave calls of `method` unanswered. Returns how many of them are waiting,

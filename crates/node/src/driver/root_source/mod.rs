@@ -3,14 +3,14 @@
 //! The operator names the endpoint and so trusts it, for roots only: all state still comes from
 //! peers and is verified. Each head is passed on as it is found, so a reorganisation is just another
 //! root to heal to. Its header also has the hash of its access list.
-//! Nothing is taken from another chain, nor from a source that has only fallen behind
-//! what it said before, as one backend of a load balancer does.
+//! Nothing is taken from another chain, nor from a backend that is late. `seen` tells which heads those are.
 //!
 //! The engine treats every header that it cannot link to the head as abandoned. So when the head has
 //! moved by more than one block, the blocks between are fetched and passed on first. Meanwhile nobody
 //! knows whether the chain has left our root, and so nothing is read.
 
-use std::collections::VecDeque;
+mod seen;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -25,6 +25,7 @@ use serde_json::{Value, json};
 use tracing::{info, warn};
 use ureq::http::Uri;
 
+use self::seen::{Seen, Sort};
 use super::eth_status;
 use super::shared::Shared;
 use crate::RpcClient;
@@ -33,10 +34,13 @@ use crate::source_client::{SourceClient, SourceError};
 /// A new root is then noticed within a tenth of the time that it has until the next.
 const POLLS_PER_INTERVAL: u32 = 10;
 
-/// A load balancer's late backend names an ancestor of the head. Such answers in a row are passed over for
+/// A load balancer's late backend names a block that the chain has left. Such answers in a row are passed over for
 /// the time of so many prompt polls, which is under a root interval. After that the chain may really have gone
 /// back, and reads stop.
 const LATE_POLLS: u32 = 8;
+
+/// The next block shows what an unlinked head was. A source that has none after so many polls is behind.
+const UNLINKED_POLLS: u32 = 4 * POLLS_PER_INTERVAL;
 
 /// Keeps a very short root interval from flooding the endpoint.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -51,23 +55,28 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
     let source = SourceClient::new(RpcClient::new(url), network.id);
     let new_heads = eth_status::keep_current(source.clone(), network.eth, net.clone())?;
-    let mut watcher = Watcher {
-        source,
-        shared: shared.clone(),
-        told: VecDeque::new(),
-        window: network.retained_roots as usize,
-        interval,
-        is_on_other_chain: false,
-        late_since: None,
-    };
+    let window = network.retained_roots as usize;
     let watch = move || {
+        let Some(seen) = seen_by_store(&shared, window) else { return };
+        let mut watcher = Watcher {
+            source,
+            shared: shared.clone(),
+            seen,
+            told_from: None,
+            window,
+            interval,
+            is_on_other_chain: false,
+            late_since: None,
+            left_since: None,
+        };
+        let mut last = None;
         while !shared.is_stopping() {
-            let has_moved = watcher.poll();
+            let polled = watcher.poll();
             *shared.lead_over_source.lock() = Some(watcher.source.clock_lead());
-            note_trouble(&shared, has_moved.as_ref().err());
-            if matches!(has_moved, Ok(true)) {
-                let has_lists = watcher.told.back().is_some_and(TrustedHeader::has_access_list);
-                net.set_follows_by_healing(!has_lists);
+            note_trouble(&shared, polled.as_ref().err());
+            if let Some(head) = watcher.seen.head().filter(|head| Some(head.hash()) != last) {
+                last = Some(head.hash());
+                net.set_follows_by_healing(!head.has_access_list());
                 new_heads.try_send(()).ok();
             }
             thread::sleep(interval);
@@ -75,6 +84,27 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
     };
     thread::Builder::new().name("root-source".into()).spawn(watch)?;
     Ok(())
+}
+
+/// The blocks of the source that the store holds, unless the node stops before that is open. Without
+/// them, the first answer after a start could take the node back.
+fn seen_by_store(shared: &Shared, window: usize) -> Option<Seen> {
+    while !shared.is_stopping() {
+        if let Some(reader) =
+            shared.store.reader().filter(|_| shared.has_reported_store.load(SeqCst))
+        {
+            let mut held = reader.held();
+            held.retain(TrustedHeader::is_from_root_source);
+            let mut chain = Vec::new();
+            if let Some(newest) = held.last() {
+                chain = shared.chain.ancestors(newest, held.clone());
+                chain.push(newest.clone());
+            }
+            return Some(Seen::new(chain, &held, window));
+        }
+        thread::sleep(MIN_POLL_INTERVAL);
+    }
+    None
 }
 
 fn note_trouble(shared: &Shared, failure: Option<&SourceError>) {
@@ -90,41 +120,86 @@ fn note_trouble(shared: &Shared, failure: Option<&SourceError>) {
 struct Watcher {
     source: SourceClient,
     shared: Arc<Shared>,
-    /// The headers that the engine has been given, oldest first. Each is the parent of the next, and
-    /// the last is its head.
-    told: VecDeque<TrustedHeader>,
+    seen: Seen,
+    /// The number from which the engine has been given our chain, once it has been given any.
+    told_from: Option<u64>,
     window: usize,
     /// The time between polls.
     interval: Duration,
     is_on_other_chain: bool,
-    /// Since when every answer has named an ancestor of the head.
+    /// Since when no answer has named our head or a new one.
     late_since: Option<Instant>,
+    /// Since when every answer has said that the source has left our head for an older branch.
+    left_since: Option<Instant>,
 }
 
 impl Watcher {
-    /// Passes on the source's head if that has moved, and returns whether it has.
-    fn poll(&mut self) -> Result<bool, SourceError> {
+    /// Passes on the source's head if that is new.
+    fn poll(&mut self) -> Result<(), SourceError> {
         // Each of another chain's heads would stop the reads for a moment.
         if self.is_on_other_chain {
             self.source.check_chain()?;
-            self.is_on_other_chain = false;
         }
-        let head = header(&self.source, "eth_getBlockByNumber", json!("latest"))?;
-        let last = self.told.back().map(TrustedHeader::hash);
-        let is_late = last != Some(head.hash()) && self.is_told(head.hash());
-        self.late_since = is_late.then(|| self.late_since.unwrap_or_else(Instant::now));
-        if self.late_since.is_some_and(|since| since.elapsed() < self.interval * LATE_POLLS) {
-            return Ok(false);
+        let head = header(&self.source, "eth_getBlockByNumber", json!("latest"));
+        let taken = head.and_then(|head| self.take(head));
+        self.is_on_other_chain = matches!(taken, Err(SourceError::OtherChain { .. }));
+        taken
+    }
+
+    fn take(&mut self, head: TrustedHeader) -> Result<(), SourceError> {
+        // No real block would ever be dated after one from the future.
+        let is_dated_right =
+            |ours: &&TrustedHeader| !self.shared.freshness.is_from_future(ours, Now::unix_ms());
+        let sort = self.seen.sort(&head);
+        let ours = match self.seen.head().filter(is_dated_right) {
+            Some(ours) if !matches!(sort, Sort::Same | Sort::New) => ours.clone(),
+            _ => return self.follow(head),
+        };
+        let has_left = sort == Sort::OlderBranch && self.has_source_left(&ours);
+        self.left_since = has_left.then(|| self.left_since.unwrap_or_else(Instant::now));
+        let late_for = self.late_since.get_or_insert_with(Instant::now).elapsed();
+        let patience = self.interval * LATE_POLLS;
+        if self.left_since.is_some_and(|since| since.elapsed() >= patience) {
+            return self.follow(head);
         }
+        let is_in_doubt =
+            has_left || (sort == Sort::Unlinked && late_for < self.interval * UNLINKED_POLLS);
+        if !is_in_doubt && late_for < patience {
+            return Ok(());
+        }
+        self.source.check_chain()?;
+        *self.shared.awaited_head.lock() = Some(head.hash());
+        if is_in_doubt {
+            return Ok(());
+        }
+        Err(SourceError::Behind { now: head.number, before: ours.number })
+    }
+
+    /// Whether the source has had `ours`, and no longer has it on its chain. A late backend has never had it.
+    /// Other backends may answer these calls, so one such finding proves nothing.
+    fn has_source_left(&self, ours: &TrustedHeader) -> bool {
+        let gives_ours = |method, block: Value| {
+            let block = self.source.call_unchecked::<Option<Block>>(method, json!([block, false]));
+            block.ok().map(|block| block.is_some_and(|block| block.hash == ours.hash()))
+        };
+        gives_ours("eth_getBlockByHash", json!(ours.hash())) == Some(true)
+            && gives_ours("eth_getBlockByNumber", json!(U64::from(ours.number))) == Some(false)
+    }
+
+    /// Makes `head` the engine's head.
+    fn follow(&mut self, head: TrustedHeader) -> Result<(), SourceError> {
+        self.late_since = None;
+        self.left_since = None;
+        let last = self.last_told().map(TrustedHeader::hash);
         let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
         // Reads wait for a head that is being linked, but not while the source is in trouble.
-        if !is_late && !is_next && self.shared.source_limit().is_some() {
+        if !is_next && self.shared.source_limit().is_some() {
             note_trouble(&self.shared, None);
         }
         let awaited = if is_next { None } else { Some(head.hash()) };
         let awaited_before = std::mem::replace(&mut *self.shared.awaited_head.lock(), awaited);
         if last == Some(head.hash()) {
-            return Ok(false);
+            return Ok(());
         }
 
         // Reads do not wait for the rest of a branch that turns out to be another chain's.
@@ -135,32 +210,24 @@ impl Watcher {
             }
             checked
         };
+        *self.shared.linking_since.lock() = Some(Instant::now());
         let (checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
-            let branch = self.ensure_is_not_behind(&head).map(|()| self.branch(head));
+            let branch = self.branch(head);
             (checked.join().expect("a call does not panic"), branch)
         });
-        self.is_on_other_chain = matches!(checked, Err(SourceError::OtherChain { .. }));
+        *self.shared.linking_since.lock() = None;
         checked?;
-        self.tell(branch?);
-        Ok(true)
+        self.tell(branch);
+        Ok(())
+    }
+
+    fn last_told(&self) -> Option<&TrustedHeader> {
+        self.told_from.and(self.seen.head())
     }
 
     fn is_told(&self, hash: B256) -> bool {
-        self.told.iter().any(|header| header.hash() == hash)
-    }
-
-    /// Fails if `head` is below the last one, and nothing shows that it is on another branch.
-    fn ensure_is_not_behind(&self, head: &TrustedHeader) -> Result<(), SourceError> {
-        if let Some(last) = self.told.back()
-            && head.number < last.number
-            && head.timestamp_ms <= last.timestamp_ms
-            && !self.shared.freshness.is_from_future(last, Now::unix_ms())
-            && !self.told.iter().any(|told| told.contradicts(head))
-        {
-            return Err(SourceError::Behind { now: head.number, before: last.number });
-        }
-        Ok(())
+        self.seen.get(hash).zip(self.told_from).is_some_and(|(it, first)| it.number >= first)
     }
 
     /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
@@ -168,13 +235,12 @@ impl Watcher {
     /// may reach below all that the engine has heard of since a restart, and then it goes on to a held root.
     fn branch(&self, head: TrustedHeader) -> Vec<TrustedHeader> {
         let edge = head.number.saturating_sub(self.window as u64 - 1);
-        let lowest = match self.told.front() {
-            Some(oldest) => oldest.number.max(edge),
-            None if head.has_access_list() => self.store_resumes_from(edge).unwrap_or(head.number),
-            None => head.number,
+        let lowest = match self.told_from {
+            Some(first) => first.max(edge),
+            None => self.shared.chain.resumes_from(edge).unwrap_or(head.number),
         };
-        let held = if head.has_access_list() { self.held_from(edge) } else { Vec::new() };
-        let first_new = self.told.back().map_or(0, |newest| newest.number.saturating_add(1));
+        let held = self.held_from(edge);
+        let first_new = self.last_told().map_or(0, |newest| newest.number.saturating_add(1));
         let mut branch = vec![head];
         let mut fetched = Vec::<TrustedHeader>::new();
         while let Some(child) = branch.last()
@@ -195,18 +261,8 @@ impl Watcher {
     /// The headers of the store's roots from number `least` on, oldest first.
     fn held_from(&self, least: u64) -> Vec<TrustedHeader> {
         let mut held = self.shared.store.reader().map(|reader| reader.held()).unwrap_or_default();
-        held.retain(|header| header.number >= least);
+        held.retain(|header| header.number >= least && header.is_from_root_source());
         held
-    }
-
-    /// Where the store can go on by access lists after a restart, if that is from number `least` on. It gets a
-    /// root interval to open, and otherwise heals.
-    fn store_resumes_from(&self, least: u64) -> Option<u64> {
-        let deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
-        while !self.shared.has_reported_store.load(SeqCst) && Instant::now() < deadline {
-            thread::sleep(MIN_POLL_INTERVAL);
-        }
-        self.shared.chain.resumes_from(least)
     }
 
     /// The parent of `child`, and some blocks before it from number `first` on, as far as the source
@@ -236,16 +292,20 @@ impl Watcher {
         None
     }
 
-    fn tell(&mut self, branch: Vec<TrustedHeader>) {
+    fn tell(&mut self, mut branch: Vec<TrustedHeader>) {
+        let from_disk = self.seen.head().filter(|_| self.told_from.is_none()).cloned();
         for header in &branch {
-            self.told.retain(|earlier| earlier.number < header.number);
-            if self.told.back().is_some_and(|last| last.hash() != header.parent) {
-                self.told.clear();
-            }
-            self.told.push_back(header.clone());
+            let is_linked = self.seen.follow(header.clone());
+            let first = self.told_from.filter(|_| is_linked).unwrap_or(header.number);
+            self.told_from = Some(first.min(header.number));
+        }
+        // The engine goes below its store's block only if it has seen the source leave that.
+        if let Some(left) = from_disk
+            && self.seen.head().is_some_and(|head| head.number < left.number)
+        {
+            branch.insert(0, left);
         }
         self.shared.tell(Event::Branch(branch));
-        self.told.drain(..self.told.len().saturating_sub(self.window));
     }
 }
 

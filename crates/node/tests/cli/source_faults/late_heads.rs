@@ -1,0 +1,125 @@
+//! Heads from a backend that is late, beside those of a real reorganisation.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use alloy_primitives::{B256, U64};
+use larkspur_sync::Now;
+use serde_json::{Value, json};
+
+use super::Sourced;
+use crate::RUN;
+use crate::source::block;
+
+/// A block that is dated at this Unix `second`.
+fn dated(it: &Sourced, name: u8, parent: u8, second: u64) -> Value {
+    let mut block = block((name, parent, it.root));
+    block["timestamp"] = json!(U64::from(second));
+    block
+}
+
+#[test]
+fn a_late_backend_never_brings_back_the_abandoned_branch() {
+    // The abandoned head is below the new one, beside it, or above it.
+    for (old_head, restarts) in
+        [(0xa2, false), (0xa3, false), (0xa4, false), (0xa2, true), (0xa3, true), (0xa4, true)]
+    {
+        let mut it = Sourced::start();
+        let now = Now::unix_ms() / 1_000;
+        (0xa2..=old_head).for_each(|name| it.reach_block(dated(&it, name, name - 1, now)));
+        let late = it.source.blocks.lock().clone();
+        it.reach_block(dated(&it, 0xb2, 0xa1, now + 1));
+        it.reach_block(dated(&it, 0xb3, 0xb2, now + 2));
+        let prompt = std::mem::replace(&mut *it.source.blocks.lock(), late);
+        if restarts {
+            it.node.stop();
+            it.node = Sourced::run(&it.place, &it.source);
+        }
+        it.node.wait_until("the true reason", |status| {
+            assert_ne!(it.latest()["result"]["hash"], json!(B256::repeat_byte(old_head)));
+            status["reason_code"] == "root_source"
+        });
+        *it.source.blocks.lock() = prompt;
+        it.node.wait_for_block(3);
+        // The chain may still return to that branch.
+        it.reach_block(dated(&it, old_head + 1, old_head, now + 3));
+    }
+}
+
+#[test]
+fn a_late_answer_from_before_the_start_costs_no_read() {
+    let mut it = Sourced::start();
+    it.node.stop();
+    it.place.write("network.toml", "id = 7\nroot_interval = '4s'\nretained_roots = 4");
+    let old = it.source.blocks.lock()[0].clone();
+    let mut head = block((0xa9, 0xa8, it.root));
+    head["timestamp"] = json!(U64::from(Now::unix_ms() / 1_000 + 8));
+    it.source.blocks.lock().push(head);
+    it.node = Sourced::run(&it.place, &it.source);
+    it.node.wait_for_block(9);
+    let polls = Arc::<AtomicUsize>::default();
+    let count = polls.clone();
+    it.source.set_fault(move |_, params| {
+        (params[0] == "latest" && count.fetch_add(1, SeqCst) == 0).then(|| json!({ "result": old }))
+    });
+    it.node.wait_until("the polls", |_| {
+        assert_eq!(it.balance_at("latest")["result"], "0x64");
+        polls.load(SeqCst) > 2
+    });
+    assert!(!it.node.log().contains("fallen behind"));
+}
+
+#[test]
+fn a_shorter_branch_of_the_same_second_is_followed_around_a_restart() {
+    for is_down in [false, true] {
+        let mut it = Sourced::start();
+        let now = Now::unix_ms() / 1_000;
+        (0xa2..=0xa6).for_each(|name| it.reach_block(dated(&it, name, name - 1, now)));
+        let shorter = dated(&it, 0xb3, 0xa2, now);
+        if is_down {
+            it.node.stop();
+            it.source.blocks.lock().push(shorter.clone());
+            it.node = Sourced::run(&it.place, &it.source);
+        } else {
+            it = it.restart();
+        }
+        it.reach_block(shorter);
+        assert!(!it.node.log().contains("fallen behind"));
+    }
+}
+
+#[test]
+fn an_older_branch_is_followed_only_once_the_source_has_left_ours() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now + 5));
+    let older = dated(&it, 0xb2, 0xa1, now + 1);
+    it.name_as_latest(&older, 12);
+    assert_eq!(it.latest()["error"]["code"], -32002);
+    it.reach_block(older);
+}
+
+#[test]
+fn held_roots_outlast_a_restart_that_misses_blocks_without_access_lists() {
+    let mut it = Sourced::start();
+    it.reach(0xa2, 0xa1);
+    it.node.stop();
+    it.source.add(&Vec::from_iter((0xa3..=0xa6).map(|name| (name, name - 1, it.root))));
+    it.node = Sourced::run(&it.place, &it.source);
+    it.node.wait_for_block(6);
+    assert_eq!(it.balance_at("0x1")["result"], "0x64");
+}
+
+#[test]
+fn a_head_that_grows_stale_while_a_slow_source_links_the_next_is_put_down_to_the_source() {
+    let mut it = Sourced::start();
+    it.node.stop();
+    it.node = it.place.start(&format!("{RUN} --root-source {} --fresh-intervals 2", it.source.url));
+    it.node.wait_until("A1", |status| status["head"] == 1);
+    let (_, _release) = it.hold("eth_getBlockByHash");
+    it.source.add(&[(0xb2, 0xa1, it.root), (0xb3, 0xb2, it.root)]);
+    let status = it
+        .node
+        .wait_until("the reason", |it| it["reason_code"] == "root_source" || it["head"] == 3);
+    assert!(status["reason"].to_string().contains("slow"), "{status}");
+}
