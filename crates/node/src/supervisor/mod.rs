@@ -178,6 +178,7 @@ impl Supervisor {
         } else {
             return Ok(None);
         };
+        store.ensure_recovered()?;
         let resume = Resume::of(&store)?;
         let was_clean = self.folder.mark_running()?;
         let files = if was_clean || is_checked {

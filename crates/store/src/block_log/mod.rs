@@ -155,7 +155,23 @@ impl BlockLog {
         state.read(ends(waiting, self.least_budget_bytes, self.least_budget_bytes))
     }
 
-    /// The headers of those that hand over to other validators, ascending. Of more than should be in memory,
+    /// Up to `count` checked blocks that parent hashes lead to from `last`, with its own, oldest first.
+    pub(crate) fn blocks_up_to(&self, last: &TrustedHeader, count: u64) -> Result<Vec<SavedBlock>> {
+        let first = last.number.saturating_sub(count.saturating_sub(1));
+        let mut line = Vec::new();
+        let mut hash = last.hash();
+        for saved in self.blocks(first..=last.number)?.into_iter().rev() {
+            if saved.signed.header.hash() != hash {
+                break;
+            }
+            hash = saved.signed.header.parent;
+            line.push(saved);
+        }
+        line.reverse();
+        Ok(line)
+    }
+
+    /// The headers of the checked blocks that hand over to other validators, ascending. Of more than should be in memory,
     /// they are the newest.
     pub(crate) fn handovers(&self) -> Result<Vec<SignedHeader>> {
         let state = self.state.lock();

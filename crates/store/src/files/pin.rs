@@ -7,20 +7,29 @@
 //! Going back to it begins with `base.mark`, a mark at that position. From then on every opening finishes
 //! the return, whose last step makes that the mark.
 
+use larkspur_chain::TrustedHeader;
+
 use super::folder::{Folder, Name};
 use super::header::Header;
 use super::log::Log;
 use super::mark::{MarkCopies, MarkFile};
 use super::note::Note;
+use super::record::LogPosition;
 use crate::Result;
 
 /// The mark that a store had at its pinned base.
+#[derive(Clone)]
 pub(crate) struct BaseMark {
     pub header: Header,
     pub note: Note,
 }
 
 impl Log {
+    /// The mark that it had when it ended at `end`, with a final commit that has this `base`.
+    pub(crate) fn base_mark(&self, end: LogPosition, base: Option<TrustedHeader>) -> BaseMark {
+        BaseMark { header: self.header(end), note: Note::new(end, base) }
+    }
+
     /// Durably gives the snapshot its second name. Returns false if that takes a copy, and there is no room.
     pub(crate) fn pin_snapshot(&self) -> Result<bool> {
         let folder = self.folder();
@@ -54,14 +63,18 @@ impl Folder {
         Ok(self.open(Name::BaseSnapshot)?.is_some())
     }
 
+    /// Has a return leave the store without a snapshot.
+    pub(crate) fn pin_no_snapshot(&self) -> Result<()> {
+        self.remove(Name::Reserve)?;
+        self.remove(Name::BaseSnapshot)?;
+        self.create(Name::BaseSnapshot)?.sync()?;
+        self.sync()
+    }
+
     /// Durably decides to go back to the base at `mark`.
     pub(crate) fn begin_return(&self, mark: &BaseMark) -> Result<()> {
         // The disk may be full, and the heal's files are about to make room.
         self.remove(Name::Reserve)?;
-        if !self.has_pin()? {
-            self.create(Name::BaseSnapshot)?.sync()?;
-            self.sync()?;
-        }
         MarkFile::create(self, Name::MarkDraft, mark.header, &mark.note)?;
         self.rename(Name::MarkDraft, Name::BaseMark)
     }

@@ -101,7 +101,10 @@ impl Maintenance {
         let limit_bytes = room.saturating_add(writer.space().own_bytes());
         self.release_reserve(writer)?;
         writer.allow_undo_log(0);
-        writer.shared().blocks.drop_history()?;
+        // Old blocks may be all that can bring lost records back.
+        if !writer.meta().position.has_lost_records() {
+            writer.shared().blocks.drop_history()?;
+        }
         if writer.meta().position.is_provisional() {
             let meta = writer.meta().clone().after(Step::GiveUpBase);
             writer.apply(Changes::default(), meta, Durability::Now)?;

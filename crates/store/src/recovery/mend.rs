@@ -6,24 +6,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, keccak256};
-use larkspur_trie::Tree;
+use larkspur_trie::{Account, Path, ReadTrie, Tree};
 
 use super::audit::check_page;
 use super::debts::{debt_of, list_debts};
 use super::repair::Repair;
 use crate::error::unless_damaged;
 use crate::files::{Location, LogPosition};
+use crate::index::Version;
 use crate::meta::Meta;
 use crate::pages::RawPage;
 use crate::position::Step;
 use crate::scrub::Live;
 use crate::shared::Shared;
 use crate::write::{Changes, Durability, Writer, plan_loss};
-use crate::{DebtChange, Result};
+use crate::{Cursor, DebtChange, Reader, Result};
 
 /// Bad sectors come in runs, so all that lies this close to a bad record is checked with it.
 const NEARBY_BYTES: u32 = 1 << 20;
+
+/// So many accounts are about a page, and are read rather than compared.
+const FEW_ACCOUNTS: usize = 256;
 
 /// What is bad, of all that lies at or near `suspects`.
 pub(crate) fn find_bad(shared: &Shared, suspects: &BTreeSet<LogPosition>) -> Result<Vec<Live>> {
@@ -72,13 +77,13 @@ pub(crate) fn report(bad: &[Live]) -> Repair {
     repair
 }
 
-/// Drops what `repair` says is lost. No view of the store may be left.
+/// Drops what `repair` says is lost. If that has pages, no view of the store may be left.
 pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let lost = BTreeSet::from_iter(repair.lost_pages.iter().copied());
     let (mut changes, root) = plan_loss(writer, &lost)?;
     changes.dropped_codes.clone_from(&repair.lost_codes);
     let mut meta = Meta { root, repairing: true, ..writer.meta().clone() };
-    meta = meta.after(Step::Damage { has_lost_records: repair.lost_bytes > 0 });
+    meta = meta.after(Step::Damage { has_lost_records: !lost.is_empty() });
     // What those records held cannot be measured any more, and is about as large as they were.
     meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
     writer.apply(changes, meta.clone(), Durability::Later)?;
@@ -103,9 +108,51 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
         debts.extend(listing.debts.into_iter().map(|(account, debt)| (account, Some(debt))));
         meta.unlisted = listing.unlisted;
     }
+    // Code that no account names is no loss.
+    let has_lost_records = debts.iter().any(|(key, debt)| writer.debts().get(key) != debt.as_ref());
+    meta = meta.after(Step::Damage { has_lost_records });
     let debts =
         debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
     let changes = Changes { debts: debts.collect(), ..Changes::default() };
     writer.shared().index.write().hide(&meta.orphans);
     writer.apply(changes, Meta { repairing: false, ..meta }, Durability::Now).map(drop)
+}
+
+/// The version of the last held root that names any of `codes`, given that the newest names none.
+pub(crate) fn last_earlier_root_naming(
+    reader: &Reader,
+    codes: &B256Set,
+) -> Result<Option<Version>> {
+    if codes.is_empty() {
+        return Ok(None);
+    }
+    let views = Vec::from_iter(reader.held().iter().filter_map(|header| reader.at(&header.root)));
+    for pair in views.windows(2).rev() {
+        let names = names_code(&mut pair[0].cursor(), &mut pair[1].cursor(), Path::ROOT, codes);
+        if unless_damaged(names)? != Some(false) {
+            return Ok(Some(pair[0].version()));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether an account under `path` names any of `codes` in the `older` state, given that none does in the `newer`.
+fn names_code(
+    older: &mut Cursor<'_>,
+    newer: &mut Cursor<'_>,
+    path: Path,
+    codes: &B256Set,
+) -> Result<bool> {
+    if older.top_node(Tree::Accounts, &path)? == newer.top_node(Tree::Accounts, &path)? {
+        return Ok(false);
+    }
+    if let Some(accounts) = older.leaves_under(Tree::Accounts, &path, FEW_ACCOUNTS)? {
+        return Ok(accounts.iter().any(|(_, slim)| codes.contains(&Account::links(slim).1)));
+    }
+    for nibble in 0..16 {
+        if names_code(older, newer, path.child(nibble), codes)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

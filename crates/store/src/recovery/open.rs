@@ -4,7 +4,7 @@
 
 use larkspur_trie::Tree;
 
-use super::replay::{Replayed, Torn, Until, replay};
+use super::replay::{Replayed, Source, Torn, Until, replay};
 use super::unfinished::{OnDamage, Unfinished};
 use crate::files::{Folder, Log, LogPosition};
 use crate::index::rehash;
@@ -92,7 +92,9 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
 
 /// Reads a store's files, and fails if it meets damage.
 fn replay_sound(folder: &Folder, options: &Options, until: Until) -> Result<Replayed> {
-    let read = |on_damage| folder.read_until_sure(|| replay(folder, options, on_damage, until));
+    let read = |on_damage| {
+        folder.read_until_sure(|| replay(folder, options, on_damage, Source::Snapshot, until))
+    };
     let replayed = read(OnDamage::Fail);
     // Damage must not hide that the store is not ours to repair.
     if matches!(replayed, Err(Error::Damaged(_)))

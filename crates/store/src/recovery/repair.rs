@@ -1,4 +1,4 @@
-//! Repairing a damaged store in place, when it does not open or cannot be [mended](super::mend).
+//! Finding all damage in a closed store, and dropping it: the first and last things that a [repair](super::sequence) does.
 //!
 //! The records that cannot be read are dropped from the index, the hashes above them and all debts
 //! are worked out again, and a new snapshot makes that last. The invariant then holds whatever the
@@ -12,8 +12,7 @@ use larkspur_trie::{Path, Tree};
 
 use super::audit::{Contents, check_page};
 use super::debts::{interrupted, list_debts};
-use super::open::renew_mark;
-use super::replay::{Replayed, Until, replay};
+use super::replay::{Replayed, Source, Until, replay};
 use super::unfinished::OnDamage;
 use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
@@ -25,7 +24,7 @@ use crate::meta::Meta;
 use crate::pages::{Heading, RawPage, Stored};
 use crate::position::Step;
 use crate::shared::Shared;
-use crate::write::{Changes, Draft, Durability, UndoLog, Writer, write_drafts};
+use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
 use crate::{Error, Options, Result};
 
 /// A report names at most this many lost pages, and as many faults in the log.
@@ -52,17 +51,41 @@ pub struct Repair {
     pub(crate) kept_bytes: u64,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
     pub log_damage: Vec<String>,
+    /// How much of that log cannot be read. Nothing says which pages and code were there.
+    pub unreadable_bytes: u64,
+    /// The number of the earlier state that the store has gone back to, if it has.
+    pub went_back_to: Option<u64>,
+}
+
+impl Repair {
+    /// This report, with what an `earlier` reading found in a part of the log that may have been cut off since.
+    pub(super) fn after(mut self, earlier: Self) -> Self {
+        self.log_damage.retain(|damage| !earlier.log_damage.contains(damage));
+        self.log_damage.extend(earlier.log_damage);
+        self.unreadable_bytes = self.unreadable_bytes.max(earlier.unreadable_bytes);
+        self.unreadable_bytes += earlier.lost_bytes.saturating_sub(self.lost_bytes);
+        self
+    }
 }
 
 impl fmt::Display for Repair {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { lost_pages, lost_codes, lost_bytes, log_damage, .. } = self;
-        write!(
-            f,
-            "lost {} pages and {} codes, {lost_bytes} bytes in all",
+        let known = format!(
+            "{} pages and {} codes, {lost_bytes} bytes in all",
             lost_pages.len(),
             lost_codes.len()
-        )?;
+        );
+        let unknown =
+            format!("whatever pages and code were in {} bytes of its log", self.unreadable_bytes);
+        match (*lost_bytes, self.unreadable_bytes) {
+            (_, 0) => write!(f, "lost {known}")?,
+            (0, _) => write!(f, "lost {unknown}")?,
+            _ => write!(f, "lost {known}, and {unknown}")?,
+        }
+        if let Some(number) = self.went_back_to {
+            write!(f, "; went back to its state at block {number}")?;
+        }
         for (tree, path) in lost_pages.iter().take(NAMED) {
             match tree {
                 Tree::Accounts => write!(f, "; the accounts under {path:?}")?,
@@ -77,41 +100,24 @@ impl fmt::Display for Repair {
     }
 }
 
-/// Repairs the store in `folder`, which must not be open.
-pub(crate) fn repair(
-    folder: &Folder,
+/// Makes what [`drop_damage`] has left the store, for good.
+pub(super) fn keep_what_is_left(
+    replayed: Replayed,
+    repair: &Repair,
     options: Options,
     go_on: &dyn Fn() -> bool,
-) -> Result<Repair> {
-    folder.finish_return()?;
-    let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
-    if let Some(mark) = replayed.pinned_base() {
-        folder.begin_return(&mark)?;
-        drop(replayed);
-        let mut of_base = self::repair(folder, options, go_on)?;
-        of_base.log_damage.extend(repair.log_damage);
-        return Ok(of_base);
-    }
-    refuse_to_drop_much(&replayed)?;
+) -> Result<()> {
     // Pages and code that had been deleted may be back, and the last commit does not count those.
     let may_differ = replayed.has_other_codes || replayed.doubtful_before.is_some();
-    let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
-        replayed;
-    unfinished.roll_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
-    // The pages that only earlier roots read have not been checked.
-    UndoLog::remove_from(folder)?;
-    renew_mark(&shared.log, &options)?;
+    // Older debts are only in the snapshot, so without it any may seem new.
+    let lacks_only_snapshot = replayed.snapshot.bytes == 0 && replayed.damaged_places.is_empty();
+    let Replayed { shared, meta, last_commit, debts, snapshot, noted_base, .. } = replayed;
     let lone = prune(&mut shared.index.write());
 
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
     maintenance.release_reserve(&writer)?;
-    // The note is about to be written over, and may be all that knows of the last header.
-    let declared = noted_base.as_ref().or(writer.meta().position.base());
-    if !writer.shared().blocks.load(&writer.shared().log, declared)? && noted_base.is_some() {
-        return Err(Error::Full);
-    }
-    let mut changes = hide_lost_deltas(&writer, &repair)?;
+    let mut changes = hide_lost_deltas(&writer, repair)?;
     move_up(&writer, &lone, &mut changes)?;
     writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
     writer.name_all_holes(&repair.lost_pages)?;
@@ -123,31 +129,31 @@ pub(crate) fn repair(
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
+    let had_root = meta.position.base().is_some_and(|base| base.root == writer.meta().root);
+    let has_lost_records = root != writer.meta().root
+        || noted_base.as_ref().is_some_and(|noted| Some(noted) != meta.position.base())
+        || (!debts.iter().eq(writer.debts().iter()) && (had_root || !lacks_only_snapshot));
     // If that header's state is not all here, its block can still be applied to the base before it.
     if let Some(base) = noted_base.filter(|base| base.root == root && debts.is_empty()) {
         meta = meta.after(Step::Declare(base));
     }
     let is_complete =
         meta.position.base().is_some_and(|base| base.root == root) && debts.is_empty();
-    meta = meta.after(Step::Damage { has_lost_records: !is_complete });
+    meta = meta.after(Step::Damage { has_lost_records: has_lost_records && !is_complete });
     if is_complete {
         // The store is complete without these trees, so no heal will come that could use them again.
         let mut changes = Changes::default();
         writer.drop_orphans(&mut meta, &mut changes)?;
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;
     }
-    maintenance.snapshot_as(&mut writer, &meta, &debts)?;
-    Ok(repair)
+    maintenance.snapshot_as(&mut writer, &meta, &debts)
 }
 
 /// The root, the orphaned trees and the debts of the pages that a repair has kept.
 fn list_what_is_left(writer: &Writer, go_on: &dyn Fn() -> bool) -> Result<(Meta, Debts)> {
     let shared = writer.shared();
     let listing = list_debts(shared, B256::ZERO, writer.debts(), go_on)?;
-    let mut debts = Debts::default();
-    for (account, debt) in listing.debts {
-        debts.set(account, Some(debt));
-    }
+    let debts = listing.to_debts();
     let index = shared.index.read();
     let mut orphans =
         Vec::from_iter(index.trees(Tree::Accounts).filter_map(|(tree, _)| tree.account()));
@@ -160,20 +166,22 @@ fn list_what_is_left(writer: &Writer, go_on: &dyn Fn() -> bool) -> Result<(Meta,
 }
 
 /// Reads the whole store, and leaves out of its index what is damaged. It writes nothing.
-fn drop_damage(
+pub(super) fn drop_damage(
     folder: &Folder,
     options: &Options,
+    source: Source,
     go_on: &dyn Fn() -> bool,
 ) -> Result<(Replayed, Repair)> {
-    let mut replayed = replay(folder, options, OnDamage::GoOn, Until::LastWholeWrite)?;
+    let mut replayed = replay(folder, options, OnDamage::GoOn, source, Until::LastWholeWrite)?;
     if replayed.snapshot.bytes == 0
         && replayed.pinned_base().is_none()
         && let Some(Some(tree)) = unless_damaged(drop_unnamed(&replayed, go_on))?
     {
         replayed.damage.insert(0, doubt_about(tree));
     }
-    let Replayed { shared, damage, torn, unreadable, meta, .. } = &mut replayed;
+    let Replayed { shared, damage, damaged_places, torn, unreadable, meta, .. } = &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
+    repair.unreadable_bytes = unreadable.iter().map(|(_, bytes)| bytes).sum();
     // The heal is about to be rolled back, as any is in a repair.
     if meta.position.pinned_end().is_some() {
         return Ok((replayed, repair));
@@ -201,6 +209,7 @@ fn drop_damage(
     let files = shared.log.files();
     for record in lost {
         repair.lost_bytes += record.bytes();
+        damaged_places.insert(record.start);
         let size = files.get(&record.start.file).map_or(Ok(0), |file| file.size())?;
         if record.end() <= size {
             unreadable.push((record.start.file, record.bytes()));
@@ -220,7 +229,7 @@ fn doubt_about(tree: Tree) -> String {
 
 /// When much that is there cannot be read, the fault is more likely in the machine or in this
 /// program than in the files, and dropping it would make the loss real.
-fn refuse_to_drop_much(Replayed { shared, unreadable, .. }: &Replayed) -> Result<()> {
+pub(super) fn refuse_to_drop_much(Replayed { shared, unreadable, .. }: &Replayed) -> Result<()> {
     let all = shared.log.files().values().map(|file| file.size()).sum::<io::Result<u64>>()?;
     let bytes: u64 = unreadable.iter().map(|(_, bytes)| bytes).sum();
     if bytes <= LITTLE_BYTES.max(all / MUCH_DIVISOR) {

@@ -1,11 +1,14 @@
 //! Dropping what cannot be read: an open store is mended, and one that does not open is repaired.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use alloy_primitives::map::B256Set;
+
 use super::Store;
-use crate::files::Folder;
-use crate::recovery::{self, LITTLE_BYTES, Repair, mend};
+use crate::files::{Folder, LogPosition};
+use crate::recovery::{self, LITTLE_BYTES, Reach, Repair, mend};
 use crate::scrub::Live;
 use crate::{Error, FileSystem, Options, OsFileSystem, Result};
 
@@ -58,37 +61,58 @@ impl Store {
         if bad.is_empty() && self.must_reopen() {
             return Err(Error::Io("its last writes have to be rolled back".into()));
         }
-        if !bad.is_empty() {
-            // Mending makes provisional writes final. A repair rolls them back, which is right if
-            // the store is returning, and keeps a complete root if that needs nothing that is damaged.
-            let is_base_sound = suspects.iter().all(|at| *at >= self.base_end())
-                || bad.iter().all(|live| self.is_only_of_earlier_roots(live));
-            if self.must_reopen() || (self.is_healing_over_base() && is_base_sound) {
-                return Err(Error::Damaged("its unfinished writes have to be rolled back".into()));
-            }
-            if self.should_redo(&bad)? {
-                return Err(Error::Damaged("its saved blocks have to be applied again".into()));
-            }
-            self.reader.drop_held_roots();
-            self.writer.allow_undo_log(0);
-            mend::drop_lost(&mut self.writer, &repair)?;
-            self.reader.publish(self.writer.view());
-            self.writer.expire();
-            self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
-            self.drop_orphans_if_complete()?;
-            self.reader.publish(self.writer.view());
-            if let Some(head) = self.head() {
-                self.hold(head);
-            }
+        if bad.is_empty() {
+            return Ok(repair);
         }
+        // Only a closed store can take the first two steps of a repair.
+        if self.is_healing_over_base() {
+            return Err(Error::Damaged("its unfinished writes have to be rolled back".into()));
+        }
+        if self.has_state_before(&bad, &suspects)? {
+            return Err(Error::Damaged("it may have to go back to an earlier state".into()));
+        }
+        self.drop_in_place(&bad, &repair)?;
+        self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
+        self.redo_lost_writes()?;
+        self.hold_head();
         Ok(repair)
     }
 
-    /// Whether `live` is read by no root from the newest held one on.
-    fn is_only_of_earlier_roots(&self, live: &Live) -> bool {
-        match (live, self.reader.latest()) {
-            (Live::Held(page), Some((_, newest))) => page.replaced_at <= newest.version(),
-            _ => false,
+    /// Drops `bad`, and the held roots that need any of it which no saved block has.
+    fn drop_in_place(&mut self, bad: &[Live], repair: &Repair) -> Result<()> {
+        if !bad.iter().all(|live| matches!(live, Live::Code(..))) {
+            self.reader.drop_held_roots();
+        }
+        self.writer.allow_undo_log(0);
+        mend::drop_lost(&mut self.writer, repair)?;
+        self.restore_code()?;
+        let index = self.writer.shared().index.read();
+        let lost = B256Set::from_iter(index.codes().lacking(repair.lost_codes.iter()).copied());
+        drop(index);
+        if self.head().is_none() {
+            self.reader.drop_held_roots();
+        } else if let Some(version) = mend::last_earlier_root_naming(&self.reader, &lost)? {
+            self.reader.drop_roots_before(version + 1);
+        }
+        self.publish();
+        self.writer.expire();
+        Ok(())
+    }
+
+    /// Whether a repair could go back to before any of the `bad` pages was written. Code has no earlier state.
+    fn has_state_before(&self, bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Result<bool> {
+        let mut places = BTreeSet::new();
+        for live in bad {
+            if let Live::Page(page) = live {
+                places.extend(page.stored.records().map(|record| record.start));
+            }
+        }
+        let shared = self.writer.shared();
+        match Reach::of(shared, self.writer.meta())? {
+            Some(reach) if self.head().is_some() => {
+                Ok(!reach.states_before(&shared.log, &(&places & suspects))?.is_empty())
+            }
+            _ => Ok(false),
         }
     }
 }

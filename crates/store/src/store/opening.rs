@@ -50,15 +50,12 @@ impl Store {
             layout: Layout::Usual,
             mended_bytes: 0,
             torn,
+            lacked_room: false,
             last_blocks: BlockCost::default(),
             cache_credit_bytes: 0,
         };
         if unfinished.is_empty() {
-            match store.drop_orphans_if_complete() {
-                // A full disk must still open, to be compacted.
-                Ok(()) | Err(Error::Full) => {}
-                Err(error) => return Err(error),
-            }
+            store.if_there_is_room(Self::drop_orphans_if_complete)?;
         }
         if let Some(head) = store.head() {
             store.hold(head);
@@ -80,10 +77,25 @@ impl Store {
             recovery::keep_unchecked_block(&mut self.writer, &mut self.maintenance)?;
         }
         self.heal_bytes = self.provisional.disk_bytes as usize;
-        self.redo_lost_writes()?;
-        self.publish();
+        self.if_there_is_room(Self::redo_lost_writes)?;
+        self.hold_head();
         self.publish_disk_use();
         Ok(())
+    }
+
+    /// A full disk must still open, to be compacted.
+    fn if_there_is_room(&mut self, step: fn(&mut Self) -> Result<()>) -> Result<()> {
+        match step(self) {
+            Err(Error::Full) => self.lacked_room = true,
+            done => done?,
+        }
+        Ok(())
+    }
+
+    /// Fails with [`Error::Full`] if this opening had no room to finish its recovery. The store is then good
+    /// only for [making room](Self::recover_room), and has to be opened again.
+    pub fn ensure_recovered(&self) -> Result<()> {
+        if self.lacked_room { Err(Error::Full) } else { Ok(()) }
     }
 
     /// Opens a store for reading only, whether or not another process has it open. It stays as it

@@ -1,73 +1,52 @@
-//! Getting back what damage has cost from the block log, without any peer.
+//! Getting back what damage has cost from the block log, without any peer. Every opening and every mending ends so.
 //!
-//! A page whose delta is lost goes back to an earlier state, while later commits keep the base where it
-//! was. Blocks say what each leaf becomes, so applying again all those since that state makes the page
-//! right, and changes no other. Nothing is written unless that is seen to give a declared root.
+//! Code is written if it has a hash that is owed. Leaves are written only if that is seen to give a declared root.
 
-use larkspur_chain::{BlockBody, TrustedHeader};
+use alloy_primitives::keccak256;
+use larkspur_chain::{BlockBody, BlockChanges};
+use larkspur_trie::Proven;
 
 use super::Store;
 use super::pieces::Goal;
-use crate::error::unless_damaged;
-use crate::pages::{RawPage, Stored};
-use crate::scrub::Live;
-use crate::{Error, Result};
-
-/// How many of the last blocks are tried, in turn. Damage is likeliest in the newest writes, and each
-/// block that is applied again has all of its deltas written again.
-const COUNTS: [u64; 3] = [8, 128, u64::MAX];
+use crate::Result;
+use crate::recovery::{blocks_that_restore, list_unlisted_debts};
+use crate::write::{Durability, WriteSet, plan};
 
 impl Store {
     /// Makes a store that has lost records complete again, if its saved blocks are enough for that.
     pub(super) fn redo_lost_writes(&mut self) -> Result<()> {
+        if self.has_lost_records() {
+            self.restore_code()?;
+        }
         for header in [self.lost_base(), self.base()].into_iter().flatten() {
-            if self.has_lost_records() {
-                match self.redo_up_to(&header) {
-                    // A full disk must still open, to be compacted.
-                    Ok(()) | Err(Error::Full) => {}
-                    Err(error) => return Err(error),
-                }
+            let log = &self.writer.shared().blocks;
+            if self.has_lost_records()
+                && let Some(blocks) = blocks_that_restore(&header, log, |it| self.root_after(it))?
+            {
+                let count = blocks.len();
+                tracing::info!("applying {count} saved blocks again, in place of lost records");
+                self.write_to_root(&blocks, Goal::Complete(&header))?;
             }
         }
         Ok(())
     }
 
-    /// Whether `bad` calls for a repair, which keeps the page under a bad delta where mending drops both. That
-    /// reads the whole store, so it is for one that has lately confirmed a block, which no peer may have.
-    pub(super) fn should_redo(&self, bad: &[Live]) -> Result<bool> {
-        if self.submitted()?.is_none_or(|submitted| submitted.block.is_empty()) {
-            return Ok(false);
-        }
-        let mut has_bad_delta = false;
-        for live in bad {
-            if let Live::Page(page) = live {
-                let alone = Stored::new(page.stored.base(), None);
-                let read = || RawPage::read_unchecked(&self.writer.shared().log, &alone);
-                if page.stored.delta().is_none() || unless_damaged(read())?.is_none() {
-                    return Ok(false);
-                }
-                has_bad_delta = true;
-            }
-        }
-        Ok(has_bad_delta)
-    }
-
-    fn redo_up_to(&mut self, header: &TrustedHeader) -> Result<()> {
-        for count in COUNTS {
-            let line = self.blocks_up_to(header, count)?.into_iter();
-            let blocks =
-                Vec::from_iter(line.filter_map(|it| BlockBody::new(&it.signed, it.block).ok()));
-            if !blocks.is_empty() && self.root_after(&blocks)? == Some(header.root) {
-                tracing::info!(
-                    "applying {} saved blocks again, in place of lost records",
-                    blocks.len()
-                );
-                return self.write_to_root(&blocks, Goal::Complete(header)).map(drop);
-            }
-            if (blocks.len() as u64) < count {
+    /// Writes the owed code that any saved block has. That may bring more debts to light.
+    pub(super) fn restore_code(&mut self) -> Result<()> {
+        while self.writer.debts().owes_code() {
+            let saved = self.saved_blocks(..)?.into_iter();
+            let blocks = saved.filter_map(|it| BlockBody::new(&it.signed, it.block).ok());
+            let mut codes = Vec::from_iter(blocks.flat_map(|block| block.codes().to_vec()));
+            codes.retain(|code| self.writer.debts().waiting_for(keccak256(code)).next().is_some());
+            if codes.is_empty() {
                 break;
             }
+            tracing::info!("writing lost code again, from the saved blocks");
+            let proven = [Proven::from_codes(codes)];
+            let (changes, meta) = plan(&self.writer, &WriteSet::of_proven(&proven))?;
+            self.writer.apply(changes, meta, Durability::Now)?;
+            list_unlisted_debts(&mut self.writer)?;
         }
-        Ok(())
+        self.drop_orphans_if_complete()
     }
 }

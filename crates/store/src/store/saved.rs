@@ -82,18 +82,7 @@ impl Store {
 
     /// Up to `count` saved blocks that parent hashes lead to from `last`, with its own, oldest first.
     pub fn blocks_up_to(&self, last: &TrustedHeader, count: u64) -> Result<Vec<SavedBlock>> {
-        let first = last.number.saturating_sub(count.saturating_sub(1));
-        let mut line = Vec::new();
-        let mut hash = last.hash();
-        for saved in self.saved_blocks(first..=last.number)?.into_iter().rev() {
-            if saved.signed.header.hash() != hash {
-                break;
-            }
-            hash = saved.signed.header.parent;
-            line.push(saved);
-        }
-        line.reverse();
-        Ok(line)
+        self.block_log().blocks_up_to(last, count)
     }
 
     /// What [`Self::save_submitted`] was last given, unless that has been given up.

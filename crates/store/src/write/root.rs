@@ -16,9 +16,11 @@ use larkspur_trie::{
 use super::portions::Portions;
 use super::writer::Writer;
 use crate::cores::map_on_all_cores;
+use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage};
 use crate::pages::{Edit, Page, RawPage, Section, page_hashes};
+use crate::shared::Shared;
 use crate::{Options, Result};
 
 /// The most changes that are made to one page at a time, and whose pages the device is asked for together.
@@ -27,29 +29,36 @@ const CHANGES_TOGETHER: usize = 256;
 /// The root of the store after `blocks`, unless it would then lack any storage or code under that root.
 /// Storage that is owed is taken to be complete, and out of date only where the blocks change it.
 pub(crate) fn root_after<B: BlockChanges>(writer: &Writer, blocks: &[B]) -> Result<Option<B256>> {
-    let changes = Portions::new(blocks, writer.options());
-    let index = writer.shared().index.read();
-    if !leaves_no_debt(writer, &index, &changes) {
+    if !writer.meta().unlisted.is_empty() {
         return Ok(None);
     }
-    let walk = Walk {
-        options: writer.options(),
-        log: &writer.shared().log,
-        index: &index,
-        tree: Tree::Accounts,
-    };
+    root_of_pages_after(writer.options(), writer.shared(), writer.debts(), blocks)
+}
+
+/// The same for a store that has no writer, and these `debts`.
+pub(crate) fn root_of_pages_after<B: BlockChanges>(
+    options: &Options,
+    shared: &Shared,
+    debts: &Debts,
+    blocks: &[B],
+) -> Result<Option<B256>> {
+    let changes = Portions::new(blocks, options);
+    let index = shared.index.read();
+    if !leaves_no_debt(debts, &index, &changes) {
+        return Ok(None);
+    }
+    let walk = Walk { options, log: &shared.log, index: &index, tree: Tree::Accounts };
     walk.root(Old::Cell(index.root(Tree::Accounts)), &changes).map(Some)
 }
 
 fn leaves_no_debt<B: BlockChanges>(
-    writer: &Writer,
+    debts: &Debts,
     index: &Index,
     changes: &Portions<'_, B>,
 ) -> bool {
     let has_code =
         |hash| hash == EMPTY_CODE || index.codes().contains_key(&hash) || changes.has_code(&hash);
-    let mut owing = writer
-        .debts()
+    let mut owing = debts
         .iter()
         .filter(|(_, debt)| debt.owes_storage() || !debt.code.is_none_or(has_code))
         .peekable();
@@ -64,7 +73,7 @@ fn leaves_no_debt<B: BlockChanges>(
             return false;
         }
     }
-    owing.next().is_none() && writer.meta().unlisted.is_empty()
+    owing.next().is_none()
 }
 
 /// The changes to one tree, by ascending key. Several may have the same key.

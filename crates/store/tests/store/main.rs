@@ -16,6 +16,7 @@ mod heal_bytes;
 mod held_roots;
 mod large_heals;
 mod last_commits;
+mod last_writes;
 mod layout;
 mod marks;
 mod mending;

@@ -30,7 +30,7 @@ fn has_live_records(sound: &SimFs, options: &Options, path: &Path, at: &Range<us
 }
 
 /// Every sector of every file.
-fn sectors(disk: &SimFs) -> Vec<(PathBuf, Range<usize>)> {
+pub(crate) fn sectors(disk: &SimFs) -> Vec<(PathBuf, Range<usize>)> {
     let mut all = Vec::new();
     for path in disk.files().into_iter().filter(|path| !path.ends_with("reserve")) {
         let len = disk.size(&path);

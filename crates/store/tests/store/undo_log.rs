@@ -250,19 +250,18 @@ fn damage_in_a_heal_over_restored_roots_costs_the_base_only_if_that_needs_the_re
                 return false;
             }
             store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
-            let Err(error) = store.mend() else {
-                let held = open_checked(&disk.copy()).unwrap().reader().held();
-                assert!(held.iter().all(|header| store.is_complete_at(header.root)));
+            assert!(matches!(store.mend(), Err(Error::Damaged(_))));
+            drop(store);
+            disk.repair_store(options()).unwrap();
+            let held = story.read_held(&open_checked(&disk).unwrap());
+            if held.is_empty() {
                 let copy = story.disk.copy();
                 let base = copy.open_store(Options { read_only: true, ..options() }).unwrap();
                 copy.flip_bit(&path, record.at.end - 1);
                 assert!(base.audit(|_| {}).is_err(), "the base did not need that record");
                 return false;
-            };
-            assert!(matches!(error, Error::Damaged(_)), "{error}");
-            drop(store);
-            disk.repair_store(options()).unwrap();
-            assert_eq!(story.read_held(&open_checked(&disk).unwrap()), [4]);
+            }
+            assert_eq!(held, [4]);
             true
         });
         repairs += repaired.count();

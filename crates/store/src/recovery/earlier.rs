@@ -1,0 +1,111 @@
+//! Which earlier states a damaged store may go back to. Nothing here writes.
+//!
+//! No record is overwritten, so the log up to any commit is the store as it was then, less what compaction has
+//! removed since. Going back there cuts off all later writes. So it must not pass a block that only those writes have.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use alloy_primitives::map::B256Set;
+use larkspur_chain::TrustedHeader;
+
+use crate::Result;
+use crate::files::{BaseMark, File, Found, HEADER_BYTES, Log, LogPosition, RecordKind, Scanner};
+use crate::meta::{Commit, Meta};
+use crate::shared::Shared;
+
+/// How far back a store may go.
+pub(crate) struct Reach {
+    /// The highest header that it has declared.
+    pub goal: TrustedHeader,
+    /// The hashes of that, and of the headers from which saved blocks lead to it.
+    starts: B256Set,
+    /// If a heal has led to the goal, the number of the last block that no peer need have.
+    healed_since: Option<u64>,
+}
+
+/// A commit, as far as it matters here.
+struct Stop {
+    end: LogPosition,
+    /// Its base, if that is within reach.
+    base: Option<TrustedHeader>,
+    /// Whether the store may have had just the state of that base.
+    is_at_base: bool,
+}
+
+impl Reach {
+    /// That of a store whose block log has been loaded, if it may go back at all.
+    pub(crate) fn of(shared: &Shared, meta: &Meta) -> Result<Option<Self>> {
+        let floor = shared.blocks.floor();
+        let known = floor.declared.iter().chain(meta.position.base());
+        let Some(goal) = known.max_by_key(|header| header.number).cloned() else { return Ok(None) };
+        // Nobody submits the blocks of a root source and none are saved, so an earlier root would be of no use.
+        if !goal.is_signed() {
+            return Ok(None);
+        }
+        let line = shared.blocks.blocks_up_to(&goal, u64::MAX)?;
+        let starts = line.iter().map(|it| it.signed.header.parent).chain([goal.hash()]).collect();
+        let mut healed_since = None;
+        if line.is_empty() {
+            // A store that knows of no confirmed block may have lost its floor. It gives up only a declaration
+            // of which no commit is left.
+            let kept = floor.confirmed.as_ref().or(meta.position.base());
+            healed_since = kept.map(|header| header.number);
+        }
+        Ok(Some(Self { goal, starts, healed_since }))
+    }
+
+    /// The last state before each of the `damaged` places that is within reach, newest first.
+    pub(crate) fn states_before(
+        &self,
+        log: &Log,
+        damaged: &BTreeSet<LogPosition>,
+    ) -> Result<Vec<BaseMark>> {
+        let mut states = Vec::new();
+        let mut damaged = damaged.iter().rev().peekable();
+        for (number, file) in log.files().into_iter().rev() {
+            if damaged.peek().is_none_or(|place| place.file < number) {
+                continue;
+            }
+            let stops = log.folder().read_until_sure(|| self.stops_in(log, number, &file))?;
+            for Stop { end, base, is_at_base } in stops.into_iter().rev() {
+                if damaged.peek().is_none_or(|place| **place < end) {
+                    continue;
+                }
+                let Some(base) = base else { return Ok(states) };
+                if is_at_base {
+                    states.push(log.base_mark(end, Some(base)));
+                    while damaged.next_if(|place| end <= **place).is_some() {}
+                }
+            }
+        }
+        Ok(states)
+    }
+
+    fn includes(&self, base: &TrustedHeader) -> bool {
+        self.starts.contains(&base.hash())
+            || self.healed_since.is_some_and(|it| (it..self.goal.number).contains(&base.number))
+    }
+
+    /// The commits that can be read in one file of the log.
+    fn stops_in(&self, log: &Log, number: u32, file: &Arc<dyn File>) -> Result<Vec<Stop>> {
+        let start = LogPosition { file: number, offset: HEADER_BYTES };
+        let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+        let mut scanner = Scanner::new(log.folder(), file, log.salt(), start, size);
+        let mut stops = Vec::new();
+        while let Some(found) = scanner.next()? {
+            if let Found::Record(location, RecordKind::Commit, body) = found
+                && let Ok(Commit { meta, .. }) = alloy_rlp::decode_exact(body)
+            {
+                let Meta { root, position, repairing, .. } = meta;
+                let base = position.base().filter(|base| self.includes(base)).cloned();
+                let is_final = !position.is_provisional() && position.pinned_end().is_none();
+                // Only the snapshot of a repair has the root that it found.
+                let has_root = repairing || base.as_ref().is_some_and(|base| base.root == root);
+                let end = LogPosition { file: number, offset: location.end() as u32 };
+                stops.push(Stop { end, base, is_at_base: is_final && has_root });
+            }
+        }
+        Ok(stops)
+    }
+}

@@ -1,0 +1,140 @@
+//! The steps of a repair. They are the same for all damage, and whether or not the node was running.
+//!
+//! 1. Roll back what is unfinished: a heal over the base, or a block in pieces.
+//! 2. Unless what is left leads to a root, go back to the last [earlier state](super::earlier) that does.
+//! 3. [Drop](super::repair) what is still damaged. The next opening applies the [saved blocks](super::saved).
+//! 4. Peers have to give the rest.
+//!
+//! A state is tried by reading only. No write is cut off the log until the root has shown that to be of use.
+
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+use larkspur_trie::Tree;
+
+use super::debts::list_debts;
+use super::earlier::Reach;
+use super::open::renew_mark;
+use super::repair::{Repair, drop_damage, keep_what_is_left, refuse_to_drop_much};
+use super::replay::{Replayed, Source};
+use super::saved::blocks_that_restore;
+use super::unfinished::OnDamage;
+use crate::error::unless_damaged;
+use crate::files::{BaseMark, Folder};
+use crate::index::{prune, rehash};
+use crate::write::{UndoLog, root_of_pages_after};
+use crate::{Error, Options, Result};
+
+/// Repairs the store in `folder`, which must not be open.
+pub(crate) fn repair(
+    folder: &Folder,
+    options: Options,
+    go_on: &dyn Fn() -> bool,
+) -> Result<Repair> {
+    let steps = Steps { folder, options: &options, go_on };
+    let (mut replayed, mut repair) = steps.roll_back()?;
+    if let Some(reach) = Reach::of(&replayed.shared, &replayed.meta)? {
+        let states = states_to_try(&replayed, &reach)?;
+        if !states.is_empty() && !steps.leads_to_a_root(&replayed, &reach.goal)? {
+            // Once the log is cut, only the floor knows how far the store had got.
+            if !replayed.has_floor {
+                return Err(Error::Full);
+            }
+            // One index at a time is in memory.
+            drop(replayed);
+            let went_back_to = steps.go_back(&states, &reach.goal)?;
+            let first = repair;
+            (replayed, repair) = steps.roll_back()?;
+            repair = Repair { went_back_to, ..repair.after(first) };
+        }
+    }
+    keep_what_is_left(replayed, &repair, options, go_on)?;
+    Ok(repair)
+}
+
+/// Each try reads the whole store, so they are few: the states before the last damage and before all of it.
+fn states_to_try(replayed: &Replayed, reach: &Reach) -> Result<Vec<(BaseMark, Source)>> {
+    let log = &replayed.shared.log;
+    let mut marks = reach.states_before(log, &replayed.damaged_places)?;
+    if marks.len() > 2 {
+        marks.drain(1..marks.len() - 1);
+    }
+    let mut states = Vec::from_iter(marks.iter().map(|mark| (mark.clone(), Source::Snapshot)));
+    // A snapshot hides the records that a damaged one has replaced, and may be ahead of those states.
+    if !marks.is_empty() && replayed.snapshot.bytes > 0 {
+        marks.insert(0, log.base_mark(log.end(), replayed.declared().cloned()));
+        states.extend(marks.into_iter().map(|mark| (mark, Source::LogAlone)));
+    }
+    Ok(states)
+}
+
+struct Steps<'a> {
+    folder: &'a Folder,
+    options: &'a Options,
+    go_on: &'a dyn Fn() -> bool,
+}
+
+impl Steps<'_> {
+    /// Cuts the unfinished writes off the log, and reads all that is left.
+    fn roll_back(&self) -> Result<(Replayed, Repair)> {
+        let Self { folder, options, go_on } = *self;
+        folder.finish_return()?;
+        let (mut replayed, repair) =
+            folder.read_until_sure(|| drop_damage(folder, options, Source::Snapshot, go_on))?;
+        if let Some(mark) = replayed.pinned_base() {
+            if !folder.has_pin()? {
+                folder.pin_no_snapshot()?;
+            }
+            folder.begin_return(&mark)?;
+            drop(replayed);
+            let (replayed, of_base) = self.roll_back()?;
+            return Ok((replayed, of_base.after(repair)));
+        }
+        refuse_to_drop_much(&replayed)?;
+        let log = &replayed.shared.log;
+        replayed.unfinished.roll_back_if_unwanted(log, OnDamage::GoOn)?;
+        // The pages that only earlier roots read have not been checked.
+        UndoLog::remove_from(folder)?;
+        renew_mark(log, options)?;
+        replayed.has_floor = replayed.shared.blocks.load(log, replayed.declared())?;
+        // The note is about to be written over, and may be all that knows of the last header.
+        if !replayed.has_floor && replayed.noted_base.is_some() {
+            return Err(Error::Full);
+        }
+        Ok((replayed, repair))
+    }
+
+    /// Has the store return to the first of `states` that leads to a root, and gives the number of its base.
+    fn go_back(&self, states: &[(BaseMark, Source)], goal: &TrustedHeader) -> Result<Option<u64>> {
+        let options = Options { read_only: true, ..self.options.clone() };
+        for (mark, source) in states {
+            let then = self.folder.at_base(mark)?;
+            let (replayed, _) =
+                then.read_until_sure(|| drop_damage(&then, &options, *source, self.go_on))?;
+            replayed.shared.blocks.load(&replayed.shared.log, None)?;
+            if self.leads_to_a_root(&replayed, goal)? {
+                if *source == Source::LogAlone {
+                    self.folder.pin_no_snapshot()?;
+                }
+                self.folder.begin_return(mark)?;
+                return Ok(mark.note.base.as_ref().map(|base| base.number));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether it has all the state of its last header, or the saved blocks would give it that of `goal`.
+    fn leads_to_a_root(&self, replayed: &Replayed, goal: &TrustedHeader) -> Result<bool> {
+        let shared = &replayed.shared;
+        prune(&mut shared.index.write());
+        if unless_damaged(rehash(&mut shared.index.write()))?.is_none() {
+            return Ok(false);
+        }
+        let debts = list_debts(shared, B256::ZERO, &replayed.debts, self.go_on)?.to_debts();
+        let root = shared.index.read().root_hash(Tree::Accounts);
+        if debts.is_empty() && replayed.declared().is_some_and(|header| header.root == root) {
+            return Ok(true);
+        }
+        let root_after = |blocks: &[_]| root_of_pages_after(self.options, shared, &debts, blocks);
+        Ok(blocks_that_restore(goal, &shared.blocks, root_after)?.is_some())
+    }
+}

@@ -1,0 +1,360 @@
+//! Whichever sector of its last writes goes bad, a validator's store gets its confirmed root back from its own
+//! disk, whether it was running or not.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_chain::{AccountState, Block, Header, Signature, SignedHeader, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Applied, Error, Options, Position, Sender, Store, Submitted};
+use larkspur_trie::{Span, Tree};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed, is_log};
+use crate::world::{self, World, in_case, sweep_seeds};
+
+/// Nothing is compacted here, so all that a write replaces stays on the disk.
+fn options() -> Options {
+    Options { page_bytes: 4_096, file_bytes: 1 << 20, ..world::options() }
+}
+
+/// A store that confirms the blocks of a world.
+struct Validator {
+    world: World,
+    disk: SimFs,
+    options: Options,
+    store: Store,
+    head: TrustedHeader,
+}
+
+/// The store checks no signatures.
+fn signed(header: Header) -> TrustedHeader {
+    let signatures = vec![Signature::ZERO];
+    trusted(SignedHeader { header, signatures, next_validators: Vec::new() })
+}
+
+fn trusted(signed: SignedHeader) -> TrustedHeader {
+    let hash = signed.header.hash();
+    TrustedHeader::of_own_disk(signed, hash)
+}
+
+impl Validator {
+    fn new(world: World, options: Options) -> Self {
+        let disk = SimFs::default();
+        let mut store = world.import(&disk, options.clone());
+        let head = signed(*world.header());
+        store.declare(head.clone()).unwrap();
+        Self { world, disk, options, store, head }
+    }
+
+    /// Opens the store again, so that its next writes are in files of their own. Returns the files so far.
+    fn restart(self) -> (Self, Vec<PathBuf>) {
+        drop(self.store);
+        let files = self.disk.files();
+        (Self { store: self.disk.open_store(self.options.clone()).unwrap(), ..self }, files)
+    }
+
+    fn confirm(&mut self, make: impl FnOnce(&mut World) -> Block) {
+        let block = make(&mut self.world).encode();
+        let header = Header { parent: self.head.hash(), ..*self.world.header() };
+        self.head = signed(header.with_block(&block));
+        let applied = self.store.apply(&[(self.head.clone(), block.clone())], Sender::Validator);
+        assert!(matches!(applied, Ok(Applied::Checked)), "{applied:?}");
+        self.store.save_submitted(&Submitted { header: self.head.clone(), block }).unwrap();
+    }
+
+    /// Zeroes each sector of the log's files but for the `earlier` ones, and shows `check` the recovered store.
+    fn sweep(&self, earlier: &[PathBuf], check: impl Fn(&Store) + Sync) {
+        let sectors = sectors_since(&self.disk, earlier);
+        assert!(!sectors.is_empty());
+        sectors.par_iter().for_each(|(path, at)| {
+            for is_running in [false, true] {
+                in_case(format_args!("{path:?}, {at:?}, running: {is_running}"), || {
+                    let disk = self.disk.copy();
+                    let running =
+                        is_running.then(|| disk.open_store(self.options.clone()).unwrap());
+                    disk.make_unreadable(path, at.clone());
+                    check(&recover(&disk, &self.options, running));
+                    check(&recover(&disk, &self.options, None));
+                });
+            }
+        });
+    }
+
+    fn assert_has_confirmed_root(&self, store: &Store) {
+        assert_eq!(store.head().as_ref(), Some(&self.head), "it has lost its confirmed root");
+        store.audit(|_| {}).unwrap();
+    }
+}
+
+/// Flips a bit of `code` in the log.
+fn rot(disk: &SimFs, code: &[u8]) {
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        if let Some(at) = disk.read(&path).windows(code.len()).position(|it| it == code) {
+            disk.flip_bit(&path, at);
+        }
+    }
+}
+
+fn sectors_since(disk: &SimFs, earlier: &[PathBuf]) -> Vec<(PathBuf, Range<usize>)> {
+    let mut sectors = crate::sectors::sectors(disk);
+    sectors.retain(|(path, _)| is_log(path) && !earlier.contains(path));
+    sectors
+}
+
+/// Does what a node without peers does: it checks, mends and repairs, and applies the saved blocks after the base.
+fn recover(disk: &SimFs, options: &Options, running: Option<Store>) -> Store {
+    let checked =
+        running.map_or_else(|| disk.open_store(options.clone()), Ok).and_then(|mut it| {
+            while it.reader().scrub(|| true).is_err() {
+                it.mend()?;
+            }
+            Ok(it)
+        });
+    let mut store = checked.unwrap_or_else(|error| {
+        assert!(matches!(error, Error::Damaged(_)), "{error}");
+        disk.repair_store(options.clone()).unwrap();
+        disk.open_store(options.clone()).unwrap()
+    });
+    if store.head().is_some() {
+        for saved in store.reader().waiting_blocks().unwrap() {
+            if saved.number() > store.base().unwrap().number {
+                store.apply(&[(trusted(saved.signed), saved.block)], Sender::Peer).unwrap();
+            }
+        }
+    }
+    store
+}
+
+/// A block that gives `code` to so many accounts.
+fn deploy(world: &mut World, code: &Bytes, accounts: u32) -> Block {
+    let state = AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(code) };
+    let mut keys = Vec::from_iter((0..accounts).map(|at| keccak256(at.to_be_bytes())));
+    keys.sort();
+    let accounts = Vec::from_iter(keys.into_iter().map(|key| (key, Some(state))));
+    world.set(&accounts, std::slice::from_ref(code))
+}
+
+fn code(seed: u8) -> Bytes {
+    (0..300u16).flat_map(|at| keccak256([seed, at as u8, (at >> 8) as u8]).0).collect()
+}
+
+/// Its last blocks move a tree beside its account, bring code, and make, split and merge pages. They leave a few
+/// of that tree's slots as they were, so they are not enough by themselves.
+fn after_blocks(seed: u64) -> (Validator, Vec<PathBuf>) {
+    let mut world = World::sized(seed, 60, 100);
+    world.large_block(80, 0, 0);
+    let (mut validator, earlier) = Validator::new(world, options()).restart();
+    validator.confirm(|world| world.large_block(0, 0, 0xf0));
+    validator.confirm(|world| deploy(world, &code(0), 3));
+    validator.confirm(|world| world.large_block(60, 0, 0));
+    validator.confirm(|world| world.large_block(300, 0, 0));
+    validator.confirm(World::block);
+    validator.confirm(|world| world.large_block(0, 0, 0xe8));
+    (validator, earlier)
+}
+
+#[test]
+fn no_sector_of_the_last_blocks_costs_the_confirmed_root() {
+    for seed in sweep_seeds() {
+        let (validator, earlier) = after_blocks(seed);
+        in_case(seed, || validator.sweep(&earlier, |it| validator.assert_has_confirmed_root(it)));
+    }
+}
+
+#[test]
+fn nor_does_one_once_a_snapshot_has_followed_them() {
+    for seed in sweep_seeds() {
+        let (mut validator, earlier) = after_blocks(seed);
+        validator.disk = validator.disk.copy();
+        validator.disk.repair_store(options()).unwrap();
+        in_case(seed, || validator.sweep(&earlier, |it| validator.assert_has_confirmed_root(it)));
+    }
+}
+
+#[test]
+fn nor_does_one_of_the_first_blocks_after_a_repair() {
+    for seed in sweep_seeds() {
+        let (mut validator, _) = after_blocks(seed);
+        validator.disk = validator.disk.copy();
+        validator.disk.repair_store(options()).unwrap();
+        let (mut validator, earlier) = validator.restart();
+        validator.confirm(|world| world.large_block(1_500, 0, 0x40));
+        in_case(seed, || validator.sweep(&earlier, |it| validator.assert_has_confirmed_root(it)));
+    }
+}
+
+/// A block after which a file has been removed is left out. What it replaced may be gone.
+#[test]
+fn nor_does_one_of_the_last_block_in_a_store_that_is_being_compacted() {
+    for seed in sweep_seeds() {
+        let options = Options { file_bytes: 100_000, retained_roots: 2, ..options() };
+        let mut validator = Validator::new(World::sized(seed, 100, 400), options);
+        let first = Path::new("/state/00000001.log");
+        let mut swept = 0;
+        while swept < 4 {
+            let earlier;
+            (validator, earlier) = validator.restart();
+            validator.confirm(World::block);
+            let files = validator.disk.files();
+            if !files.contains(&first.into())
+                && earlier.iter().all(|path| !is_log(path) || files.contains(path))
+            {
+                let check = |store: &Store| validator.assert_has_confirmed_root(store);
+                in_case(seed, || validator.sweep(&earlier, check));
+                swept += 1;
+            }
+            while validator.store.maintain().unwrap() {}
+        }
+    }
+}
+
+#[test]
+fn a_repair_that_goes_back_says_so_and_may_crash_at_any_call() {
+    let (validator, earlier) = after_blocks(0);
+    let mut damaged = sectors_since(&validator.disk, &earlier).into_iter().map(|(path, at)| {
+        let disk = validator.disk.copy();
+        disk.make_unreadable(&path, at);
+        disk
+    });
+    let goes_back =
+        |disk: &SimFs| disk.copy().repair_store(options()).unwrap().went_back_to.is_some();
+    let disk = damaged.find(goes_back).unwrap();
+    let (repair, moments) = disk.record(|| disk.repair_store(options()).unwrap());
+    let report = repair.to_string();
+    assert!(report.contains("went back to") && !report.contains("lost 0 pages"), "{report}");
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        for way in 0..CRASHES.len() {
+            let store = in_case(at, || recover(&crashed(moment, way, at), &options(), None));
+            in_case(at, || validator.assert_has_confirmed_root(&store));
+        }
+    });
+}
+
+/// One that has confirmed a block, and the state of a network that has changed every page since.
+fn before_a_heal(seed: u64, options: Options) -> (Validator, Vec<PathBuf>, World, Store) {
+    let mut world = World::sized(seed, 60, 0);
+    world.large_block(1_000, 0, 0);
+    let mut validator = Validator::new(world, options.clone());
+    validator.confirm(|world| world.large_block(10, 0, 0));
+    let (validator, earlier) = validator.restart();
+    let mut later = validator.world.clone();
+    later.large_block(500, 1_000, 0);
+    later.large_block(0, 0, 0x20);
+    let peer = later.import(&SimFs::default(), options);
+    (validator, earlier, later, peer)
+}
+
+#[test]
+fn no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it() {
+    for seed in sweep_seeds() {
+        let (mut validator, earlier, later, peer) = before_a_heal(seed, options());
+        let healed = signed(*later.header());
+        later.finish(&peer, &mut validator.store);
+        validator.store.declare(healed.clone()).unwrap();
+        validator.store.save_applied(&[]).unwrap();
+        validator.sweep(&earlier, |store| {
+            if store.head().as_ref() == Some(&healed) {
+                store.audit(|_| {}).unwrap();
+            } else {
+                validator.assert_has_confirmed_root(store);
+                assert_eq!(store.lost_base().as_ref(), Some(&healed), "its floor has fallen");
+            }
+        });
+    }
+}
+
+#[test]
+fn no_sector_costs_a_base_that_has_just_been_pinned() {
+    for seed in sweep_seeds() {
+        let options = Options { heal_bytes: 0, slack_bytes: 1 << 20, ..options() };
+        let (mut validator, earlier, later, peer) = before_a_heal(seed, options.clone());
+        let (_, moments) = validator.disk.record(|| later.finish(&peer, &mut validator.store));
+        let pinned = Vec::from_iter(
+            moments
+                .into_iter()
+                .filter(|disk| {
+                    let store = disk.copy().open_store(options.clone()).unwrap();
+                    matches!(store.position(), Position::Pinned(..))
+                })
+                .take(8),
+        );
+        assert!(!pinned.is_empty());
+        for disk in pinned {
+            validator.disk = disk;
+            validator.sweep(&earlier, |store| {
+                assert!(store.has_base() && store.base().as_ref() == Some(&validator.head));
+            });
+        }
+    }
+}
+
+#[test]
+fn rot_in_code_that_no_account_names_costs_only_the_roots_that_did() {
+    let mut world = World::sized(0, 60, 0);
+    deploy(&mut world, &code(0), 1);
+    world.codes.push(code(0));
+    let mut validator = Validator::new(world, options());
+    validator.world.codes.pop();
+    validator.confirm(|world| world.large_block(5, 0, 0));
+    validator.confirm(|world| deploy(world, &code(1), 1));
+    validator.confirm(|world| world.large_block(5, 0, 0));
+
+    let healing = validator.disk.copy();
+    let mut store = healing.open_store(options()).unwrap();
+    store.roll_forward(&[validator.world.clone().block()], Default::default()).unwrap();
+    rot(&healing, &code(0));
+    validator.assert_has_confirmed_root(&recover(&healing, &options(), Some(store)));
+
+    rot(&validator.disk, &code(0));
+    // This one is in a saved block.
+    rot(&validator.disk, &code(1));
+    let store = recover(&validator.disk, &options(), Some(validator.store));
+    assert_eq!(store.reader().held_numbers(), Some(3..=4));
+    assert_eq!(store.reader().code(&keccak256(code(1))).unwrap(), Some(code(1)));
+}
+
+#[test]
+fn code_comes_back_from_a_saved_block_however_many_accounts_name_it() {
+    let options = Options { network: 1, ..Options::default() };
+    let mut world = World::sized(0, 0, 0);
+    deploy(&mut world, &code(0), 100_100);
+    world.codes.push(code(0));
+    let mut validator = Validator::new(world, options.clone());
+    validator.confirm(|world| world.large_block(1, 0, 0));
+    rot(&validator.disk, &code(0));
+    validator.assert_has_confirmed_root(&recover(&validator.disk.copy(), &options, None));
+}
+
+#[test]
+fn an_opening_that_has_no_room_for_its_saved_blocks_says_so_and_keeps_them() {
+    let options = Options { slack_bytes: 800_000, ..options() };
+    let mut validator = Validator::new(World::sized(0, 60, 0), options.clone());
+    (0..4).for_each(|at| validator.confirm(|world| deploy(world, &code(at), 4 - u32::from(at))));
+    rot(&validator.disk, &code(0));
+    let disk = validator.disk.copy();
+    disk.repair_store(options.clone()).unwrap();
+    assert!(disk.block_log_files().len() > 1);
+
+    disk.set_capacity(Some(disk.used_bytes() + 5_000));
+    assert_eq!(disk.open_store(options.clone()).unwrap().ensure_recovered(), Err(Error::Full));
+    disk.open_store(options.clone()).unwrap().recover_room().ok();
+    disk.set_capacity(None);
+    validator.assert_has_confirmed_root(&disk.open_store(options).unwrap());
+}
+
+#[test]
+fn the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_its_base() {
+    let (Validator { mut store, disk, .. }, _, later, peer) = before_a_heal(0, world::options());
+    store.write(&later.range(&peer, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    let giant = Tree::Storage(B256::repeat_byte(7));
+    store.write(&later.range(&peer, giant, Span::ALL, 1_000)).unwrap();
+    store.reclaim().unwrap();
+    drop(store);
+    assert!(disk.files().contains(&"/state/index".into()));
+    disk.replace(Path::new("/state/index"), None);
+    disk.repair_store(world::options()).unwrap();
+    let store = disk.open_store(world::options()).unwrap();
+    assert!(!store.has_base() && !store.has_lost_records());
+}
