@@ -4,13 +4,13 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use secp256k1::PublicKey;
+use secp256k1::{PublicKey, SecretKey};
 use tokio::net::lookup_host;
 use tracing::warn;
 
 use crate::backoff::Backoff;
 use crate::config::Error;
-use crate::identity::{Contact, Enr, key_from_bytes, key_to_bytes};
+use crate::identity::{Contact, Enr, key_from_bytes, key_to_bytes, node_id};
 
 /// A signed record, `enr:...`, or an enode URL, `enode://KEY@HOST:PORT`.
 #[derive(Clone, Debug)]
@@ -22,6 +22,14 @@ pub enum NodeUrl {
 }
 
 impl NodeUrl {
+    /// Whether it names the node that has `key`.
+    pub fn is_of(&self, key: &SecretKey) -> bool {
+        match self {
+            Self::Record(record) => node_id(&key.public_key()) == record.node_id().raw(),
+            Self::Enode(enode) => enode.key == key.public_key(),
+        }
+    }
+
     /// Those of its addresses that are known without a lookup.
     pub(crate) fn ips(&self) -> Vec<IpAddr> {
         match self {

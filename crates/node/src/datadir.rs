@@ -82,6 +82,11 @@ impl DataDir {
         self.0.join("peers.txt")
     }
 
+    /// The file by which commands tell whether the node has caught up.
+    pub(crate) fn vote_lock(&self) -> PathBuf {
+        self.0.join("vote.larkspur-lock")
+    }
+
     /// Where the handovers between validators are kept.
     pub fn validators(&self) -> PathBuf {
         self.0.join("validators.rlp")

@@ -22,6 +22,7 @@ mod status;
 pub mod supervisor;
 mod two_copies;
 pub mod units;
+mod vote_lock;
 
 pub use address::parse_address;
 pub use advertised::Advertised;
@@ -34,3 +35,4 @@ pub use reason::Reason;
 pub use rpc_client::{CallError, RpcClient};
 pub use settings::{CallSettings, SecretUrl, Settings};
 pub use status::{Liar, Peer, Staller, Status, VERSION};
+pub use vote_lock::Voter;

@@ -13,6 +13,13 @@ pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// when it has waited as long for its next block.
 pub(crate) const QUIET_ROOTS: u32 = 3;
 
+/// A header is late at this many root intervals. By then a chain that runs has two newer ones.
+pub(crate) const LATE_ROOTS: u32 = 2;
+
+/// A node that has heard only of late headers waits this long after it has met its first peer. The others that
+/// it dialled at the same time have connected by then.
+pub(crate) const LISTENING: Duration = Duration::from_secs(2);
+
 /// Blocks are applied together up to this size, which takes ten times as much memory to work out.
 pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 
@@ -51,6 +58,10 @@ pub struct Config {
     pub packed: bool,
     /// Whether blocks are applied to a download that is not complete yet.
     pub roll_forward: RollForward,
+    /// Whether the operator or the network file names other nodes. It then hears from a peer before it votes or answers.
+    pub was_given_peers: bool,
+    /// The operator's word that the chain has not gone past this block. It counts if the store starts there.
+    pub go_on_from: Option<u64>,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
     pub seed: u64,
 }
@@ -71,6 +82,8 @@ impl Config {
             max_debts: 100_000,
             packed: true,
             roll_forward: RollForward::default(),
+            was_given_peers: false,
+            go_on_from: None,
             seed: rand::random(),
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use larkspur_chain::{TrustedHeader, ValidatorHistory};
 
-use crate::chain::{Announcer, Chain, ChainReader, ChunkFetcher, OldNews};
+use crate::chain::{Announcer, CatchUp, Chain, ChainReader, ChunkFetcher, OldNews};
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::crowd::Hints;
@@ -100,6 +100,11 @@ impl Engine {
         self.chain.heard_head()
     }
 
+    /// How the store stands to the validators, while it is open. A block may be made from it only if it has caught up.
+    pub fn catch_up(&self) -> Option<CatchUp> {
+        self.syncer.is_some().then(|| self.chain.catch_up())
+    }
+
     /// Takes in all that has happened since the last step, and returns what to do next.
     ///
     /// Call it whenever there are events, and otherwise after [`Self::next_step_in`].
@@ -117,6 +122,7 @@ impl Engine {
         self.chain.restore_own_headers();
         self.chain.restore_saved_blocks();
         self.chain.review_early_blocks();
+        self.chain.review_hearing(self.clock.now());
         self.review_fellows();
         self.advance_store();
         self.finish_submissions();
@@ -124,8 +130,11 @@ impl Engine {
         self.prefer_nearest();
         self.fetch_chunks();
         self.announce();
-        if self.has_work() {
-            self.run_pipeline();
+        let can_follow = self.syncer.as_ref().is_some_and(Syncer::is_complete)
+            && self.peers.all().any(|peer| peer.holdings().newest_root().is_some());
+        let notes = self.chain.due_notes(can_follow, &self.config, self.clock.now());
+        if self.has_work() || notes.is_some() {
+            self.run_pipeline(notes);
         }
         self.review_peers();
         self.clock.set_idle_time(self.idle_time());

@@ -47,7 +47,7 @@ mod snap;
 mod task;
 mod writer_load;
 
-pub use chain::{ChainReader, Equivocations, Freshness, OldNews};
+pub use chain::{CatchUp, ChainReader, Equivocations, Freshness, OldNews};
 pub use clock::{Now, TICK};
 pub use config::{Config, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;

@@ -2,7 +2,7 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_store::{Debt, Gaps, OldBlocks, Result, SavedBlock, Store, Submitted};
+use larkspur_store::{ChainNotes, Debt, Gaps, OldBlocks, Result, SavedBlock, Store, Submitted};
 
 use crate::held::Held;
 
@@ -26,6 +26,7 @@ pub struct Resume {
     pub(crate) handovers: Vec<SignedHeader>,
     /// See [`Store::lost_base`] and [`Store::lost_chains`].
     pub(crate) lost: Vec<TrustedHeader>,
+    pub(crate) notes: Box<ChainNotes>,
     pub(crate) submitted: Option<Submitted>,
 }
 
@@ -56,6 +57,7 @@ impl Resume {
             old_blocks: store.reader().old_blocks(),
             handovers: store.saved_handovers()?,
             lost: store.lost_base().into_iter().chain(lost_chains).collect(),
+            notes: Box::new(store.reader().chain_notes()),
             submitted: store.submitted()?,
         })
     }

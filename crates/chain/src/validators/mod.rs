@@ -198,6 +198,12 @@ impl ValidatorHistory {
         header.epoch >= self.network.epoch().number && appointed_by == Some(header.handover)
     }
 
+    /// Whether `header` is of the epoch that a child of `parent` must be of, under this network file.
+    pub fn is_by_successors(&self, header: &Header, parent: &Header) -> bool {
+        let child = self.network.child(parent, header.timestamp_ms, header.root, &[]);
+        (header.epoch, header.handover) == (child.epoch, child.handover)
+    }
+
     /// Takes in a header that [`Self::verify`] has passed. A handover appoints the next validators,
     /// and any header shows that its signers were in office at its time.
     ///

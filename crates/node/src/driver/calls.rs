@@ -150,11 +150,16 @@ impl Backend for Node {
         signatures: Vec<Signature>,
     ) -> Result<(), SubmitError> {
         let chain = &self.shared.chain;
-        // The store may have the handover that this header needs.
-        if !self.shared.has_reported_store.load(SeqCst)
-            && header.header.epoch > chain.validators().newest_epoch()
-        {
-            return Err(SubmitError::Refused(Rejection::NoState.to_string()));
+        let named = header.header;
+        let passed = || chain.passed(&named, Now::unix_ms());
+        let is_out_of_reach =
+            || chain.validators().signers(&named, Now::unix_ms()).is_err_and(|why| !why.is_lie());
+        if is_out_of_reach() {
+            // The store may have the handover that this header needs, or the very block.
+            self.wait_for_store()?;
+            if let Some(number) = passed().filter(|_| is_out_of_reach()) {
+                return Err(SubmitError::Unchecked(Rejection::Passed(number).to_string()));
+            }
         }
         let submission = self.trust.submission(chain, header, block, signatures, Now::unix_ms());
         let (submission, answer) = submission.map_err(SubmitError::Refused)?;
@@ -166,11 +171,20 @@ impl Backend for Node {
             Ok(()) => self.save_handovers(),
             // This very block may be among those that wait.
             Err(open @ Rejection::Busy) => Err(SubmitError::Undecided(open.to_string())),
+            Err(open @ (Rejection::Behind(_) | Rejection::NotHeard(_))) => {
+                Err(SubmitError::Undecided(open.to_string()))
+            }
+            // It may have been confirmed before damage set the store back.
+            Err(open @ (Rejection::NoState | Rejection::MissingParent(_) | Rejection::NoRoom))
+                if passed().is_some() =>
+            {
+                Err(SubmitError::Undecided(open.to_string()))
+            }
             Err(open @ (Rejection::Unchecked(_) | Rejection::Passed(_))) => {
                 Err(SubmitError::Unchecked(open.to_string()))
             }
             Err(rejection) => {
-                if matches!(rejection, Rejection::Equivocation(_)) {
+                if matches!(rejection, Rejection::Equivocation(_) | Rejection::OutOfOffice) {
                     // The thread that saves the validators reports a failure, and tries again.
                     self.trust.save(chain, Duration::MAX).ok();
                 }
@@ -220,6 +234,17 @@ impl Node {
             }
         };
         Err(SubmitError::Undecided(why.into()))
+    }
+
+    fn wait_for_store(&self) -> Result<(), SubmitError> {
+        let deadline = Instant::now() + SUBMIT_TIMEOUT;
+        while !self.shared.has_reported_store.load(SeqCst) {
+            if self.shared.is_stopping() || Instant::now() >= deadline {
+                return Err(SubmitError::Undecided("this node is opening its store".into()));
+            }
+            std::thread::sleep(TICK);
+        }
+        Ok(())
     }
 
     /// A failure is no refusal: this call or an earlier one may have applied the block.

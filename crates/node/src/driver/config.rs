@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_chain::Network;
+use larkspur_net::NodeUrl;
 use larkspur_store::{Options, OsFileSystem};
 use larkspur_sync::Config;
 use larkspur_wire::Baseline;
@@ -103,8 +104,18 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
         roll_forward: settings.roll_forward,
+        go_on_from: settings.go_on_from,
         ..Config::new(network.clone())
     }
+}
+
+/// Whether any node is named besides the one with `key`. Peers that were only met do not count: a
+/// network of one node must go on after its visitors have left.
+pub(super) fn names_others(network: &Network, settings: &Settings, key: Option<SecretKey>) -> bool {
+    let is_own = |url: &String| {
+        key.is_some_and(|key| url.parse::<NodeUrl>().is_ok_and(|url| url.is_of(&key)))
+    };
+    !network.bootnodes.iter().chain(&network.static_peers).chain(&settings.peers).all(is_own)
 }
 
 /// A root source's timestamps are whole seconds, so its newest block may seem a second old. On a chain with

@@ -44,6 +44,7 @@ use parking_lot::Mutex;
 use self::server::Server;
 use self::shared::Shared;
 use crate::supervisor::{Supervisor, Trust};
+use crate::vote_lock::VoteLock;
 use crate::{DataDir, DataDirError, Settings};
 
 /// Why a node did not start. Nothing on disk has been harmed.
@@ -148,7 +149,9 @@ impl Node {
         let key = datadir.read_key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let config = config::engine(&network, &settings);
+        let was_given_peers = config::names_others(&network, &settings, key);
+        let config =
+            larkspur_sync::Config { was_given_peers, ..config::engine(&network, &settings) };
         let freshness = Freshness(config.max_age());
         let engine = Engine::with_validators(history, config);
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
@@ -162,6 +165,7 @@ impl Node {
         let supervisor = supervisor.map_err(|error| StartError::Store(datadir.state(), error))?;
 
         let key = key.map_or_else(|| datadir.key(), Ok)?;
+        let vote_lock = VoteLock::new(datadir.clone(), was_given_peers);
         let server = Arc::new(Server::new(shared.clone(), log));
         let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         let config = larkspur_net::Config {
@@ -191,7 +195,7 @@ impl Node {
             .spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
         let trust = node.trust.clone();
         node.spawn("sync-loop", move |shared, net| {
-            sync_loop::run(&shared, &net, engine, &trust, &saver)
+            sync_loop::run(&shared, &net, engine, &trust, &saver, vote_lock)
         })?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| {

@@ -9,7 +9,7 @@ use std::time::Instant;
 use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_net::{NetworkHandle, PeerId};
-use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK};
+use larkspur_sync::{Action, CatchUp, Engine, Event, Job, Now, Offence, TICK};
 use larkspur_wire::Gossip;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -19,6 +19,7 @@ use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
 use crate::machine::store_cpu_wait;
 use crate::supervisor::Trust;
+use crate::vote_lock::VoteLock;
 
 /// Any number of replies can be verified at once, but only one write is made at a time. So when the
 /// processor is full, verifying yields to the writer and to the engine. Serving yields to all three.
@@ -31,6 +32,7 @@ pub(super) fn run(
     engine: Engine,
     trust: &Trust,
     saver: &Thread,
+    mut vote_lock: VoteLock,
 ) {
     let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
     let checkers = checkers.thread_name(|_| "checker".into());
@@ -55,6 +57,7 @@ pub(super) fn run(
         let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
+        vote_lock.set(sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp));
         if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }

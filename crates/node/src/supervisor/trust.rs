@@ -121,6 +121,7 @@ impl Trust {
         }
         let (submission, answer) =
             Submission::new(header.clone(), block.clone()).map_err(|why| why.to_string())?;
+        let submission = submission.with_own_header(chain);
         if chunk_signatures.is_empty() {
             return Ok((submission, answer));
         }
@@ -129,6 +130,8 @@ impl Trust {
             Ok(list) => Ok((submission.with_chunk_list(list), answer)),
             // Each validator is free to sign only the header.
             Err(Untrusted::TooFewSignatures { .. }) => Ok((submission, answer)),
+            // A block that may have been confirmed before must not be called refused.
+            Err(_) if chain.passed(&header, unix_ms).is_some() => Ok((submission, answer)),
             Err(_) => Err(
                 "its chunks have a signature that is not a validator's, or two of one validator"
                     .into(),

@@ -61,7 +61,9 @@ fn joins_following_restarts_and_backups_carry_on_across_handovers_and_an_expired
         join(&place, datadir, "expired.toml", &first).wait_for_block(5);
     }
     let late = join(&place, "late", "expired.toml", &first);
-    let status = late.wait_until("its peer", |status| status["peers"] != json!([]));
+    let status = late.wait_until("its peer", |status| {
+        status["peers"] != json!([]) && status["reason_code"] != "starting"
+    });
     assert_eq!((&status["reason_code"], &status["lies"]), (&json!("trust_expired"), &json!(0)));
     assert!(status["advice"].as_str().unwrap().contains("larkspur network current"));
     place.refuses("network current --datadir late", 1, &["syncing", "trust period"]);
@@ -269,6 +271,7 @@ fn a_history_that_a_new_network_file_rules_out_is_left_though_it_is_the_longer_o
     set_balance(&place, "loser", KEPT, 666);
     (0..3).for_each(|_| extend(&place, "loser", "ab", None));
     loser.stop();
+    place.forget_what_was_signed();
     extend(&place, "data", "ab", Some("c"));
     extend(&place, "data", "c", None);
 

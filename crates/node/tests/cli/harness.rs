@@ -38,6 +38,13 @@ impl Place {
         fs::write(self.path(name), text).unwrap();
     }
 
+    /// Lets the two first validators sign any number again.
+    pub(crate) fn forget_what_was_signed(&self) {
+        for record in ["a.key.signed", "b.key.signed"] {
+            fs::remove_file(self.path(record)).ok();
+        }
+    }
+
     /// Flips one bit in the largest file of pages under `name`.
     pub(crate) fn flip_a_bit(&self, name: &str) {
         let mut logs = files(&self.path(name));

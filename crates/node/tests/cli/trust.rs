@@ -79,6 +79,7 @@ fn a_node_that_has_said_equivocation_says_so_after_a_crash_with_or_without_a_tru
     let thief = place.start(&format!("{RUN} --datadir thief"));
     (0..2).for_each(|_| extend(&place, "thief", "ab", None));
     thief.stop();
+    place.forget_what_was_signed();
     extend(&place, "data", "ab", Some("c"));
     write_edited(&place, "fixed.toml", |network| network.trust_period = None);
 

@@ -17,6 +17,7 @@ pub(super) struct Ancestors(BTreeMap<u64, Link>);
 
 struct Link {
     hash: B256,
+    parent: B256,
     /// The number of the oldest that parent hashes lead to from this one.
     oldest: u64,
     location: Location,
@@ -36,8 +37,15 @@ impl Ancestors {
             let Place::Logged(location) = entry.place else { continue };
             let oldest = self.oldest_before(number, entry.parent).unwrap_or(number);
             let salt = salt(location.start.file);
-            self.0.insert(number, Link { hash: entry.hash, oldest, location, salt });
+            self.0.insert(
+                number,
+                Link { hash: entry.hash, parent: entry.parent, oldest, location, salt },
+            );
         }
+    }
+
+    pub(super) fn parent_of(&self, number: u64, hash: B256) -> Option<B256> {
+        self.0.get(&number).filter(|it| it.hash == hash).map(|it| it.parent)
     }
 
     fn oldest_before(&self, number: u64, parent: B256) -> Option<u64> {

@@ -7,6 +7,7 @@ use alloy_primitives::{B256, Bytes};
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 
+use super::ChainNotes;
 use crate::files::{Location, RecordKind};
 
 /// A block as it is saved, to be checked again when it is read.
@@ -67,10 +68,12 @@ impl Floor {
 
 /// The record that ends each append.
 #[derive(Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
 pub(super) struct Ending {
     /// The numbers of the unchecked blocks that still count.
     pub unchecked: Vec<u64>,
     pub floor: Floor,
+    pub notes: Option<ChainNotes>,
 }
 
 /// Whether a saved block may be passed on.

@@ -13,11 +13,13 @@ mod ancestors;
 mod contents;
 mod files;
 mod format_10;
+mod notes;
 
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_chain::{SignedHeader, TrustedHeader};
 use parking_lot::Mutex;
@@ -27,6 +29,7 @@ pub(crate) use self::contents::Floor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
+pub use self::notes::{ChainNotes, Highest, Skip};
 use crate::files::{Folder, Header, Log, Records, record_bytes};
 use crate::{Error, Options, Result};
 
@@ -47,6 +50,8 @@ pub(crate) struct BlockLog {
 struct State {
     files: Files,
     contents: Contents,
+    /// Those for the next ending.
+    notes: Option<ChainNotes>,
     budget_bytes: u64,
 }
 
@@ -55,7 +60,7 @@ impl BlockLog {
     pub(crate) fn new(folder: &Folder, identity: Header, options: &Options) -> Self {
         let budget_bytes = options.block_log_bytes();
         let files = Files::new(folder, identity, budget_bytes);
-        let state = State { files, contents: Contents::default(), budget_bytes };
+        let state = State { files, contents: Contents::default(), notes: None, budget_bytes };
         Self {
             state: Mutex::new(state),
             bytes: AtomicU64::new(0),
@@ -72,6 +77,7 @@ impl BlockLog {
     pub(crate) fn load(&self, log: &Log, declared: Option<&TrustedHeader>) -> Result<bool> {
         self.change(|state| {
             state.contents = state.files.load()?;
+            state.notes = state.contents.ending.notes.clone();
             // Old blocks stay until maintenance knows whether there is still room for them.
             let extra_bytes = state.files.bytes().saturating_sub(self.least_budget_bytes);
             self.extra_bytes.store(extra_bytes, Ordering::Relaxed);
@@ -103,6 +109,19 @@ impl BlockLog {
 
     pub(crate) fn floor(&self) -> Floor {
         self.state.lock().contents.ending.floor.clone()
+    }
+
+    pub(crate) fn notes(&self) -> ChainNotes {
+        self.state.lock().contents.ending.notes.clone().unwrap_or_default()
+    }
+
+    /// Durably records `notes`. If the disk is full, they go with the next floor.
+    pub(crate) fn save_notes(&self, notes: ChainNotes) -> Result<()> {
+        self.change(|state| {
+            state.notes = Some(notes).filter(|notes| *notes != ChainNotes::default());
+            let floor = state.contents.ending.floor.clone();
+            unless_full(state.save(Kind::Checked, &[], &floor)).map(drop)
+        })
     }
 
     /// Durably records `floor`, with the `blocks` that have led to it if the disk has room for those.
@@ -194,7 +213,12 @@ impl BlockLog {
         self.ancestors.lock().oldest(child, self.retained_blocks)
     }
 
-    /// Block `number`, if it is such a block and can be read.
+    /// The parent hash of the saved block with this `number` and `hash`.
+    pub(crate) fn parent_of(&self, number: u64, hash: B256) -> Option<B256> {
+        self.ancestors.lock().parent_of(number, hash)
+    }
+
+    /// Block `number`, if it is a retained ancestor of `child` and can be read.
     pub(crate) fn ancestor(
         &self,
         number: u64,
@@ -298,7 +322,7 @@ impl State {
             Kind::Checked => self.contents.ending.unchecked.clone(),
             Kind::Unchecked => blocks.iter().map(SavedBlock::number).collect(),
         };
-        Ending { unchecked, floor: floor.clone() }
+        Ending { unchecked, floor: floor.clone(), notes: self.notes.clone() }
     }
 
     /// Appends `floor`, after those of `blocks` that are in none of the files that stay.

@@ -6,28 +6,50 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use larkspur_chain::Header;
+use alloy_primitives::B256;
+use larkspur_chain::{Header, TrustedHeader};
+use parking_lot::RwLock;
 
+use super::reader::Published;
 use crate::SavedBlock;
 use crate::shared::Shared;
 
 /// A handle to a store's saved blocks. It does not keep the store open, and has none once that is closed.
 #[derive(Clone, Debug, Default)]
-pub struct OldBlocks(Weak<Shared>);
+pub struct OldBlocks {
+    shared: Weak<Shared>,
+    published: Weak<RwLock<Published>>,
+}
 
 impl OldBlocks {
-    pub(super) fn new(shared: &Arc<Shared>) -> Self {
-        Self(Arc::downgrade(shared))
+    pub(super) fn new(shared: &Arc<Shared>, published: &Arc<RwLock<Published>>) -> Self {
+        Self { shared: Arc::downgrade(shared), published: Arc::downgrade(published) }
+    }
+
+    /// The header of root `number`, if that is held. It may be of a chain that was given up.
+    pub fn held_header(&self, number: u64) -> Option<TrustedHeader> {
+        let published = self.published.upgrade()?;
+        let held = &published.read().held;
+        let at = held.binary_search_by_key(&number, |(header, _)| header.number).ok()?;
+        Some(held[at].0.clone())
+    }
+
+    /// The parent hash of the block with this `number` and `hash`, if it is saved or its root is held.
+    pub fn parent_of(&self, number: u64, hash: B256) -> Option<B256> {
+        match self.held_header(number) {
+            Some(held) if held.hash() == hash => Some(held.parent),
+            _ => self.shared.upgrade()?.blocks.parent_of(number, hash),
+        }
     }
 
     /// The numbers of the retained blocks that parent hashes lead to from `child`.
     pub fn before(&self, child: &Header) -> Range<u64> {
-        let first = self.0.upgrade().and_then(|shared| shared.blocks.oldest_ancestor(child));
+        let first = self.shared.upgrade().and_then(|shared| shared.blocks.oldest_ancestor(child));
         first.unwrap_or(child.number)..child.number
     }
 
     /// Block `number`, if it is one of those and can be read.
     pub fn read(&self, number: u64, child: &Header) -> Option<SavedBlock> {
-        self.0.upgrade()?.blocks.ancestor(number, child)
+        self.shared.upgrade()?.blocks.ancestor(number, child)
     }
 }

@@ -17,7 +17,7 @@ use crate::files::{LogPosition, Name};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
-use crate::{DiskUse, Options, Packed, Result, SavedBlock};
+use crate::{ChainNotes, DiskUse, Options, Packed, Result, SavedBlock};
 
 /// Pages that are measured under one lock of the index.
 const MEASURED_TOGETHER: usize = 192;
@@ -32,9 +32,9 @@ pub struct Reader {
 
 /// What the writer has made visible.
 #[derive(Debug)]
-struct Published {
+pub(super) struct Published {
     /// Roots that are complete and durable, oldest first.
-    held: VecDeque<(TrustedHeader, View)>,
+    pub(super) held: VecDeque<(TrustedHeader, View)>,
     /// The numbers of the roots that were given up for memory or time, and would otherwise still be held.
     given_up: VecDeque<u64>,
     /// The local tree as it is, complete or not.
@@ -234,9 +234,19 @@ impl Reader {
         self.shared.blocks.waiting()
     }
 
+    /// Durably keeps `notes`, in place of any before.
+    pub fn save_chain_notes(&self, notes: ChainNotes) -> Result<()> {
+        self.shared.blocks.save_notes(notes)
+    }
+
+    /// Those notes. This waits for a save that is under way.
+    pub fn chain_notes(&self) -> ChainNotes {
+        self.shared.blocks.notes()
+    }
+
     /// The blocks that are kept for peers.
     pub fn old_blocks(&self) -> OldBlocks {
-        OldBlocks::new(&self.shared)
+        OldBlocks::new(&self.shared, &self.published)
     }
 
     /// Reads every page and code of every root, so that damage is found before they are needed.

@@ -36,6 +36,10 @@ impl Equivocations {
         !self.seen.is_empty() && self.seen.contains(&(header.number, header.hash()))
     }
 
+    pub(super) fn has_parent_of(&self, header: &Header) -> bool {
+        self.seen.contains(&(header.number.saturating_sub(1), header.parent))
+    }
+
     /// Records an equivocation, and returns whether it is a new one.
     pub(super) fn add(&mut self, equivocation: &Equivocation) -> bool {
         let Equivocation { first, second } = equivocation;

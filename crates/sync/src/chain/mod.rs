@@ -2,6 +2,7 @@
 //! spreads them.
 
 mod blocks;
+mod catch_up;
 mod chunks;
 mod claims;
 mod early;
@@ -10,6 +11,8 @@ mod fetcher;
 mod freshness;
 mod gossip;
 mod headers;
+mod links;
+mod notes;
 mod old_news;
 mod own;
 mod proofs;
@@ -26,6 +29,8 @@ use larkspur_store::{NextBlock, SavedBlock};
 use larkspur_wire::PeerId;
 
 pub(crate) use self::blocks::Blocks;
+pub use self::catch_up::CatchUp;
+use self::catch_up::Hearing;
 use self::chunks::ServedChunks;
 pub(crate) use self::chunks::{ChunkFetcher, Received};
 use self::claims::Claims;
@@ -34,6 +39,7 @@ pub(crate) use self::fetcher::{CROWDED_RATE, Fetcher};
 pub use self::freshness::Freshness;
 pub(crate) use self::gossip::{Announcer, Offer, proof_message};
 pub(crate) use self::headers::Headers;
+use self::notes::SavedNotes;
 pub use self::old_news::OldNews;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
@@ -67,6 +73,8 @@ pub(crate) struct Chain {
     reader: ChainReader,
     freshness: Freshness,
     claims: Claims,
+    hearing: Hearing,
+    saved_notes: SavedNotes,
     /// The newest block that the node has confirmed to a validator.
     confirmed: Option<(TrustedHeader, Bytes)>,
     /// The blocks that the store needs next: the one after its base, and the next to roll forward
@@ -89,13 +97,15 @@ impl Chain {
         }
         let standing =
             Standing { root_interval: config.network.root_interval, ..Standing::default() };
-        let known = Snapshot { headers, validators, equivocations, standing, unix_ms: 0 };
+        let known = Snapshot { equivocations, standing, ..Snapshot::new(headers, validators) };
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
             known,
             blocks,
             freshness,
             claims: Claims::default(),
+            hearing: Hearing::new(config),
+            saved_notes: SavedNotes::default(),
             confirmed: None,
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
@@ -163,9 +173,23 @@ impl Chain {
 
     /// Whether validators have given `header` a time that no successor of `base` can have.
     pub(crate) fn is_misdated(&self, header: &TrustedHeader, base: &Header) -> bool {
-        header.is_signed()
-            && !self.freshness.admits(header, self.known.unix_ms)
-            && !(base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
+        header.is_signed() && !self.has_time_after(header, base)
+    }
+
+    fn has_time_after(&self, header: &Header, base: &Header) -> bool {
+        self.freshness.admits(header, self.known.unix_ms)
+            || (base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
+    }
+
+    /// Whether the signers of `header` are those who were to sign after `parent`.
+    pub(crate) fn is_by_successors(&self, header: &Header, parent: &Header) -> bool {
+        self.known.validators.is_by_successors(header, parent)
+    }
+
+    /// Whether [`Self::insert`] would refuse `header` for what is known of its validators. This changes nothing.
+    pub(crate) fn would_distrust(&self, header: &TrustedHeader) -> bool {
+        !self.known.validators.clone().record(header, self.known.unix_ms, self.freshness.0)
+            && !self.is_parent_below_fresh_head(header)
     }
 
     /// The epoch of block `number`, or an earlier one if the headers before it are not all known.

@@ -4,11 +4,13 @@
 //! announced, since no peer may have them. But they say nothing of where the network is, so they are
 //! not the *heard* head until somebody else has shown them too.
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use std::collections::BTreeMap;
+
+use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
-use super::{Chain, Standing};
+use super::{Chain, SavedNotes, Standing};
 use crate::resume::Resume;
 
 impl Chain {
@@ -17,6 +19,9 @@ impl Chain {
         let (next_blocks, later_blocks) = resume.saved_blocks.split_at(count_next_blocks(resume));
         self.saved_blocks = later_blocks.to_vec();
         self.blocks.set_old(resume.old_blocks.clone());
+        self.known.stored = resume.old_blocks.clone();
+        self.known.skips = resume.notes.skips.clone();
+        self.saved_notes = SavedNotes::new(*resume.notes.clone());
         self.resumed_blocks = Vec::from_iter(resume.held.position.progress().next_block);
         if let Some(tip) = resume.held.tip.as_ref().filter(|tip| tip.is_signed()) {
             self.resumed_blocks.push(NextBlock::after(tip));
@@ -45,6 +50,8 @@ impl Chain {
         for saved in next_blocks {
             self.restore_block(saved.clone());
         }
+        self.restore_lost_blocks(next_blocks);
+        self.resume_hearing(resume.notes.highest);
         if let Some(Submitted { header, block }) = resume.submitted.clone()
             && let Ok(header) =
                 self.known.validators.verify(header.signed().clone(), self.known.unix_ms)
@@ -83,6 +90,7 @@ impl Chain {
         if header.number >= self.known.lost_number(self.known.unix_ms) {
             self.known.standing.lost.clear();
         }
+        self.note_skip(header);
         self.known.standing.base = Some((header.clone(), verdict));
         self.known.standing.base_since_ms = self.known.unix_ms;
         self.reader.publish(self.known.clone());
@@ -114,24 +122,6 @@ impl Chain {
         last.is_some_and(|(last, _)| last.hash() == header.hash())
     }
 
-    /// The hash that the chain of `base` has at `number`, if the headers after that are known or saved.
-    pub(crate) fn hash_at(&self, number: u64, base: &TrustedHeader) -> Option<B256> {
-        if number >= base.number {
-            return (number == base.number).then(|| base.hash());
-        }
-        let mut hash = base.parent;
-        for later in (number + 1..base.number).rev() {
-            hash = match self.headers().get(later).filter(|known| known.hash() == hash) {
-                Some(known) => known.parent,
-                None => {
-                    let mut saved = self.saved_blocks.iter().map(|saved| &saved.signed.header);
-                    saved.find(|saved| saved.number == later && saved.hash() == hash)?.parent
-                }
-            };
-        }
-        Some(hash)
-    }
-
     /// Whether `header` is before the newest such block.
     pub(crate) fn has_confirmed_after(&self, header: &TrustedHeader) -> bool {
         header.number < self.known.standing.confirmed
@@ -148,6 +138,15 @@ impl Chain {
     /// Whether blocks may go on from `tip`, which is from the disk.
     pub(crate) fn accepts_tip(&self, tip: &TrustedHeader) -> bool {
         self.known.validators.verdict(tip) != Verdict::Contradicted
+    }
+
+    pub(super) fn base(&self) -> Option<&TrustedHeader> {
+        self.known.standing.base.as_ref().map(|(base, _)| base)
+    }
+
+    /// The headers that damage has cost the store, as far as the network file vouches for them.
+    pub(super) fn vouched_lost(&self) -> impl Iterator<Item = TrustedHeader> {
+        self.known.standing.lost.iter().filter_map(vouched)
     }
 
     pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {
@@ -201,6 +200,25 @@ impl Chain {
         }
     }
 
+    /// Takes in those of the `saved` blocks that parent hashes lead to from a header that damage has cost the store.
+    /// It has been at that header, so neither the clock nor who is trusted today has a say.
+    fn restore_lost_blocks(&mut self, saved: &[SavedBlock]) {
+        for lost in Vec::from_iter(self.vouched_lost()) {
+            let first = saved.first().map_or(u64::MAX, SavedBlock::number);
+            let line = self.known.line(&lost).take_while(|(number, _)| *number >= first);
+            let line = BTreeMap::from_iter(line);
+            for SavedBlock { signed, block } in saved {
+                let header = TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
+                if line.get(&header.number) == Some(&header.hash())
+                    && !self.blocks.contains(header.number)
+                    && header.names_block(block)
+                {
+                    self.blocks.insert(header, block.clone());
+                }
+            }
+        }
+    }
+
     /// Whether the store has applied the block of `header`, and the next header names another parent.
     pub(super) fn is_applied_loser(&self, header: &TrustedHeader) -> bool {
         let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
@@ -208,7 +226,7 @@ impl Chain {
             && self.vouched_base().is_some_and(|base| header.number <= base.number)
     }
 
-    fn insert_own(&mut self, header: TrustedHeader, block: Bytes) {
+    pub(crate) fn insert_own(&mut self, header: TrustedHeader, block: Bytes) {
         let known = self.headers().get(header.number).map(TrustedHeader::hash);
         let is_heard = known == Some(header.hash()) && !self.known.is_unheard(&header);
         self.insert_block(header.clone(), block);

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Distrust, SignedHeader, TrustedHeader, ValidatorHistory};
+use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
+use larkspur_store::{OldBlocks, Skip};
 use larkspur_wire::{Raw, Request, Response};
 use parking_lot::RwLock;
 
@@ -19,7 +20,24 @@ pub(super) struct Snapshot {
     pub validators: ValidatorHistory,
     pub equivocations: Equivocations,
     pub standing: Standing,
+    /// The store's own headers, and the links over those that it has skipped.
+    pub stored: OldBlocks,
+    pub skips: Vec<Skip>,
     pub unix_ms: u64,
+}
+
+impl Snapshot {
+    pub(super) fn new(headers: Headers, validators: ValidatorHistory) -> Self {
+        Self {
+            headers,
+            validators,
+            equivocations: Equivocations::default(),
+            standing: Standing::default(),
+            stored: OldBlocks::default(),
+            skips: Vec::new(),
+            unix_ms: 0,
+        }
+    }
 }
 
 /// A handle to the engine's knowledge of the chain. It is cheap to clone, and never waits for a step.
@@ -165,13 +183,28 @@ impl ChainReader {
 
     /// The hash that parent hashes lead to from `head` at `number`, if all links between the two are known.
     pub fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
-        if number >= head.number {
-            return (number == head.number).then(|| head.hash());
-        }
-        let snapshot = self.snapshot.read();
-        (number + 1..head.number).rev().try_fold(head.parent, |hash, later| {
-            Some(snapshot.headers.get(later).filter(|known| known.hash() == hash)?.parent)
-        })
+        self.snapshot.read().hash_at(number, head)
+    }
+
+    /// The other header that the base's chain has for the number of `header`, from the block log.
+    pub(crate) fn saved_in_place_of(&self, header: &TrustedHeader) -> Option<TrustedHeader> {
+        let known = self.snapshot.read();
+        let (base, _) = known.standing.base.clone()?;
+        known.hash_at(header.number, &base).filter(|own| *own != header.hash())?;
+        let stored = known.stored.clone();
+        drop(known);
+        let saved = stored.read(header.number, &base)?;
+        let (validators, unix_ms) = self.validators_with_time();
+        validators.verify(saved.signed, unix_ms).ok()
+    }
+
+    /// The highest number that the store has been at, if it may have applied the block of `header` on the way.
+    pub fn passed(&self, header: &Header, unix_ms: u64) -> Option<u64> {
+        let known = self.snapshot.read();
+        let floor = known.floor(unix_ms);
+        let mut declared = known.standing.declared();
+        let own = declared.find_map(|(declared, _)| known.hash_at(header.number, declared));
+        (header.number <= floor && own.is_none_or(|own| own == header.hash())).then_some(floor)
     }
 
     /// Those of the `held` headers that parent hashes lead to from `head`. Both lists are oldest
@@ -183,17 +216,13 @@ impl ChainReader {
     ) -> Vec<TrustedHeader> {
         let snapshot = self.snapshot.read();
         let mut ancestors = Vec::new();
-        let mut parent = head.parent;
-        for number in (0..head.number).rev() {
-            while held.pop_if(|header| header.number > number).is_some() {}
-            // A heal skips roots, and then the headers that were heard of bridge the gap.
-            let known = snapshot.headers.get(number).filter(|header| header.hash() == parent);
-            if let Some(header) = held.pop_if(|header| header.hash() == parent) {
-                parent = header.parent;
-                ancestors.push(header);
-            } else if let Some(header) = known {
-                parent = header.parent;
-            } else {
+        for (number, hash) in snapshot.line(head).skip(1) {
+            while let Some(header) = held.pop_if(|header| header.number >= number) {
+                if header.hash() == hash {
+                    ancestors.push(header);
+                }
+            }
+            if held.is_empty() {
                 break;
             }
         }
@@ -227,7 +256,7 @@ impl ChainReader {
 mod tests {
     use std::time::Duration;
 
-    use larkspur_chain::{Header, Network, SecretKey, address_of};
+    use larkspur_chain::{Network, SecretKey, address_of};
 
     use super::*;
 
@@ -257,9 +286,7 @@ mod tests {
             headers.insert_signed(header.clone(), 0);
         }
         let validators = ValidatorHistory::new(Arc::new(network()));
-        let equivocations = Equivocations::default();
-        let standing = Standing::default();
-        let snapshot = Snapshot { headers, validators, equivocations, standing, unix_ms: 0 };
+        let snapshot = Snapshot::new(headers, validators);
         ChainReader::new(Blocks::default(), freshness, snapshot)
     }
 

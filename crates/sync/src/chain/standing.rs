@@ -140,8 +140,8 @@ impl Snapshot {
     fn is_misnumbered(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         self.headers.fresh_head(unix_ms).is_some_and(|head| {
             (self.standing.confirmed..header.number).contains(&head.number)
-                && head.hash() != header.parent
                 && self.headers.freshness().are_far_apart(head, header)
+                && self.hash_at(head.number, header) != Some(head.hash())
                 && !self.may_be_ancestor(head, header)
         })
     }

@@ -50,6 +50,7 @@ impl Engine {
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
+                    self.chain.on_told(now);
                     self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
                     self.on_offers_changed();
                 }

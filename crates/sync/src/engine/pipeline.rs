@@ -1,5 +1,7 @@
 //! The work that each step hands out: requests, verifications, writes and checkpoints.
 
+use larkspur_store::ChainNotes;
+
 use super::Engine;
 use crate::event::{Action, Job, Offence};
 use crate::phase::Context;
@@ -54,8 +56,8 @@ impl Engine {
     }
 
     /// Fills the room in the backlog, first with replies that wait and then with new requests, and
-    /// begins a checkpoint if one is due.
-    pub(super) fn run_pipeline(&mut self) {
+    /// begins a checkpoint if one is due, or there are `notes` to save.
+    pub(super) fn run_pipeline(&mut self, notes: Option<ChainNotes>) {
         let Some(syncer) = &mut self.syncer else { return };
         let now = self.clock.now();
         let backlog = syncer.backlog();
@@ -74,7 +76,12 @@ impl Engine {
         let replies_wait = self.requests.replies_wait();
         let behind = backlog.plus_queued(self.requests.verifying_bytes()).is_behind();
         self.recorder.set_held_back(replies_wait || (dispatched.out_of_room && behind));
-        if let Some(checkpoint) = syncer.begin_checkpoint(self.chain.headers(), now, replies_wait) {
+        if let Some(checkpoint) =
+            syncer.begin_checkpoint(self.chain.headers(), notes, now, replies_wait)
+        {
+            if let Some(notes) = &checkpoint.notes {
+                self.chain.on_saving_notes(ChainNotes::clone(notes), now);
+            }
             self.actions.push(Action::Run(Job::Checkpoint(checkpoint)));
         }
     }

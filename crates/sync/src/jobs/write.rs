@@ -3,8 +3,8 @@
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
-    Applied, Debt, DebtChange, NextBlock, Packed, Reader, Result, SavedBlock, Sender, Store,
-    Submitted, Written, decode_block,
+    Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Reader, Result, SavedBlock, Sender,
+    Store, Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -230,12 +230,17 @@ fn submit(
 pub struct Checkpoint {
     /// The blocks that replace the saved ones. `None` leaves those as they are.
     pub(crate) blocks: Option<Vec<SavedBlock>>,
+    /// The same for what is known of the chain.
+    pub(crate) notes: Option<Box<ChainNotes>>,
 }
 
 impl Checkpoint {
     /// Returns when those writes are durable. After an error the store must be opened again.
     pub fn run(self, reader: &Reader) -> Result<()> {
         reader.checkpoint()?;
+        if let Some(notes) = self.notes {
+            reader.save_chain_notes(*notes)?;
+        }
         match self.blocks {
             None => Ok(()),
             Some(blocks) => reader.save_blocks(&blocks),

@@ -11,11 +11,11 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedChunkList, TrustedHeader};
 use larkspur_store::CheckedBlocks;
 
-use crate::chain::Chain;
+use crate::chain::{CatchUp, Chain, ChainReader};
 use crate::held::Held;
 use crate::jobs::Change;
 
-/// How long a block waits for a parent that seems to be on its way from a peer.
+/// How long a block waits for what seems to be on its way from a peer: its parent, or word of where the network is.
 const PARENT_WAIT: Duration = Duration::from_secs(5);
 
 /// The most blocks that wait, as they do while the disk is stalled: 64 MiB if all are the largest.
@@ -66,6 +66,25 @@ pub enum Rejection {
         next = .0.saturating_add(1)
     )]
     Passed(u64),
+    /// Its validators have retired, or are not those whom its parent leaves in office.
+    #[error("its validators are not those in office after its parent")]
+    OutOfOffice,
+    /// A later header that the node has saved shows the block of that number to have this hash.
+    #[error("the validators have already gone on with another header for that number, {0}")]
+    Superseded(B256),
+    /// The validators have got to this number, and nothing shows that the block leads there.
+    #[error(
+        "this node is behind: the validators have signed block {0}, and this block is not known to lead \
+         there. Let the node catch up from its peers, or submit the chain's blocks in order. If nobody \
+         has them any more, run `larkspur network restart`"
+    )]
+    Behind(u64),
+    /// The store is at this number, and may be an old copy.
+    #[error(
+        "this node has not heard from a peer since it started, so its disk may be an old copy. If you \
+         know that the chain has not gone past block {0}, start the node with --go-on-from {0}"
+    )]
+    NotHeard(u64),
     /// The pages that it writes again do not fit on the disk beside the old ones.
     #[error(
         "there is not enough room on this node's disk to check it: free some, or submit it to another node"
@@ -82,6 +101,8 @@ pub struct Submission {
     header: TrustedHeader,
     block: Bytes,
     chunk_list: Option<TrustedChunkList>,
+    /// The saved header that has its number, if that is another.
+    own_header: Option<TrustedHeader>,
     answer: SyncSender<Result<(), Rejection>>,
 }
 
@@ -99,12 +120,17 @@ impl Submission {
             return Err(Rejection::Malformed);
         }
         let (answer, receiver) = sync_channel(1);
-        Ok((Self { header, block, chunk_list: None, answer }, receiver))
+        Ok((Self { header, block, chunk_list: None, own_header: None, answer }, receiver))
     }
 
     /// The same with the signed list of its block's chunks, with which peers can pass those on early.
     pub fn with_chunk_list(self, list: TrustedChunkList) -> Self {
         Self { chunk_list: Some(list), ..self }
+    }
+
+    /// The same with the header that it conflicts with, which after a restart may be only on the disk. This reads it.
+    pub fn with_own_header(self, chain: &ChainReader) -> Self {
+        Self { own_header: chain.saved_in_place_of(&self.header), ..self }
     }
 
     /// Gives the chain the block if it was applied, or the header if it is an equivocation, and then answers.
@@ -118,7 +144,20 @@ impl Submission {
                 chain.insert_block(self.header.clone(), self.block.clone());
                 chain.on_confirmed(self.header, self.block);
             }
-            Err(Rejection::Equivocation(_)) => chain.insert(self.header),
+            Err(Rejection::Equivocation(_)) => {
+                if let Some(own) = self.own_header {
+                    chain.insert_own(own, Bytes::new());
+                }
+                chain.insert(self.header);
+            }
+            // It is not taken in, but may prove that its validators have signed two chains.
+            Err(Rejection::OutOfOffice) if chain.would_distrust(&self.header) => {
+                chain.insert(self.header)
+            }
+            Err(Rejection::MissingParent(_)) => chain.on_parent_missing(&self.header),
+            Err(Rejection::WrongParent(_)) => chain.on_other_parent(&self.header),
+            Err(Rejection::Behind(_) | Rejection::NotHeard(_)) => chain.on_barred(&self.header),
+            Err(Rejection::WrongRoot) => chain.on_wrong_root(&self.header),
             // The store has been declared at it, so the node must know that somebody else has it.
             Err(Rejection::Unchecked(_) | Rejection::Passed(_)) if chain.is_base(&self.header) => {
                 chain.insert(self.header)
@@ -135,7 +174,8 @@ impl Submission {
         let number = self.header.number;
         let base = target.base;
         let known = chain.headers().get(number).filter(|known| known.is_signed());
-        let known = if number == base.number { Some(base) } else { known }.map(TrustedHeader::hash);
+        let known = chain.hash_at(number, base).or(known.map(TrustedHeader::hash));
+        let parent = target.parent_of(header);
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
@@ -144,11 +184,14 @@ impl Submission {
             _ if target.has_checked(header, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
-            _ if target.is_parent_of(header) && chain.is_impossible(header) => {
-                Rejection::ImpossibleTime
-            }
+            _ if parent.is_some() && chain.is_impossible(header) => Rejection::ImpossibleTime,
             _ if chain.is_from_future(header) => Rejection::FromFuture,
-            _ => return None,
+            _ if !chain.is_by_successors(header, parent?) || chain.would_distrust(header) => {
+                Rejection::OutOfOffice
+            }
+            _ => {
+                Rejection::Superseded(chain.shown_hash(number).filter(|_| !chain.is_shown(header))?)
+            }
         }))
     }
 }
@@ -189,11 +232,20 @@ impl<'a> Target<'a> {
                 || chain.is_last_confirmed(header))
     }
 
-    fn is_parent_of(&self, header: &TrustedHeader) -> bool {
-        let is_parent = |parent: &TrustedHeader| {
+    fn parent_of(&self, header: &TrustedHeader) -> Option<&'a TrustedHeader> {
+        [self.base, self.tip].into_iter().find(|parent| {
             parent.hash() == header.parent && parent.number.checked_add(1) == Some(header.number)
-        };
-        is_parent(self.base) || is_parent(self.tip)
+        })
+    }
+
+    /// Why to take the next block, that of `header`, would be a vote that the node may not cast yet.
+    fn bars_vote(&self, header: &TrustedHeader, chain: &Chain) -> Option<Rejection> {
+        match chain.catch_up() {
+            CatchUp::CaughtUp => None,
+            _ if chain.is_shown(header) => None,
+            CatchUp::Behind(number) => Some(Rejection::Behind(number)),
+            CatchUp::NotHeard => Some(Rejection::NotHeard(self.base.number)),
+        }
     }
 
     /// The answer to a later block whose parent it does not have.
@@ -251,7 +303,7 @@ impl Submissions {
                 self.finished.push((submission, Err(Rejection::NoState)));
                 continue;
             };
-            let is_next = target.is_parent_of(&submission.header);
+            let is_next = target.parent_of(&submission.header).is_some();
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
             let is_saved = chain.has_confirmed_after(&submission.header)
                 || chain.is_last_confirmed(&submission.header);
@@ -269,7 +321,20 @@ impl Submissions {
                 None if heal_is_served && self.without_room == Some(submission.header.hash()) => {
                     self.finished.push((submission, Err(Rejection::NoRoom)));
                 }
-                None if self.writing.is_none() && is_next => self.writing = Some(submission),
+                None if self.writing.is_none() && is_next => {
+                    match target.bars_vote(&submission.header, chain) {
+                        None => self.writing = Some(submission),
+                        // A peer's block of that number settles it better than a date does.
+                        Some(_) if may_wait() => self.waiting.push((submission, came)),
+                        Some(_) if chain.may_be_replayed(&submission.header) => {
+                            self.writing = Some(submission)
+                        }
+                        Some(Rejection::NotHeard(_)) if now < came + PARENT_WAIT => {
+                            self.waiting.push((submission, came))
+                        }
+                        Some(rejection) => self.finished.push((submission, Err(rejection))),
+                    }
+                }
                 None if self.writing.is_some() || may_wait() => {
                     self.waiting.push((submission, came))
                 }

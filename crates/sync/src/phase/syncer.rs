@@ -192,7 +192,7 @@ impl Syncer {
     /// The permission to answer, at the step in which it is earned.
     pub(crate) fn update_readiness(&mut self, context: Context<'_>) -> Option<Ready> {
         let Context { chain, peers, now, unix_ms, .. } = context;
-        let heard = chain.heard_head().map(|header| &**header);
+        let heard = chain.head_to_reach();
         let held = self.held.newest.as_ref().filter(|held| chain.may_read(held));
         let mut held = held.map(|held| &**held);
         // A join ends at its pivot, which may be some roots old. Clients should not see it start behind.
@@ -210,7 +210,8 @@ impl Syncer {
         {
             held = None;
         }
-        let freshness = self.readiness.update(heard, held, peers.since_first(now), unix_ms)?;
+        let freshness =
+            self.readiness.update(heard.as_ref(), held, peers.since_first(now), unix_ms)?;
         Some(Ready::new(freshness, chain.reader().clone()))
     }
 

@@ -200,7 +200,7 @@ fn a_node_in_a_small_heal_checks_each_block_and_commands_see_what_it_confirms() 
     }
 
     let (mut joiner, chain) = in_small_heal();
-    joiner.crash();
+    joiner.crash_and_forget_the_head();
     assert_eq!(submit(&mut joiner, &chain, with_wrong_root(&chain, 1)), Err(Rejection::WrongRoot));
     assert_is_at(&joiner, &chain.headers[0]);
 }

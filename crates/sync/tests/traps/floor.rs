@@ -29,7 +29,7 @@ pub(crate) fn meet_peer_at(joiner: &mut Joiner, chain: &mut Chain, number: u64) 
 }
 
 /// Gives the blocks from 1 on these times.
-fn date(chain: &mut Chain, times_ms: &[u64]) {
+pub(crate) fn date(chain: &mut Chain, times_ms: &[u64]) {
     for (number, timestamp_ms) in (1..).zip(times_ms.iter().copied()) {
         let parent = chain.headers[number - 1].hash();
         chain.headers[number] =
@@ -380,6 +380,8 @@ fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_conflicting_header_th
     assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Passed(2)));
     chain.blocks[3] = Block::default().encode();
     let next = chain.headers[2].child(3_000, chain.headers[2].root, &chain.blocks[3]);
+    // Header 4 names another block 3, so the node does not vote for this one by itself.
+    joiner.gossip(5, &Gossip::Headers(vec![chain.sign(next).signed().clone()]));
     assert_eq!(submit(&mut joiner, &chain, chain.sign(next)), Ok(()));
 }
 

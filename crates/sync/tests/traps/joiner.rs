@@ -180,6 +180,18 @@ impl Joiner {
         self.restart(|disk| disk.open_store(options).unwrap());
     }
 
+    /// Starts again after a clean stop.
+    pub(crate) fn stop_and_start(&mut self) {
+        self.store.take().unwrap().close().unwrap();
+        self.crash();
+    }
+
+    /// Crashes, and forgets how far the validators have got, as when the end of its block log is lost.
+    pub(crate) fn crash_and_forget_the_head(&mut self) {
+        self.store().reader().save_chain_notes(Default::default()).unwrap();
+        self.crash();
+    }
+
     /// Cuts the power, and starts again on the store that `reopen` makes of the disk.
     pub(crate) fn restart(&mut self, reopen: impl FnOnce(&SimFs) -> Store) {
         self.store = None;

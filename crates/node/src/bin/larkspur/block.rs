@@ -14,13 +14,13 @@ use larkspur::changes::Changes;
 use larkspur::units;
 use larkspur_chain::{
     ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
-    SignedHeader, TrustedHeader, address_of,
+    SignedHeader, address_of,
 };
-use larkspur_store::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Source, ensure_has_confirmed};
+use crate::store::Source;
+use crate::vote::{ensure_may_vote, wait_for_node};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -88,34 +88,12 @@ pub(crate) fn main(args: Args) -> Result<()> {
     ensure!(heirs.len() <= MAX_VALIDATORS, "a network has at most {MAX_VALIDATORS} validators");
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
+    let voter = wait_for_node(&args.source.datadir());
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let epoch = network.as_ref().map(Network::epoch).unwrap_or_default();
-        if epoch.restarted_from == Some(parent.hash()) {
-            // A restart gives up the blocks that were signed before it, and none of its own.
-            let is_since = |it: &Header| it.handover == epoch.handover || it.epoch > epoch.number;
-            let is_kept = |lost: Option<TrustedHeader>| -> Result<bool> {
-                let Some(lost) = lost else { return Ok(false) };
-                Ok(store.headers_up_to(&lost)?.iter().all(is_since))
-            };
-            if is_kept(store.submitted()?.map(|submitted| submitted.header))? {
-                ensure_has_confirmed(store)?;
-            }
-            if is_kept(store.lost_base())? {
-                ensure_has_not_gone_back(store)?;
-            }
-        } else {
-            ensure_has_confirmed(store)?;
-            ensure_has_not_gone_back(store)?;
-            ensure!(
-                !store.is_healing_over_base(),
-                "this node was healing toward a block after {}, so the validators have signed the \
-                 next number already. Let it catch up, submit the blocks that it lacks, or restart \
-                 the network",
-                parent.number
-            );
-        }
+        ensure_may_vote(store, &parent, voter?, epoch)?;
         let block = changes.to_block(&state)?;
         Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))
     })?;
@@ -129,17 +107,9 @@ pub(crate) fn main(args: Args) -> Result<()> {
         None => parent.child(now_ms, root, &block),
     };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
+    crate::signed::record(&signed.header, &args.keys)?;
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
-    BlockFile::new(&signed, block).sign_chunks(&header, &keys).print()
-}
-
-fn ensure_has_not_gone_back(store: &Store) -> Result<()> {
-    let Some(lost) = store.lost_base() else { return Ok(()) };
-    anyhow::bail!(
-        "damage has set this node back from block {}, so the validators have signed the next \
-         number already. Start it and let it catch up, or restart the network",
-        lost.number
-    )
+    BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
 }
 
 fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {

@@ -29,10 +29,12 @@ mod run;
 mod screen;
 mod sign;
 mod signals;
+mod signed;
 mod status;
 mod store;
 mod submit;
 mod verify;
+mod vote;
 
 use std::io::{self, Write};
 use std::path::PathBuf;

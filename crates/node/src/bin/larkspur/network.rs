@@ -74,7 +74,7 @@ impl Output {
 }
 
 /// The draft gets a name that nothing has, since the folder is the operator's.
-fn replace(path: &Path, text: &str) -> io::Result<()> {
+pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
     // The umask applies to these, as it does to any new file.
     let permissions = Permissions::from_mode(0o666);
     let mut draft =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
-use larkspur_store::Applied;
+use larkspur_store::{Applied, ChainNotes};
 
 use super::{Context, Mode, Syncer};
 use crate::chain::Headers;
@@ -31,6 +31,7 @@ impl Syncer {
     pub(crate) fn begin_checkpoint(
         &mut self,
         headers: &Headers,
+        notes: Option<ChainNotes>,
         now: Duration,
         replies_wait: bool,
     ) -> Option<Checkpoint> {
@@ -38,10 +39,13 @@ impl Syncer {
         self.waiting_blocks.review(&self.held, oldest, self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
         let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
-        if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due) {
+        if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due || notes.is_some()) {
             return None;
         }
-        Some(Checkpoint { blocks: blocks_are_due.then(|| self.waiting_blocks.take()) })
+        Some(Checkpoint {
+            blocks: blocks_are_due.then(|| self.waiting_blocks.take()),
+            notes: notes.map(Box::new),
+        })
     }
 
     /// The first block that the node would fetch if it crashed now, and could not go on from a tip.

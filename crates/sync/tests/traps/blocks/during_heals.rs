@@ -77,7 +77,7 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 fn restarted_without_its_root() -> (Joiner, Chain) {
     let (mut joiner, chain) = half_healed_for_good(2).unwrap();
     joiner.store().reader().checkpoint().unwrap();
-    joiner.crash();
+    joiner.crash_and_forget_the_head();
     assert!(!joiner.store().has_base());
     (joiner, chain)
 }
@@ -151,7 +151,7 @@ fn stop_at_the_end_of_a_heal(joiner: &mut Joiner, chain: &mut Chain) {
     assert!(joiner.store().is_complete_at(chain.headers[1].root));
     joiner.store().reader().checkpoint().unwrap();
     joiner.disk_stalled = false;
-    joiner.crash();
+    joiner.crash_and_forget_the_head();
     joiner.turn(chain, |_| true);
 }
 

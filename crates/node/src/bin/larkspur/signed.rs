@@ -1,0 +1,89 @@
+//! The record, beside a validator's key, of how far it has signed.
+//!
+//! A node that has nobody to ask cannot tell that its disk is an old copy. The record can: a key signs no number
+//! below the highest that it has signed in the same epoch. It may sign that number again, since nothing here knows
+//! whether a node has refused the block. Another network, and a restarted one, have epochs of their own.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use alloy_primitives::B256;
+use anyhow::{Context, Result, bail};
+use larkspur_chain::Header;
+use serde::{Deserialize, Serialize};
+
+/// The record has so many of the epochs that were last signed in, at 300 bytes each.
+const MAX_EPOCHS: usize = 1024;
+
+/// The highest header that a key has signed in one epoch.
+#[derive(Serialize, Deserialize)]
+struct Signed {
+    genesis: B256,
+    handover: B256,
+    number: u64,
+    hash: B256,
+}
+
+/// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it.
+pub(crate) fn record(header: &Header, keys: &[PathBuf]) -> Result<()> {
+    for key in keys {
+        // A key that comes through a pipe has no place for a record.
+        if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
+            record_beside(&key, header)?;
+        }
+    }
+    Ok(())
+}
+
+fn record_beside(key: &Path, header: &Header) -> Result<()> {
+    let mut path = key.as_os_str().to_owned();
+    path.push(".signed");
+    let path = PathBuf::from(path);
+    let name = path.display();
+    // Two commands with one key take turns, where the file system has locks.
+    let turn = File::open(key)?;
+    turn.lock().ok();
+
+    let mut epochs =
+        read(&path).with_context(|| format!("cannot read {name}; restore or delete it"))?;
+    let is_same = |it: &Signed| (it.genesis, it.handover) == (header.genesis, header.handover);
+    if let Some(last) = epochs.iter().find(|it| is_same(it)) {
+        let next_epoch = epochs.iter().find(|it| it.handover == last.hash);
+        let highest = next_epoch.unwrap_or(last).number;
+        if header.number < highest {
+            bail!(
+                "the key in {} has signed block {highest}, and this is block {}, so it was made from an \
+                 old state. Let the node catch up. If you know that no node has taken the later blocks, \
+                 delete {name}",
+                key.display(),
+                header.number
+            );
+        }
+    }
+    epochs.retain(|it| !is_same(it));
+    let Header { genesis, handover, number, .. } = *header;
+    epochs.insert(0, Signed { genesis, handover, number, hash: header.hash() });
+    epochs.truncate(MAX_EPOCHS);
+    match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+            ) =>
+        {
+            note!(
+                "warning: cannot write {name}: {error}. Nothing keeps this key from signing an old number again"
+            );
+            Ok(())
+        }
+        written => written.with_context(|| format!("cannot write {name}")),
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<Signed>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => Ok(serde_json::from_slice(&bytes?)?),
+    }
+}

@@ -1,0 +1,79 @@
+//! Whether a block may be made from a node's folder. A signature cannot be taken back, so none is made for
+//! a number that the validators may have passed.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use larkspur::{DataDir, Voter};
+use larkspur_chain::{Epoch, Header, TrustedHeader};
+use larkspur_store::Store;
+
+/// Time for a node that has just started to dial its peers and listen to them, or to apply a block that has just come.
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How the node of `datadir` stands, once it has had a moment to catch up. Open its store only afterwards.
+pub(crate) fn wait_for_node(datadir: &DataDir) -> Result<Voter> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let voter = Voter::of(datadir).context("cannot tell whether the node has caught up")?;
+        if voter != Voter::CatchingUp || Instant::now() >= deadline {
+            return Ok(voter);
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Fails unless the block after `parent`, the newest of `store`, may be made in `epoch`.
+pub(crate) fn ensure_may_vote(
+    store: &Store,
+    parent: &TrustedHeader,
+    voter: Voter,
+    epoch: Epoch,
+) -> Result<()> {
+    let number = parent.number;
+    // A restart gives up the blocks that were signed before it, and none of its own.
+    let is_restart = epoch.restarted_from == Some(parent.hash());
+    let is_kept =
+        |it: &Header| !is_restart || it.handover == epoch.handover || it.epoch > epoch.number;
+    if let Some(lost) = store.gone_back_from()?
+        && store.headers_up_to(&lost)?.iter().all(is_kept)
+    {
+        bail!(
+            "damage has set this node back from block {}, which it had confirmed or followed, so the \
+             validators have signed the next number already. Start it and let it catch up, or restart \
+             the network",
+            lost.number
+        );
+    }
+    let highest = store.reader().chain_notes().highest.filter(|it| it.number() > number);
+    if let Some(highest) = highest
+        && (!is_restart || highest.header.handover == epoch.handover)
+        && voter != Voter::CaughtUp
+    {
+        bail!(
+            "this node is at block {number}, and the validators have signed block {}. Let it catch up, \
+             or submit the blocks that it lacks. If nobody has them any more, run `larkspur network restart`",
+            highest.number()
+        );
+    }
+    match voter {
+        _ if is_restart => Ok(()),
+        _ if store.is_healing_over_base() => bail!(
+            "this node was healing toward a block after {number}, so the validators have signed the \
+             next number already. Let it catch up, submit the blocks that it lacks, or restart \
+             the network"
+        ),
+        Voter::CaughtUp | Voter::StoppedAlone => Ok(()),
+        Voter::CatchingUp => bail!(
+            "this node has not caught up: it has not heard from a peer since it started, or has just \
+             heard of a later block. If no peer can be reached, and you know that the chain has not \
+             gone past block {number}, start the node with --go-on-from {number}"
+        ),
+        Voter::Stopped => bail!(
+            "this node is not running, and its peers may have gone past block {number}. Start it, and \
+             let it hear from them"
+        ),
+    }
+}

@@ -1,0 +1,159 @@
+//! A validator that makes its blocks from its node's folder, while that node is stopped, cut off or given an old disk.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::RUN;
+use crate::handovers::write_edited;
+use crate::harness::{Place, Running, wait_until};
+use crate::validating::{KEPT, SUBMIT, make_block, network, set_balance};
+
+const BLOCK: &str = "block changes.json --datadir data";
+
+/// Gives the stopped node the store of the backup in `copy`.
+fn restore(place: &Place) {
+    place.output("backup --datadir copy --to spare");
+    fs::remove_dir_all(place.path("data/state")).unwrap();
+    fs::rename(place.path("spare/state"), place.path("data/state")).unwrap();
+    fs::remove_dir_all(place.path("spare")).unwrap();
+}
+
+/// It keeps no state, and no record beside its keys. So only its node can keep it from signing a number again.
+struct Validator<'a> {
+    place: &'a Place,
+    /// How many blocks have been confirmed to it. Each sets a balance to its place among them.
+    confirmed: u64,
+}
+
+impl Validator<'_> {
+    /// Makes a block and submits it. Returns whether that was confirmed.
+    fn try_block(&mut self) -> bool {
+        self.place.forget_what_was_signed();
+        let number = self.confirmed + 1;
+        self.place
+            .write("changes.json", &json!([{ "address": KEPT, "balance": number }]).to_string());
+        let made =
+            self.place.command(&format!("{BLOCK} --key a.key --key b.key")).output().unwrap();
+        if !made.status.success() {
+            return false;
+        }
+        let said = String::from_utf8_lossy(&made.stderr);
+        assert!(said.contains(&format!("made block {number} ")), "{number} was next: {said}");
+        fs::write(self.place.path("block.json"), made.stdout).unwrap();
+        wait_until("it is confirmed", || {
+            self.place.command(SUBMIT).output().unwrap().status.success()
+        });
+        self.confirmed = number;
+        true
+    }
+
+    /// Goes on until all `nodes` answer from its newest block.
+    fn go_on(&mut self, nodes: [&Running; 2]) {
+        let balance = |node: &Running| node.call("eth_getBalance", json!([KEPT]))["result"].clone();
+        wait_until("the chain goes on", || {
+            self.try_block()
+                && nodes.into_iter().all(|node| {
+                    node.wait_until("it has the block", |it| it["number"] == self.confirmed);
+                    let read = balance(node);
+                    assert!(read.is_null() || read == format!("{:#x}", self.confirmed), "{read}");
+                    !read.is_null()
+                })
+        });
+        assert!(nodes.iter().all(|node| node.status()["equivocations"] == 0));
+    }
+}
+
+#[test]
+fn no_number_is_signed_twice_under_old_disks_pauses_restarts_and_a_chain_that_stands_still() {
+    let (place, node) = network();
+    let mut validator = Validator { place: &place, confirmed: 0 };
+    wait_until("block 1", || validator.try_block());
+    node.stop();
+    write_edited(&place, "network.toml", |network| {
+        network.root_interval = std::time::Duration::from_millis(400);
+    });
+    place.output("backup --datadir data --to copy");
+    place.output("backup --datadir data --to other");
+    let start_peer = || place.start(&format!("{RUN} --datadir other"));
+    let mut peer = start_peer();
+    let mut node = place.start(&format!("{RUN} --peer {}", peer.enode()));
+    validator.go_on([&node, &peer]);
+
+    for (has_old_disk, stands_still, pauses_peer) in
+        [(true, true, true), (true, false, false), (false, true, false), (true, true, false)]
+    {
+        drop(node);
+        if has_old_disk {
+            restore(&place);
+        }
+        assert!(!validator.try_block(), "the node is not running");
+        if stands_still {
+            peer.wait_until("its root is stale", |status| status["state"] == "syncing");
+            drop(peer);
+            peer = start_peer();
+        }
+        let run = format!("{RUN} --peer {}", peer.enode());
+        if pauses_peer {
+            peer.signal(Signal::STOP);
+        }
+        node = place.start(&run);
+        if pauses_peer {
+            assert!(!validator.try_block(), "the node has not heard from its peer");
+            peer.signal(Signal::CONT);
+        }
+        validator.go_on([&node, &peer]);
+    }
+}
+
+#[test]
+fn a_node_whose_peers_are_gone_goes_on_at_its_operators_word_and_its_own_name_is_no_peer() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let at = silent.local_addr().unwrap();
+    let enode = |name| place.output(&format!("key enode --datadir {name} --at {at}"));
+    let node = place.start(&format!("{RUN} --peer {}", enode("data")));
+    set_balance(&place, "data", KEPT, 20);
+    node.stop();
+
+    let run = format!("{RUN} --peer {}", enode("gone"));
+    let node = place.start(&run);
+    place.refuses(BLOCK, 1, &["--go-on-from 2"]);
+    node.stop();
+    let node = place.start(&format!("{run} --go-on-from 2"));
+    set_balance(&place, "data", KEPT, 30);
+    node.wait_for_block(3);
+}
+
+#[test]
+fn a_key_signs_no_earlier_number_from_the_old_disk_of_a_node_that_has_nobody_to_ask() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    place.output("backup --datadir data --to copy");
+    // This one is never submitted, and its number is signed again.
+    make_block(&place, &json!([]), "--key a.key --key b.key");
+    set_balance(&place, "data", KEPT, 20);
+    set_balance(&place, "data", KEPT, 30);
+    node.stop();
+    restore(&place);
+
+    place.refuses(&format!("{BLOCK} --key a.key"), 1, &["has signed block 3", "a.key.signed"]);
+    make_block(&place, &json!([]), "");
+    place.refuses("sign block.json --key b.key", 1, &["has signed block 3", "b.key.signed"]);
+    place.output("network restart --network network.toml --datadir data --to network.toml");
+    make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
+}
+
+#[test]
+fn a_handover_of_several_chunks_is_taken() {
+    let (place, node) = network();
+    let heir = place.output("key new c.key");
+    let storage = Value::from_iter((1..3_000).map(|slot| (format!("{slot:#x}"), slot)));
+    let flags = format!("--key a.key --key b.key --next-validator {heir}");
+    make_block(&place, &json!([{ "address": KEPT, "storage": storage }]), &flags);
+    place.output(SUBMIT);
+    node.wait_for_block(1);
+}

@@ -1,0 +1,52 @@
+//! What a node has learnt of the chain, beside its own blocks, and must still know after a restart.
+
+use alloy_primitives::B256;
+use alloy_rlp::{RlpDecodable, RlpEncodable};
+use larkspur_chain::Header;
+
+/// What is saved beside the floor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
+pub struct ChainNotes {
+    /// The latest skips, oldest first.
+    pub skips: Vec<Skip>,
+    /// How far the validators are known to have got, if that was past the base.
+    pub highest: Option<Highest>,
+}
+
+/// Two headers that the store was complete at in turn. Parent hashes were seen to lead from the later to the earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct Skip {
+    /// The number of the earlier.
+    pub from: u64,
+    /// Its hash.
+    pub from_hash: B256,
+    /// The hash of the later.
+    pub to_hash: B256,
+}
+
+/// The highest header whose signatures a node has checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct Highest {
+    /// That header.
+    pub header: Header,
+    /// Whether it was only submitted, and refused. Its validators may then sign another for its number, so it
+    /// shows only that its parent is in the chain.
+    pub is_refused: bool,
+}
+
+impl Highest {
+    /// The number of the last block that it shows to be in the chain.
+    pub fn number(&self) -> u64 {
+        self.header.number.saturating_sub(self.is_refused.into())
+    }
+
+    /// The hash that it shows block `number` to have, if any.
+    pub fn hash_at(&self, number: u64) -> Option<B256> {
+        match self.header.number.checked_sub(number)? {
+            0 if !self.is_refused => Some(self.header.hash()),
+            1 => Some(self.header.parent),
+            _ => None,
+        }
+    }
+}

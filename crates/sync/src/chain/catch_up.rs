@@ -1,0 +1,202 @@
+//! Whether a node has caught up with the validators. This is the only place that decides it, for signing,
+//! for confirming and for the first read.
+//!
+//! A node *votes* when a block is made from its folder, and when it confirms a block that nothing shows to be in
+//! the chain. Its disk may be an old copy. So it does not vote for a number that it knows the validators to have
+//! passed, and if it was given peers, it hears from one first. A stale root does not keep it from voting: a
+//! chain that has stood still must be able to go on.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_store::Highest;
+
+use super::Chain;
+use crate::config::{Config, LATE_ROOTS, LISTENING, REPLY_TIMEOUT};
+
+/// How a node stands to the validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CatchUp {
+    /// It knows of no block after its own.
+    CaughtUp,
+    /// The validators have got as far as this number, and it has not.
+    Behind(u64),
+    /// It was given peers, and none has told it since it started where the network is.
+    NotHeard,
+}
+
+/// What a node has heard of how far the validators have got.
+#[derive(Debug)]
+pub(super) struct Hearing {
+    has_heard: bool,
+    /// When a peer first said what it holds. Its headers come before that.
+    first_told_at: Option<Duration>,
+    /// The age from which a head is too late to end the listening.
+    late: Duration,
+    /// When the store was first opened, in Unix time.
+    opened_ms: Option<u64>,
+    go_on_from: Option<u64>,
+    /// It is kept even while it does not [count](Chain::counts), since our clock may be what is wrong.
+    highest: Option<Highest>,
+    /// The hash of the last submitted header that has a wrong root, or descends from one that has.
+    wrong: Option<B256>,
+    /// That of the last one whose date was too late. A newer head does not make it any older.
+    barred: Option<B256>,
+}
+
+impl Hearing {
+    pub(super) fn new(config: &Config) -> Self {
+        Self {
+            has_heard: !config.was_given_peers || config.network.validators.is_empty(),
+            first_told_at: None,
+            late: config.network.root_interval * LATE_ROOTS,
+            opened_ms: None,
+            go_on_from: config.go_on_from,
+            highest: None,
+            wrong: None,
+            barred: None,
+        }
+    }
+}
+
+impl Chain {
+    /// The verdict.
+    pub(crate) fn catch_up(&self) -> CatchUp {
+        let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
+        if self.base().is_none_or(|base| base.number < reached) {
+            CatchUp::Behind(reached)
+        } else if self.hearing.has_heard {
+            CatchUp::CaughtUp
+        } else {
+            CatchUp::NotHeard
+        }
+    }
+
+    /// Whether a known header shows `header` to be in the chain.
+    pub(crate) fn is_shown(&self, header: &TrustedHeader) -> bool {
+        self.headers().contains(header) || self.shown_hash(header.number) == Some(header.hash())
+    }
+
+    /// The hash that a header after the base shows block `number` to have.
+    pub(crate) fn shown_hash(&self, number: u64) -> Option<B256> {
+        let lost = || self.vouched_lost().find_map(|lost| self.hash_at(number, &lost));
+        self.highest().and_then(|highest| highest.hash_at(number)).or_else(lost)
+    }
+
+    /// Whether `header` may be one of the chain's own blocks, which a node that has not caught up is given in order.
+    /// Where no link is known, its date decides: it must not be from after the highest header, nor, if no such is
+    /// known, from after this node started.
+    pub(crate) fn may_be_replayed(&self, header: &TrustedHeader) -> bool {
+        if self.hearing.barred == Some(header.hash()) {
+            return false;
+        }
+        let lost = self.vouched_lost().map(|lost| *lost);
+        let later = lost.chain(self.highest().map(|highest| highest.header));
+        let later_ms = later.filter(|it| it.number > header.number).map(|it| it.timestamp_ms).max();
+        Some(header.timestamp_ms) <= later_ms.or(self.hearing.opened_ms)
+    }
+
+    /// The header that must be reached before the first read, once there is one.
+    pub(crate) fn head_to_reach(&self) -> Option<Header> {
+        let is_fresh = |it: &Header| self.freshness.admits(it, self.known.unix_ms);
+        let heard = **self.heard_head().filter(|head| self.hearing.has_heard && is_fresh(head))?;
+        let is_ahead = |it: &Header| it.number > heard.number && is_fresh(it);
+        Some(self.highest().map(|highest| highest.header).filter(is_ahead).unwrap_or(heard))
+    }
+
+    /// How far the validators are known to have got, if that is past the base.
+    pub(super) fn highest(&self) -> Option<Highest> {
+        self.hearing.highest.filter(|highest| self.counts(highest))
+    }
+
+    /// A misdated header says nothing of where the chain is. Nor does one from before a restart of the network.
+    fn counts(&self, highest: &Highest) -> bool {
+        let header = &highest.header;
+        self.base().is_some_and(|base| {
+            highest.number() > base.number
+                && self.has_time_after(header, base)
+                && !self.is_impossible(header)
+                && self.known.validators.follows_from_file(header)
+                && !self.known.validators.conflicts_with_a_handover(header)
+        })
+    }
+
+    fn raise_highest(&mut self, new: Highest) {
+        let order = |it: &Highest| (it.number(), it.header.number);
+        if self.counts(&new) && self.highest().is_none_or(|old| order(&old) <= order(&new)) {
+            self.hearing.highest = Some(new);
+        }
+    }
+
+    /// Takes in what an opened store has `saved`. An operator who restarts the network from its base, or names that
+    /// as the block to go on from, has said where the network is.
+    pub(super) fn resume_hearing(&mut self, saved: Option<Highest>) {
+        let is_first = self.hearing.opened_ms.is_none();
+        self.hearing.opened_ms.get_or_insert(self.known.unix_ms);
+        let Some(base) = self.base().filter(|_| is_first) else { return };
+        let is_named = self.hearing.go_on_from == Some(base.number);
+        let is_restart = self.known.validators.epoch().restarted_from == Some(base.hash());
+        self.hearing.has_heard |= is_named || is_restart;
+        if !is_named {
+            self.hearing.highest = saved;
+        }
+    }
+
+    /// Notes that a peer has said what it holds, even if that is nothing.
+    pub(crate) fn on_told(&mut self, now: Duration) {
+        self.hearing.first_told_at.get_or_insert(now);
+    }
+
+    /// Takes in the headers of this step. The first peer may have just restarted too, so unless its head is on time
+    /// the node listens for others. It waits longer for the handovers that a peer's header needs.
+    pub(crate) fn review_hearing(&mut self, now: Duration) {
+        let heard = |header: &TrustedHeader| Highest { header: **header, is_refused: false };
+        let after_base =
+            |header: &&TrustedHeader| self.base().is_some_and(|it| it.number < header.number);
+        let later = self.headers().window().rev().take_while(after_base);
+        let highest = later.filter(|it| it.is_signed()).map(heard).find(|it| self.counts(it));
+        if let Some(highest) = highest {
+            self.raise_highest(highest);
+        }
+        if let Some(told_at) = self.hearing.first_told_at {
+            let is_on_time = self.heard_head().is_some_and(|head| !self.is_from_future(head))
+                && self.head_age() < self.hearing.late;
+            self.hearing.has_heard |= if self.claims() > 0 && !is_on_time {
+                now >= told_at + REPLY_TIMEOUT
+            } else {
+                is_on_time || now >= told_at + LISTENING
+            };
+        }
+    }
+
+    /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.
+    pub(crate) fn on_barred(&mut self, header: &TrustedHeader) {
+        self.hearing.barred = Some(header.hash());
+    }
+
+    /// Notes a submitted `header` whose parent is missing. It has not been checked, and so is not announced.
+    pub(crate) fn on_parent_missing(&mut self, header: &TrustedHeader) {
+        if self.hearing.wrong == Some(header.parent) {
+            self.hearing.wrong = Some(header.hash());
+        } else {
+            // The validators themselves have gone on, so what they send next is what this node has missed.
+            self.hearing.barred = None;
+            self.raise_highest(Highest { header: **header, is_refused: true });
+        }
+    }
+
+    /// Notes a submitted `header` whose parent is not the base. If the validators are known to have signed that
+    /// parent, they have gone on from it, and the base has lost.
+    pub(crate) fn on_other_parent(&mut self, header: &TrustedHeader) {
+        if self.known.equivocations.has_parent_of(header) {
+            self.raise_highest(Highest { header: **header, is_refused: false });
+        }
+    }
+
+    /// Notes a submitted `header` with a wrong root. What was signed on top of it is not in the chain either.
+    pub(crate) fn on_wrong_root(&mut self, header: &TrustedHeader) {
+        self.hearing.wrong = Some(header.hash());
+        self.hearing.highest.take_if(|it| it.is_refused && it.header.parent == header.hash());
+    }
+}

@@ -1,0 +1,66 @@
+//! What is on our chain. This is the only walk over parent hashes.
+//!
+//! A link is a fact about a hash, so it counts wherever it was found: in a header that was heard of, in one whose
+//! root is held, in the block log, or in a saved [`Skip`]. All but the first outlast a restart.
+
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+use larkspur_store::Skip;
+
+use super::Chain;
+use super::reader::Snapshot;
+
+/// Every floor is written with them, at 70 bytes each. A node that skips more often within a window heals to
+/// each root, and a restart then hides its oldest.
+const MAX_SKIPS: usize = 16;
+
+impl Snapshot {
+    /// The numbers and hashes of `head` and its ancestors, descending, as far as links are known.
+    pub(super) fn line(&self, head: &TrustedHeader) -> impl Iterator<Item = (u64, B256)> {
+        let mut skip = None;
+        std::iter::successors(Some((head.number, head.hash())), move |&(number, hash)| {
+            let before = number.checked_sub(1)?;
+            skip = self.skips.iter().find(|skip| skip.to_hash == hash).or(skip);
+            let known = if number == head.number { Some(head) } else { self.headers.get(number) };
+            let parent = known.filter(|known| known.hash() == hash).map(|known| known.parent);
+            match parent.or_else(|| self.stored.parent_of(number, hash)) {
+                Some(parent) => Some((before, parent)),
+                None => {
+                    skip.filter(|skip| skip.from < number).map(|skip| (skip.from, skip.from_hash))
+                }
+            }
+        })
+    }
+
+    /// See [`ChainReader::hash_at`](super::ChainReader::hash_at).
+    pub(super) fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        let (found, hash) = self.line(head).find(|(found, _)| *found <= number)?;
+        (found == number).then_some(hash)
+    }
+}
+
+impl Chain {
+    /// See [`ChainReader::hash_at`](super::ChainReader::hash_at).
+    pub(crate) fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        self.known.hash_at(number, head)
+    }
+
+    /// Notes that the store goes from its base to `next`, if that skips roots. The headers between are
+    /// only in memory, or in blocks that the block log will drop.
+    pub(super) fn note_skip(&mut self, next: &TrustedHeader) {
+        let Snapshot { skips, stored, standing, headers, .. } = &mut self.known;
+        let oldest = headers.oldest_number();
+        skips.retain(|skip| skip.from >= oldest || stored.held_header(skip.from).is_some());
+        let Some((base, _)) = &standing.base else { return };
+        let skip = Skip { from: base.number, from_hash: base.hash(), to_hash: next.hash() };
+        if next.number > skip.from.saturating_add(1)
+            && self.hash_at(skip.from, next) == Some(skip.from_hash)
+        {
+            let skips = &mut self.known.skips;
+            skips.push(skip);
+            if skips.len() > MAX_SKIPS {
+                skips.remove(0);
+            }
+        }
+    }
+}

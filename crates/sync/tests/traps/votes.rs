@@ -1,0 +1,187 @@
+//! A node catches up before it confirms a block that nothing shows to be in the chain, and before it answers.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_sync::{CatchUp, Event, Rejection, Submission};
+use larkspur_wire::Gossip;
+
+use crate::blocks::{left_behind, submit, submit_real};
+use crate::chain::Chain;
+use crate::floor::date;
+use crate::joiner::Joiner;
+
+/// Longer than a node listens, or keeps a block waiting.
+const A_WHILE: Duration = Duration::from_secs(6);
+
+/// Another header for block `number`, which is made at the node's present time.
+fn signed_again(joiner: &Joiner, chain: &Chain, number: usize) -> TrustedHeader {
+    chain.sign(Header { timestamp_ms: joiner.unix_ms, ..*chain.headers[number] })
+}
+
+fn submit_and_wait(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    header: &TrustedHeader,
+) -> Result<(), Rejection> {
+    let block = chain.blocks[header.number as usize].clone();
+    let (submission, answer) = Submission::new(header.clone(), block)?;
+    joiner.handle(Event::Submitted(submission));
+    joiner.run_for(chain, A_WHILE, |_| false);
+    answer.try_recv().unwrap()
+}
+
+/// Has a peer that serves nothing show `header`, and leave.
+fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![header.signed().clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: None, state_bytes: None });
+    joiner.run_for(chain, A_WHILE, |_| false);
+    joiner.disconnect(5);
+}
+
+/// Restarts it a minute later, and lets another pass.
+fn come_back(joiner: &mut Joiner, chain: &Chain) {
+    joiner.unix_ms += 60_000;
+    joiner.crash();
+    joiner.turn(chain, |_| false);
+    joiner.unix_ms += 60_000;
+}
+
+#[test]
+fn a_node_that_knows_of_a_later_block_takes_only_the_chains_own_even_after_restarts() {
+    let (mut joiner, chain) = left_behind();
+    hear_of(&mut joiner, &chain, chain.head());
+    for number in 1..=4 {
+        come_back(&mut joiner, &chain);
+        let second = signed_again(&joiner, &chain, number);
+        let superseded = Rejection::Superseded(chain.headers[number].hash());
+        let expected = if number < 3 { Rejection::Behind(4) } else { superseded };
+        assert_eq!(submit(&mut joiner, &chain, second), Err(expected));
+        assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+    }
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+}
+
+#[test]
+fn a_block_that_is_sent_again_does_not_pass_for_an_old_one_when_the_head_has_moved_on() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[0, 0, 0, 2_000]);
+    hear_of(&mut joiner, &chain, &chain.headers[3]);
+    joiner.unix_ms = 1_000;
+    let second = signed_again(&joiner, &chain, 1);
+    assert_eq!(submit(&mut joiner, &chain, second.clone()), Err(Rejection::Behind(3)));
+    hear_of(&mut joiner, &chain, chain.head());
+    assert_eq!(submit(&mut joiner, &chain, second), Err(Rejection::Behind(4)));
+}
+
+#[test]
+fn a_node_that_was_given_peers_votes_once_it_has_heard_from_one_or_from_its_operator() {
+    for is_told_by_operator in [false, true] {
+        let (mut joiner, chain) = left_behind();
+        joiner.config.was_given_peers = true;
+        joiner.config.go_on_from = Some(1);
+        come_back(&mut joiner, &chain);
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()), "it is from before the start");
+        let new = signed_again(&joiner, &chain, 2);
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
+        if is_told_by_operator {
+            come_back(&mut joiner, &chain);
+        } else {
+            hear_of(&mut joiner, &chain, &chain.headers[1]);
+        }
+        let new = signed_again(&joiner, &chain, 2);
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Ok(()));
+        assert_eq!(joiner.synced_at(), Some(new));
+    }
+}
+
+#[test]
+fn a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_was_shown_a_later_one()
+ {
+    for was_given_peers in [false, true] {
+        let (mut joiner, chain) = left_behind();
+        joiner.config.was_given_peers = was_given_peers;
+        joiner.crash();
+        if !was_given_peers {
+            assert_eq!(submit_real(&mut joiner, &chain, 4), Err(Rejection::MissingParent(0)));
+        }
+        for number in 1..=3 {
+            assert_eq!(joiner.synced_at(), None);
+            assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+        }
+        assert_eq!(joiner.synced_at().is_none(), was_given_peers);
+    }
+}
+
+#[test]
+fn a_misdated_header_bars_no_vote() {
+    for timestamp_ms in [0, 900_000] {
+        let (mut joiner, mut chain) = left_behind();
+        date(&mut chain, &[100_000, 200_000]);
+        joiner.unix_ms = 200_000;
+        submit_real(&mut joiner, &chain, 1).unwrap();
+        hear_of(&mut joiner, &chain, &chain.sign(Header { timestamp_ms, ..**chain.head() }));
+        assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    }
+}
+
+#[test]
+fn validators_may_sign_again_after_a_refusal_and_after_all_that_they_had_built_on_a_wrong_root() {
+    let (mut joiner, chain) = left_behind();
+    let wrong = chain.sign(Header { root: B256::repeat_byte(1), ..*chain.headers[1] });
+    let child = chain.sign(Header { parent: wrong.hash(), ..*chain.headers[2] });
+    for header in [child.clone(), wrong, child] {
+        assert!(submit(&mut joiner, &chain, header).is_err());
+    }
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::MissingParent(0)));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    joiner.unix_ms = 1_000;
+    let second = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit(&mut joiner, &chain, second), Ok(()));
+}
+
+#[test]
+fn a_node_that_was_shown_the_winner_and_its_child_confirms_no_child_of_the_loser() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[0, 2_000]);
+    joiner.unix_ms = 1_000;
+    let loser = signed_again(&joiner, &chain, 1);
+    submit(&mut joiner, &chain, loser.clone()).unwrap();
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Equivocation(loser.hash())));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::WrongParent(loser.hash())));
+    joiner.run_for(&chain, A_WHILE, |_| false);
+    come_back(&mut joiner, &chain);
+    let child = chain.sign(Header { parent: loser.hash(), ..*signed_again(&joiner, &chain, 2) });
+    assert_eq!(
+        submit(&mut joiner, &chain, child),
+        Err(Rejection::Superseded(chain.headers[2].hash()))
+    );
+}
+
+#[test]
+fn a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written() {
+    let (mut joiner, mut chain) = left_behind();
+    chain.network.trust_period = Some(Duration::from_secs(1_000_000));
+    joiner.config.network = chain.network.clone().into();
+    joiner.crash();
+    joiner.unix_ms = 100_000;
+    let heir = SecretKey::from_secret_bytes([9; 32]).unwrap();
+    let trusted =
+        |signed: SignedHeader| TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
+    let first = *signed_again(&joiner, &chain, 1);
+    let handover =
+        trusted(SignedHeader::sign_handover(first, vec![address_of(&heir)], &[chain.validator]));
+    submit(&mut joiner, &chain, handover.clone()).unwrap();
+
+    // The chain stands still, and the retired key dates its block long before the handover.
+    joiner.unix_ms = 200_000;
+    let retired = chain.sign(Header { parent: handover.hash(), ..*chain.headers[2] });
+    assert_eq!(submit(&mut joiner, &chain, retired), Err(Rejection::OutOfOffice));
+    let next = handover.child(joiner.unix_ms, chain.headers[2].root, &chain.blocks[2]);
+    assert_eq!(submit(&mut joiner, &chain, trusted(SignedHeader::sign(next, &[heir]))), Ok(()));
+}
