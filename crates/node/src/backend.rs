@@ -1,5 +1,6 @@
 //! What the monitor and the HTTP interface need of a node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
@@ -7,7 +8,7 @@ use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
-use crate::{Reason, Status};
+use crate::{HeadLog, Reason, Status};
 
 /// How the answer to a block ends if it names the block to submit next.
 pub const GO_ON: &str = "Go on with that one";
@@ -47,6 +48,10 @@ pub trait Backend: Send + Sync {
     fn head_moves(&self) -> Option<watch::Receiver<()>> {
         None
     }
+
+    /// Has it note in `log` each head that becomes readable, however briefly. Without that, only those are
+    /// noted that someone finds held.
+    fn note_heads_in(&self, _log: Arc<HeadLog>) {}
 
     /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
     /// store may also hold roots of a branch that the chain has abandoned.

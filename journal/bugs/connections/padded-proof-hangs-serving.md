@@ -35,3 +35,5 @@ true nodes that are sent needlessly or twice. The walk counts each node that it 
 
 **Tests.** `a_made_up_node_in_a_true_proof_is_a_lie_however_small` in the traps, `only_the_nodes_that_a_trusted_hash_leads_to_are_proven` in `crates/trie/tests/verifier/`, and
 `a_walk_ends_even_if_a_few_nodes_stand_for_countless_ones_without_a_leaf` in `crates/serve/tests/serving/`.
+
+The tester's script relied on one stranger being asked for twelve ranges, and that stranger is now banned at the first. A copy in which each made-up node comes from another address hangs 0.2.0, and not this version.

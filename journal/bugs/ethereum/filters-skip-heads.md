@@ -1,6 +1,6 @@
 # Filters and subscriptions left out heads that could be read
 
-Fixed.
+Fixed. [One list of heads](../../a-log-of-heads.md) has since replaced the fix.
 
 **How it showed.** A filter that was installed while the node was syncing gave 1 of 5 heads. After a heal over blocks 5 and 6 it gave 7, and not 2 to 4.
 After a reorganisation from A2 to B2 and B3 it gave only B3.

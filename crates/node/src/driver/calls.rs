@@ -1,5 +1,6 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use tokio::sync::watch;
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
-use crate::{Backend, Equivocation, Peer, Reason, Status, SubmitError, VERSION};
+use crate::{Backend, Equivocation, HeadLog, Peer, Reason, Status, SubmitError, VERSION};
 
 /// How long a validator's call waits for its block to be applied.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -104,16 +105,17 @@ impl Backend for Node {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        // This comes first, so that a link which ends meanwhile is seen by the second test.
-        let limit = self.shared.source_limit();
-        match self.shared.store.synced(Now::unix_ms()) {
-            None => Err(self.why_not_synced()),
-            Some((header, _)) if limit.is_none_or(|limit| header.number > limit) => {
-                let trouble = self.shared.source_trouble.lock().clone();
-                Err(trouble.map_or(Reason::CatchingUp, Reason::RootSource))
+        self.shared.readable().ok_or_else(|| {
+            if self.shared.store.synced(Now::unix_ms()).is_none() {
+                return self.why_not_synced();
             }
-            Some(synced) => Ok(synced),
-        }
+            let trouble = self.shared.source_trouble.lock().clone();
+            trouble.map_or(Reason::CatchingUp, Reason::RootSource)
+        })
+    }
+
+    fn note_heads_in(&self, log: Arc<HeadLog>) {
+        self.shared.head_log.get_or_init(|| log);
     }
 
     fn head_moves(&self) -> Option<watch::Receiver<()>> {

@@ -14,6 +14,7 @@ mod calls;
 mod clock;
 mod config;
 mod eth_status;
+mod head_watch;
 mod inbox;
 mod known_peers;
 mod offenders;

@@ -1,11 +1,12 @@
 //! What the node's threads share. No lock here is ever held across a disk write.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, Network};
+use larkspur_chain::{Header, Network, TrustedHeader};
+use larkspur_store::View;
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -17,8 +18,8 @@ use super::offenders::Offenders;
 use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
 use super::stopwatch::Stopwatch;
-use crate::Settings;
 use crate::supervisor::Access;
+use crate::{HeadLog, Settings};
 
 pub(super) struct Shared {
     pub inbox: Arc<Inbox>,
@@ -52,6 +53,8 @@ pub(super) struct Shared {
     pub linking_since: Mutex<Option<Instant>>,
     /// Told when the root at which the node is synced has changed.
     pub head_moved: watch::Sender<()>,
+    /// Where each such root is noted, once the node is served over HTTP.
+    pub head_log: OnceLock<Arc<HeadLog>>,
     started: Instant,
     stopping: AtomicBool,
 }
@@ -89,6 +92,7 @@ impl Shared {
             awaited_head: Mutex::default(),
             linking_since: Mutex::default(),
             head_moved: watch::Sender::new(()),
+            head_log: OnceLock::new(),
             started: Instant::now(),
             stopping: AtomicBool::new(false),
         }
@@ -109,6 +113,13 @@ impl Shared {
             Some(awaited) => self.chain.number_of(awaited),
             None => Some(u64::MAX),
         }
+    }
+
+    /// The newest root, if it may be read at this moment.
+    pub(super) fn readable(&self) -> Option<(TrustedHeader, View)> {
+        // This comes first, so that a link which ends meanwhile is seen by the second test.
+        let limit = self.source_limit()?;
+        self.store.synced(Now::unix_ms()).filter(|(header, _)| header.number <= limit)
     }
 
     pub(super) fn is_fresh(&self, header: &Header) -> bool {

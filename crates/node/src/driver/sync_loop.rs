@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::Thread;
 use std::time::Instant;
 
-use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_net::{NetworkHandle, PeerId};
 use larkspur_sync::{Action, CatchUp, Engine, Event, Job, Now, Offence, TICK};
 use larkspur_wire::Gossip;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use super::head_watch::HeadWatch;
 use super::inbox::{Input, StoreChannels};
 use super::own_delay::SLOW;
 use super::shared::Shared;
@@ -40,15 +40,9 @@ pub(super) fn run(
     #[cfg(target_os = "linux")]
     let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
     let checkers = checkers.build().expect("threads can start");
-    let mut sync_loop = SyncLoop {
-        shared,
-        net,
-        engine,
-        checkers,
-        sketching: Arc::default(),
-        store: None,
-        readable: None,
-    };
+    let mut sync_loop =
+        SyncLoop { shared, net, engine, checkers, sketching: Arc::default(), store: None };
+    let mut head_watch = HeadWatch::default();
     let mut was_idle = false;
     while !shared.is_stopping() {
         let batch =
@@ -61,10 +55,10 @@ pub(super) fn run(
         if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }
+        head_watch.look(shared, sync_loop.engine.head());
         for action in actions {
             sync_loop.act(action);
         }
-        sync_loop.tell_if_head_moved();
         let is_idle = sync_loop.engine.next_step_in() > TICK;
         let became_idle = is_idle && !was_idle;
         was_idle = is_idle;
@@ -86,8 +80,6 @@ struct SyncLoop<'a> {
     sketching: Arc<()>,
     /// Present while the store is open.
     store: Option<StoreChannels>,
-    /// The root at which the node was synced after the last step.
-    readable: Option<B256>,
 }
 
 /// The engine's event for `input`. Notes on the way whether the store is open.
@@ -114,13 +106,6 @@ fn exchange_clocks(shared: &Shared, net: &NetworkHandle, event: &Event) {
 }
 
 impl SyncLoop<'_> {
-    fn tell_if_head_moved(&mut self) {
-        let readable = self.shared.store.synced(Now::unix_ms()).map(|(header, _)| header.hash());
-        if mem::replace(&mut self.readable, readable) != readable {
-            self.shared.head_moved.send_replace(());
-        }
-    }
-
     fn report(&mut self) {
         let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
         self.shared.writing.advance(step, store_cpu_wait);

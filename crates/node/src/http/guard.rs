@@ -10,9 +10,10 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use tower::ServiceExt;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 /// Who may call over HTTP.
@@ -34,7 +35,10 @@ impl AllowList {
             .allow_origin(AllowOrigin::mirror_request())
             .allow_methods([Method::GET, Method::POST])
             .allow_headers([header::CONTENT_TYPE]);
-        routes.layer(cors).layer(middleware::from_fn_with_state(Arc::new(self), admit))
+        let routes = routes.layer(cors).map_request(probe_as_get);
+        Router::new()
+            .fallback_service(routes)
+            .layer(middleware::from_fn_with_state(Arc::new(self), admit))
     }
 
     fn check(&self, headers: &HeaderMap) -> Result<(), &'static str> {
@@ -60,6 +64,18 @@ impl AllowList {
                 || lists(&self.hosts, name)
         })
     }
+}
+
+/// HAProxy probes by OPTIONS, and at `/` unless it is given a path. The layer for pages would take that
+/// for a preflight, and say 200 even while the node is syncing.
+fn probe_as_get(mut request: Request) -> Request {
+    if request.method() == Method::OPTIONS && !request.headers().contains_key(header::ORIGIN) {
+        *request.method_mut() = Method::GET;
+        if request.uri().path() == "/" {
+            *request.uri_mut() = Uri::from_static("/ready");
+        }
+    }
+    request
 }
 
 fn lists(allowed: &[String], name: &str) -> bool {

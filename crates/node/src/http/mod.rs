@@ -25,7 +25,6 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::runtime::{self, Runtime};
-use tokio::task::JoinHandle;
 use tower_http::timeout::TimeoutLayer;
 
 pub use self::extras::{Extras, SavedFees};
@@ -33,8 +32,8 @@ pub use self::guard::AllowList;
 use self::listener::Listener;
 pub use self::pinned::{Pinned, PinnedStatus};
 pub use self::probes::Probes;
-use self::rpc::Rpc;
 pub(crate) use self::rpc::is_evm_thread;
+use self::rpc::{Rpc, Streams};
 pub use self::site::Site;
 pub use self::starting::Starting;
 use crate::machine::Descriptors;
@@ -44,9 +43,6 @@ const THREADS: usize = 2;
 
 /// A call that takes longer to answer is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How long a server that has been replaced goes on with the calls that it has begun.
-const DRAIN_TIME: Duration = Duration::from_secs(2);
 
 /// Request and response bodies may take an eighth of `--memory`. With the least that is allowed, that
 /// is room for the largest.
@@ -67,7 +63,6 @@ pub(crate) fn bodies_bytes(memory_bytes: u64) -> u64 {
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,
-    accepting: JoinHandle<()>,
     runtime: Option<Runtime>,
 }
 
@@ -80,7 +75,7 @@ impl Server {
         probes: &Probes,
     ) -> io::Result<Self> {
         let buffered_bytes = bodies_bytes(site.memory_bytes);
-        Self::serve_rpc(listener, access, routes(site, probes), buffered_bytes)
+        Self::serve_rpc(listener, access, routes(site, probes, &Arc::default()), buffered_bytes)
     }
 
     /// The same for a node that is still being started, with `memory_bytes` of `--memory`.
@@ -151,8 +146,8 @@ impl Server {
         };
         match listener {
             Ok(listener) => {
-                let accepting = runtime.spawn(service.run(listener));
-                Ok(Self { addr, accepting, runtime: Some(runtime) })
+                runtime.spawn(service.run(listener));
+                Ok(Self { addr, runtime: Some(runtime) })
             }
             Err(error) => {
                 // The caller may be a task, in which a runtime must not be dropped.
@@ -160,17 +155,6 @@ impl Server {
                 Err(error)
             }
         }
-    }
-
-    /// Leaves new connections to another server on the same port, and ends its own in a moment.
-    pub fn drain(self) {
-        self.accepting.abort();
-        let end = move || {
-            std::thread::sleep(DRAIN_TIME);
-            drop(self);
-        };
-        // Without a thread they end at once.
-        std::thread::Builder::new().name("http-drain".into()).spawn(end).ok();
     }
 
     /// Where it listens.
@@ -188,12 +172,12 @@ impl Drop for Server {
     }
 }
 
-fn routes(site: Site, probes: &Probes) -> Router {
+fn routes(site: Site, probes: &Probes, streams: &Arc<Streams>) -> Router {
     type With = State<Arc<Site>>;
     let site = Arc::new(site);
     probes.attach(site.clone());
     Router::new()
-        .route("/", Rpc::of_node(site.clone(), probes.calls.clone()).route(page::page))
+        .route("/", Rpc::of_node(site.clone(), streams, probes.calls.clone()).route(page::page))
         .route("/status", get(async |site: With| Json(site.monitor.report())))
         .route("/history", get(async |site: With| Json(site.monitor.history())))
         .with_state(site)

@@ -116,6 +116,15 @@ fn health_fails_for_an_engine_that_hangs_and_not_for_a_node_that_is_stuck() {
 }
 
 #[test]
+fn a_balancer_that_probes_by_options_is_told_whether_the_node_is_ready() {
+    let node = Served::new();
+    let probe = |path| node.send(&format!("OPTIONS {path} HTTP/1.0"), "").0;
+    assert_eq!(["/ready", "/", "/health"].map(probe), [200; 3]);
+    *node.node.reason.lock() = Reason::CatchingUp;
+    assert_eq!(["/ready", "/", "/health"].map(probe), [503, 503, 200]);
+}
+
+#[test]
 fn probes_are_answered_while_the_store_is_still_being_opened() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let server = Server::start_probes(listener, &Probes::new("abc")).unwrap();

@@ -42,7 +42,7 @@ fn a_malformed_call_is_told_what_is_wrong() {
     ] {
         node.fails(method, params, -32602, words);
     }
-    node.fails("debug_traceCall", json!([]), -32601, "Method not found");
+    node.fails("debug_traceCall", json!([]), -32601, "the method debug_traceCall does not exist");
     node.fails("eth_sendRawTransaction", json!(["0x00"]), -32601, "anvil --fork-url");
     node.fails("eth_subscribe", json!(["newHeads"]), -32601, "WebSocket");
     assert_eq!(node.post("{ not json")["error"]["code"], -32700);
@@ -180,7 +180,7 @@ fn calls_are_counted_by_method_and_outcome() {
     let node = Served::new();
     node.post(&json!(vec![call("eth_getBalance", json!([USER])); 2]).to_string());
     node.fails("eth_getBalance", json!([USER, "0x9"]), -32001, "not held");
-    node.fails("made_up", json!([]), -32601, "not found");
+    node.fails("made_up", json!([]), -32601, "does not exist");
     let metrics = node.get("/metrics").1;
     for line in [
         r#"larkspur_rpc_calls_total{method="eth_getBalance",outcome="ok"} 2"#,

@@ -8,8 +8,8 @@ use std::net::{SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::{Node, StartError};
@@ -102,12 +102,13 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let datadir = DataDir::from(args.datadir);
     let _lock = datadir.lock()?;
     let mut display = Display::start(&args.logging)?;
-    let mut launcher = Launcher { datadir, settings, access, listener, probes };
-    let first_server = launcher.start_first_server()?;
+    let (server, starting) =
+        Server::start_without_node(listener, access, settings.memory_bytes, &probes)?;
+    let mut launcher = Launcher { datadir, settings, server, starting };
     let node = launcher.start_first_node(&network)?;
-    let address_file = AddressFile::write(launcher.datadir.path(), launcher.listener.local_addr()?)
+    let address_file = AddressFile::write(launcher.datadir.path(), launcher.server.addr())
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
-    let mut running = launcher.serve(node, network, Some(first_server))?;
+    let mut running = launcher.serve(node, network)?;
     if let Some(server) = &probe_server {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
@@ -118,14 +119,14 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let mut file = NetworkFile::new(args.network);
     while let Some(network) = running.watch(&mut display, &mut file, &mut signals) {
         info!("taking the new network file");
-        launcher.probes.detach();
+        probes.detach();
         running.node.stop();
         let Some((node, network)) = launcher.restart(network, &running.network, &signals) else {
             break;
         };
-        mem::replace(&mut running, launcher.serve(node, network, None)?).server.drain();
+        running = launcher.serve(node, network)?;
     }
-    drop((running.server, probe_server, address_file, launcher));
+    drop((launcher, probe_server, address_file));
     running.node.stop();
     info!("stopped");
     Ok(())
@@ -135,17 +136,15 @@ pub(crate) fn main(args: Args) -> Result<()> {
 struct Launcher {
     datadir: DataDir,
     settings: Settings,
-    access: AllowList,
-    listener: TcpListener,
-    probes: Probes,
+    server: Server,
+    starting: Starting,
 }
 
-/// A node, with what watches and serves it.
+/// A node, with what watches it.
 struct Running {
     network: Network,
     node: Arc<Node>,
     monitor: Arc<Monitor>,
-    server: Server,
 }
 
 impl Running {
@@ -180,13 +179,6 @@ impl Running {
 impl Launcher {
     fn start_node(&self, network: &Network) -> Result<Node, StartError> {
         Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
-    }
-
-    fn start_first_server(&self) -> Result<(Server, Starting)> {
-        let listener = self.listener.try_clone()?;
-        let access = self.access.clone();
-        let memory_bytes = self.settings.memory_bytes;
-        Ok(Server::start_without_node(listener, access, memory_bytes, &self.probes)?)
     }
 
     fn start_first_node(&self, network: &Network) -> Result<Node, StartError> {
@@ -227,13 +219,7 @@ impl Launcher {
         None
     }
 
-    /// Serves `node` by the server that has been `waiting` for it, or else by a new one.
-    fn serve(
-        &mut self,
-        node: Node,
-        network: Network,
-        waiting: Option<(Server, Starting)>,
-    ) -> Result<Running> {
+    fn serve(&mut self, node: Node, network: Network) -> Result<Running> {
         let status = node.status();
         let node = Arc::new(node);
         // If the system chose the port, the next node must have the one that peers know.
@@ -247,18 +233,13 @@ impl Launcher {
             root_source: self.settings.root_source.clone().map(RpcClient::new),
             evm_fork: self.settings.calls.evm_fork,
         };
-        let server = if let Some((server, starting)) = waiting {
-            starting.serve(site);
-            server
-        } else {
-            Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?
-        };
+        self.starting.serve(site);
         let version = status.version;
         let commit = crate::COMMIT;
         info!("{version} (commit {commit}) on network {} as {}", network.id, status.enode);
         info!("node record: {}", status.enr);
-        info!("status and JSON-RPC: http://{}/", server.addr());
-        Ok(Running { network, node, monitor, server })
+        info!("status and JSON-RPC: http://{}/", self.server.addr());
+        Ok(Running { network, node, monitor })
     }
 }
 

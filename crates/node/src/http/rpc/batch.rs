@@ -146,8 +146,10 @@ impl Batch {
             _ if !self.caller.is_connected() => Err(Error::Interrupted),
             Some(method) => Params::new(call.params(), self.caller.client)
                 .and_then(|params| (method.run)(&mut params.with_tags(self.tags))),
-            None if call.method.is_some() => Err(Error::Protocol(ErrorCode::MethodNotFound)),
-            None => Err(Error::Protocol(ErrorCode::InvalidRequest)),
+            None => Err(match &call.method {
+                Some(name) => Error::NoMethod(name.to_string()),
+                None => Error::Protocol(ErrorCode::InvalidRequest),
+            }),
         };
         if let Ok(Answer::NotYet { block, newest }) | Err(Error::NotHeld { block, newest, .. }) =
             answer

@@ -18,6 +18,9 @@ pub(in crate::http) enum Error {
     Params(String),
     #[error("{}", .0.message())]
     Protocol(ErrorCode),
+    // ethers knows go-ethereum's words for this, and only then polls for logs without a filter.
+    #[error("the method {0:.64} does not exist/is not available")]
+    NoMethod(String),
     #[error("the root source has no {0} block yet")]
     NoTag(&'static str),
     #[error("the transaction may have been sent, so send the same one again: the root source {0}")]
@@ -84,7 +87,9 @@ impl Error {
     /// Its name in metrics.
     pub(super) fn label(&self) -> &'static str {
         match self {
-            Self::Params(_) | Self::Protocol(_) | Self::NoFilter => "bad_params",
+            Self::Params(_) | Self::Protocol(_) | Self::NoMethod(_) | Self::NoFilter => {
+                "bad_params"
+            }
             Self::Syncing(_) => "syncing",
             Self::NotHeld { .. }
             | Self::NoTransactions(_)
@@ -143,7 +148,9 @@ impl From<Error> for ErrorObjectOwned {
             Error::Store(_) | Error::RootSource(_) | Error::EvmPanicked(_) | Error::Interrupted => {
                 INTERNAL_ERROR_CODE
             }
-            Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => METHOD_NOT_FOUND_CODE,
+            Error::NoMethod(_) | Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => {
+                METHOD_NOT_FOUND_CODE
+            }
         };
         Self::owned(code, error.to_string(), None::<()>)
     }

@@ -1,7 +1,8 @@
 //! Block filters, with which a client that has no WebSocket polls for new heads.
 //!
 //! Their number is bounded. When it runs out, the client that has the most loses the one that it
-//! polled longest ago, so no client can take another's.
+//! polled longest ago, so no client can take another's. A filter that has missed a head is lost too, which
+//! is the only way to tell its client.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -15,57 +16,64 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::error::Error;
-use super::heads::{HeadCursor, Heads};
+use super::heads::Heads;
 use super::params::Params;
+use crate::head_log::Place;
 
 /// Two for each HTTP connection that there can be. They are so small that none needs to expire.
 const MAX_FILTERS: usize = 1_024;
 
 const ID_RULE: &str = "the filter's id must be as eth_newBlockFilter gave it";
 
-/// The filters of one server.
+/// The filters of one server, by id.
+pub(super) type Installed = Mutex<HashMap<U128, Filter>>;
+
+/// Answers for them from one node.
 pub(super) struct Filters {
     heads: Arc<Heads>,
-    installed: Mutex<HashMap<U128, Filter>>,
 }
 
-struct Filter {
+pub(super) struct Filter {
     client: Host,
     polled: Instant,
-    cursor: HeadCursor,
+    place: Place,
 }
 
 impl Filters {
     pub(super) fn new(heads: Arc<Heads>) -> Self {
-        Self { heads, installed: Mutex::default() }
+        Self { heads }
     }
 
     pub(super) fn install(&self, params: &mut Params) -> Result<Value, Error> {
-        let cursor = self.heads.cursor();
+        let (place, _) = self.heads.streams.log.place(self.heads.readable().ok().as_ref());
         // An id must not be guessed, nor mean another filter after a restart or at another node
         // behind the same load balancer.
         let id = U128::from(rand::random::<u128>());
-        let mut installed = self.installed.lock();
+        let mut installed = self.heads.streams.filters.lock();
         if installed.len() >= MAX_FILTERS {
             evict(&mut installed);
         }
-        installed.insert(id, Filter { client: params.client, polled: Instant::now(), cursor });
+        installed.insert(id, Filter { client: params.client, polled: Instant::now(), place });
         Ok(json!(id))
     }
 
     /// The hashes of the heads since the last call.
     pub(super) fn changes(&self, params: &mut Params) -> Result<Value, Error> {
         let id: U128 = params.plain(ID_RULE)?;
-        let mut installed = self.installed.lock();
+        let mut installed = self.heads.streams.filters.lock();
         let filter = installed.get_mut(&id).ok_or(Error::NoFilter)?;
         filter.polled = Instant::now();
-        let heads = self.heads.advance(&mut filter.cursor)?;
-        Ok(json!(heads.iter().map(TrustedHeader::hash).collect::<Vec<_>>()))
+        let new = self.heads.advance(&mut filter.place)?;
+        if new.has_gap {
+            installed.remove(&id);
+            return Err(Error::NoFilter);
+        }
+        Ok(json!(new.heads.iter().map(TrustedHeader::hash).collect::<Vec<_>>()))
     }
 
     pub(super) fn uninstall(&self, params: &mut Params) -> Result<Value, Error> {
         let id: U128 = params.plain(ID_RULE)?;
-        Ok(json!(self.installed.lock().remove(&id).is_some()))
+        Ok(json!(self.heads.streams.filters.lock().remove(&id).is_some()))
     }
 }
 

@@ -1,21 +1,19 @@
-//! The heads that have become readable, for subscriptions, filters and reads that wait for a block.
+//! Looking for new heads, for subscriptions, filters and reads that wait for a block.
 //!
-//! One task looks for a new head, however many wait for it, and none does while nobody waits.
+//! One task looks, however many wait for it, and none does while nobody waits.
 
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
-use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::error::Error;
+use super::filters::Installed;
 use super::params::BlockId;
 use super::source::StateSource;
-
-/// How many blocks a cursor remembers: a default window. It bounds the memory of all filters.
-const REMEMBERED_BLOCKS: usize = 128;
+use crate::head_log::{HeadLog, NewHeads, Place};
 
 /// How often that task looks while nothing can be read, or if its source does not tell of new heads.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -23,105 +21,66 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Otherwise it looks this often, since a head also grows stale by the clock alone.
 const STALE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
+/// What a server keeps for its clients when another node takes the place of its own.
+#[derive(Default)]
+pub(in crate::http) struct Streams {
+    pub(super) log: Arc<HeadLog>,
+    pub(super) filters: Installed,
+    /// Told each time that this happens.
+    replaced: watch::Sender<()>,
+}
+
+/// The heads of one node.
 pub(super) struct Heads {
     source: Arc<dyn StateSource>,
-    /// The last that was made, which all who ask at the same head share.
-    readable: Mutex<Option<Arc<Readable>>>,
+    pub streams: Arc<Streams>,
+    replaced: watch::Receiver<()>,
     /// The newest block, unless the node is syncing.
     latest: watch::Sender<Option<B256>>,
     must_look: Notify,
     polling: Once,
 }
 
-/// The blocks that can be read at one head, oldest first, and the cursor of a client that knows them all.
-struct Readable {
-    blocks: Vec<TrustedHeader>,
-    cursor: HeadCursor,
-}
-
-/// What a client knows of the chain.
-#[derive(Clone)]
-pub(super) struct HeadCursor {
-    /// The head when it last asked. There is none if the node has been syncing ever since.
-    pub head: Option<TrustedHeader>,
-    /// The newest of the blocks that were held then.
-    known: Arc<[B256]>,
-    /// The number below which held blocks were left out of those.
-    known_from: u64,
-}
-
-impl HeadCursor {
-    fn after(head: Option<TrustedHeader>, blocks: &[TrustedHeader]) -> Self {
-        let (forgotten, known) = blocks.split_at(blocks.len().saturating_sub(REMEMBERED_BLOCKS));
-        Self {
-            head,
-            known: known.iter().map(TrustedHeader::hash).collect(),
-            known_from: forgotten.last().map_or(0, |last| last.number + 1),
-        }
-    }
-
-    fn head_hash(&self) -> Option<B256> {
-        self.head.as_ref().map(TrustedHeader::hash)
-    }
-}
-
 impl Heads {
-    pub(super) fn new(source: Arc<dyn StateSource>) -> Self {
+    /// These replace any that had the same `streams`.
+    pub(super) fn new(source: Arc<dyn StateSource>, streams: &Arc<Streams>) -> Self {
+        if let Ok(reader) = source.reader() {
+            streams.log.start(|| reader.held());
+        }
+        streams.replaced.send_replace(());
         Self {
             source,
-            readable: Mutex::default(),
+            streams: streams.clone(),
+            replaced: streams.replaced.subscribe(),
             latest: watch::Sender::new(None),
             must_look: Notify::new(),
             polling: Once::new(),
         }
     }
 
-    /// A cursor that starts after the blocks that are held now.
-    pub(super) fn cursor(&self) -> HeadCursor {
-        match self.readable() {
-            Ok(readable) => readable.cursor.clone(),
-            Err(_) => HeadCursor::after(
-                None,
-                &self.source.reader().map(|it| it.held()).unwrap_or_default(),
-            ),
-        }
+    /// Returns once the server answers for another node.
+    pub(super) async fn replaced(&self) {
+        self.replaced.clone().changed().await.ok();
     }
 
-    /// Moves `cursor` to the newest head, and returns the readable blocks after the last one that the client
-    /// knows, oldest first. A head that has gone back to one of those is no news, and the cursor stays: the next
-    /// block then shows the client that its branch was left.
-    pub(super) fn advance(&self, cursor: &mut HeadCursor) -> Result<Vec<TrustedHeader>, Error> {
-        let Readable { blocks, cursor: latest } = &*self.readable()?;
-        let is_known =
-            |it: &TrustedHeader| it.number < cursor.known_from || cursor.known.contains(&it.hash());
-        if cursor.head.is_some() && latest.head_hash().is_some_and(|it| cursor.known.contains(&it))
-        {
-            return Ok(Vec::new());
-        }
-        let ancestors = &blocks[..blocks.len() - 1];
-        let first_new = ancestors.iter().rposition(is_known).map_or(0, |at| at + 1);
-        *cursor = latest.clone();
-        Ok(blocks[first_new..].to_vec())
+    /// The heads after `place`, which moves past them. It fails while the node is syncing.
+    pub(super) fn advance(&self, place: &mut Place) -> Result<NewHeads, Error> {
+        self.readable()?;
+        Ok(self.streams.log.advance(place))
     }
 
-    fn readable(&self) -> Result<Arc<Readable>, Error> {
+    /// The newest head. It is then in the log, though a read can see it a moment before the node notes it.
+    pub(super) fn readable(&self) -> Result<TrustedHeader, Error> {
+        let open = || self.source.open(BlockId::Latest).map(|(head, _)| head);
         // Whoever fails here must be woken again, even if no poll falls in so short a pause.
-        let (head, _) = self.source.open(BlockId::Latest).inspect_err(|_| {
+        let head = open().inspect_err(|_| {
             self.publish(None);
             self.must_look.notify_one();
         })?;
-        let mut last = self.readable.lock();
-        last.take_if(|last| last.cursor.head_hash() != Some(head.hash()));
-        let make = || {
-            let mut blocks = self.source.ancestors(&head);
-            blocks.push(head.clone());
-            // Older roots may be linked to a later head, and must not then pass for new.
-            let mut known = self.source.reader().map(|it| it.held()).unwrap_or_default();
-            known.retain(|held| held.number < blocks[0].number);
-            known.extend_from_slice(&blocks);
-            Arc::new(Readable { cursor: HeadCursor::after(Some(head), &known), blocks })
-        };
-        Ok(last.get_or_insert_with(make).clone())
+        if !self.streams.log.is_latest(head.hash()) {
+            self.streams.log.note(|| open().ok(), |head| self.source.ancestors(head));
+        }
+        Ok(head)
     }
 
     /// Wakes its holder when the head has moved, and when the node starts or stops being synced.
@@ -133,6 +92,13 @@ impl Heads {
     }
 
     async fn poll(self: Arc<Self>) {
+        tokio::select! {
+            () = self.replaced() => {}
+            () = self.keep_looking() => {}
+        }
+    }
+
+    async fn keep_looking(&self) {
         let mut moves = self.source.head_moves();
         loop {
             if self.latest.is_closed() {

@@ -42,6 +42,7 @@ use self::batch::Batch;
 pub(super) use self::error::Error;
 pub(crate) use self::evm::is_evm_thread;
 use self::heads::Heads;
+pub(super) use self::heads::Streams;
 use self::hot::Hot;
 use self::methods::Methods;
 pub(super) use self::metrics::RpcMetrics;
@@ -79,17 +80,23 @@ pub(super) struct Rpc {
 
 impl Rpc {
     /// All the methods of a node.
-    pub(super) fn of_node(site: Arc<Site>, metrics: RpcMetrics) -> Self {
-        Self::new(site.clone(), Some(&site), metrics)
+    pub(super) fn of_node(site: Arc<Site>, streams: &Arc<Streams>, metrics: RpcMetrics) -> Self {
+        site.node.note_heads_in(streams.log.clone());
+        Self::new(site.clone(), Some(&site), streams, metrics)
     }
 
     /// The methods of a pinned state, which has no node behind it.
     pub(super) fn of_pinned(source: Arc<dyn StateSource>, metrics: RpcMetrics) -> Self {
-        Self::new(source, None, metrics)
+        Self::new(source, None, &Arc::default(), metrics)
     }
 
-    fn new(source: Arc<dyn StateSource>, site: Option<&Arc<Site>>, metrics: RpcMetrics) -> Self {
-        let heads = Arc::new(Heads::new(source.clone()));
+    fn new(
+        source: Arc<dyn StateSource>,
+        site: Option<&Arc<Site>>,
+        streams: &Arc<Streams>,
+        metrics: RpcMetrics,
+    ) -> Self {
+        let heads = Arc::new(Heads::new(source.clone(), streams));
         let hot_bytes =
             site.map_or(u64::MAX, |site| site.memory_bytes / HOT_DIVISOR).min(MAX_HOT_BYTES);
         let methods = Methods::new(&Arc::new(Hot::new(source.clone(), hot_bytes)), &heads, site);

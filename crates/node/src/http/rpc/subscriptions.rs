@@ -1,7 +1,7 @@
 //! What subscribers are sent at each new head: its header, its changes or its logs.
 //!
-//! Changes and logs never have a gap that the client cannot see. One in the changes is announced. The
-//! subscription to logs has no way to say so, and its connection is closed instead.
+//! No stream has a gap that the client cannot see. One in the changes is announced. The other
+//! subscriptions have no way to say so, and their connection is closed instead.
 
 use std::future::ready;
 use std::thread;
@@ -16,11 +16,11 @@ use super::answer::{ask_on_thread, to_json};
 use super::blocks::header_json;
 use super::changes::{self, Start};
 use super::error::Error;
-use super::heads::HeadCursor;
 use super::logs::{self, Filter, Log, Step};
 use super::params::{BlockId, Params};
 use super::recent::Recent;
 use super::websocket::Client;
+use crate::head_log::{NewHeads, Place};
 use crate::http::CALL_TIMEOUT;
 use crate::http::listener::{AnswerSize, Caller, Turn};
 use crate::source_client::SourceClient;
@@ -48,7 +48,9 @@ enum Kind {
 pub(super) struct Subscription {
     pub id: U64,
     kind: Kind,
-    cursor: HeadCursor,
+    place: Place,
+    /// The head that the client has come to, if that is known.
+    last: Option<TrustedHeader>,
 }
 
 impl Subscription {
@@ -60,7 +62,11 @@ impl Subscription {
             "logs" if rpc.source.root_source().is_some() => Kind::Logs(Filter::take(params)?),
             _ => return Err(Error::Params(RULE.into())),
         };
-        Ok(Self { id, kind, cursor: rpc.heads.cursor() })
+        let head = rpc.heads.readable().ok();
+        let (place, before) = rpc.heads.streams.log.place(head.as_ref());
+        // Changes need a state that the client could read. Logs are owed from the newest block on, stale or not.
+        let last = if matches!(kind, Kind::Changes) { head } else { before };
+        Ok(Self { id, kind, place, last })
     }
 
     /// The memory that it takes.
@@ -73,9 +79,24 @@ impl Subscription {
 
     /// Sends all that is new. If this fails, the connection must end.
     pub(super) async fn catch_up(&mut self, rpc: &Rpc, client: &mut Client) -> Option<()> {
-        let mut last = self.cursor.head.clone();
         // While the node is syncing there are none.
-        for head in rpc.heads.advance(&mut self.cursor).unwrap_or_default() {
+        let NewHeads { has_gap, mut heads } =
+            rpc.heads.advance(&mut self.place).unwrap_or_default();
+        match (&self.kind, &heads[..]) {
+            (Kind::Heads | Kind::Logs(_), _) if has_gap => return None,
+            // One gap then leads to a state that can still be downloaded.
+            (Kind::Changes, [_, .., newest]) => {
+                let oldest = rpc.source.ancestors(newest).first().unwrap_or(newest).number;
+                heads.retain(|head| head.number >= oldest);
+            }
+            (Kind::Logs(_), [first, ..]) if self.last.is_none() => {
+                let known = rpc.heads.streams.log.first_known();
+                self.last = known.filter(|known| known.number < first.number);
+            }
+            _ => {}
+        }
+        for head in heads {
+            let last = self.last.replace(head.clone());
             match &self.kind {
                 Kind::Heads => {
                     let make = |()| ready(header_json(&head).ok().map(|json| to_json(&json)));
@@ -85,7 +106,6 @@ impl Subscription {
                 Kind::Changes => self.send_changes(last.as_ref(), &head, rpc, client).await?,
                 Kind::Logs(filter) => self.send_logs(filter, last, &head, rpc, client).await?,
             }
-            last = Some(head);
         }
         Some(())
     }

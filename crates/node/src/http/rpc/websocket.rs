@@ -143,6 +143,7 @@ impl Connection {
                     }
                 }
                 _ = pings.tick() => self.client.send(PING, "").await?,
+                () = self.rpc.heads.replaced() => return None,
             }
         }
     }

@@ -4,6 +4,7 @@ mod forwarding;
 mod heads;
 mod late_heads;
 mod pinned;
+mod streams;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};

@@ -1,0 +1,209 @@
+//! The heads that have become readable, in that order, for filters and subscriptions.
+//!
+//! A client has a [`Place`] in this one list. It gets the heads after that, or is told that some have left
+//! the list. So what it gets does not depend on which roots the store still holds when it asks.
+
+use std::collections::VecDeque;
+
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+use parking_lot::Mutex;
+
+/// Seven minutes of the fastest chain, where go-ethereum keeps a filter for five. A root source's header has
+/// the hashes of its transactions, so on Ethereum's mainnet these take about 16 MB.
+const MAX_HEADS: usize = 1_024;
+
+/// The list. It outlasts the store's openings, and a node that is replaced under a new network file.
+#[derive(Default)]
+pub struct HeadLog(Mutex<Log>);
+
+#[derive(Default)]
+struct Log {
+    /// Ascending by place and by number. A head that the chain has left is taken out.
+    heads: VecDeque<(Place, TrustedHeader)>,
+    /// The newest that could be read. It is not the last of those if the node has gone back to it.
+    latest: Option<TrustedHeader>,
+    /// The place of the last head that was added, and of the last that there was no more room for.
+    end: Place,
+    dropped: Place,
+    has_started: bool,
+    first_known: Option<TrustedHeader>,
+}
+
+/// How many heads had been added by some moment. The roots that were held at the start are no news, and have zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place(u64);
+
+/// What a client has not had yet.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct NewHeads {
+    /// Whether there were others before these, which have left the list.
+    pub has_gap: bool,
+    pub heads: Vec<TrustedHeader>,
+}
+
+impl HeadLog {
+    /// Starts the list after the roots that the store `held` when it was first opened, oldest first. Call
+    /// it before anything is written to that. A later call does nothing.
+    pub(crate) fn start(&self, held: impl FnOnce() -> Vec<TrustedHeader>) {
+        let mut log = self.0.lock();
+        if !std::mem::replace(&mut log.has_started, true) {
+            let held = held();
+            log.first_known = held.last().cloned();
+            log.heads = held.into_iter().map(|header| (Place::default(), header)).collect();
+        }
+    }
+
+    /// Notes the newest header that the node has heard of.
+    pub(crate) fn hear(&self, header: &TrustedHeader) {
+        self.0.lock().first_known.get_or_insert_with(|| header.clone());
+    }
+
+    /// Adds the head that is `readable`, after those of its `ancestors` that are new. Both are asked under
+    /// the lock, so that a thread which was delayed cannot bring back an earlier head.
+    pub(crate) fn note(
+        &self,
+        readable: impl FnOnce() -> Option<TrustedHeader>,
+        ancestors: impl FnOnce(&TrustedHeader) -> Vec<TrustedHeader>,
+    ) {
+        let mut log = self.0.lock();
+        let Some(head) = readable() else { return };
+        log.has_started = true;
+        log.latest = Some(head.clone());
+        if log.index_of(&head).is_some() {
+            return;
+        }
+        if log.heads.back().is_none_or(|(_, last)| last.hash() != head.parent) {
+            let mut new = Vec::new();
+            for ancestor in ancestors(&head).into_iter().rev() {
+                if let Some(index) = log.index_of(&ancestor) {
+                    log.heads.truncate(index + 1);
+                    break;
+                }
+                new.push(ancestor);
+            }
+            for ancestor in new.into_iter().rev() {
+                log.add(ancestor);
+            }
+        }
+        log.add(head);
+    }
+
+    /// Whether the head with this hash is the last that was noted.
+    pub(crate) fn is_latest(&self, hash: B256) -> bool {
+        self.0.lock().latest.as_ref().is_some_and(|latest| latest.hash() == hash)
+    }
+
+    /// The place of a client that comes now, and the head before that place. While no `head` can be read,
+    /// it is the end of the list.
+    pub(crate) fn place(&self, head: Option<&TrustedHeader>) -> (Place, Option<TrustedHeader>) {
+        let log = self.0.lock();
+        match head.and_then(|head| log.index_of(head)) {
+            Some(index) => (log.heads[index].0, head.cloned()),
+            None => (log.end, log.heads.back().map(|(_, last)| last.clone())),
+        }
+    }
+
+    /// The newest root that was held at the start, or else the first header that was heard of.
+    pub(crate) fn first_known(&self) -> Option<TrustedHeader> {
+        self.0.lock().first_known.clone()
+    }
+
+    /// The heads after `place`, up to the latest. It moves past them.
+    pub(crate) fn advance(&self, place: &mut Place) -> NewHeads {
+        let log = self.0.lock();
+        let latest = log.latest.as_ref().map(|latest| latest.number);
+        let mut new = NewHeads { has_gap: *place < log.dropped, heads: Vec::new() };
+        let first = log.heads.partition_point(|(at, _)| at <= place);
+        for (at, head) in log.heads.range(first..) {
+            if Some(head.number) <= latest {
+                *place = *at;
+                new.heads.push(head.clone());
+            }
+        }
+        new
+    }
+}
+
+impl Log {
+    fn index_of(&self, header: &TrustedHeader) -> Option<usize> {
+        let index = self.heads.binary_search_by_key(&header.number, |(_, it)| it.number).ok()?;
+        (self.heads[index].1.hash() == header.hash()).then_some(index)
+    }
+
+    fn add(&mut self, head: TrustedHeader) {
+        while let Some((_, last)) = self.heads.back()
+            && (last.number >= head.number || last.contradicts(&head))
+        {
+            self.heads.pop_back();
+        }
+        if self.heads.len() >= MAX_HEADS
+            && let Some((place, _)) = self.heads.pop_front()
+        {
+            self.dropped = place;
+        }
+        self.end = Place(self.end.0 + 1);
+        self.heads.push_back((self.end, head));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain::Header;
+
+    use super::*;
+
+    /// `count` headers after `parent`. Each `branch` has others.
+    fn after(parent: Header, branch: u8, count: usize) -> Vec<TrustedHeader> {
+        let next = |parent: &Header| Some(parent.child(0, B256::repeat_byte(branch), &[]));
+        let headers = std::iter::successors(next(&parent), next).take(count);
+        headers.map(|header| TrustedHeader::vouched(header, header.hash())).collect()
+    }
+
+    /// Notes the last of `held` as the head.
+    fn reach(log: &HeadLog, held: &[TrustedHeader]) {
+        log.note(|| held.last().cloned(), |_| held[..held.len() - 1].to_vec());
+    }
+
+    #[test]
+    fn a_client_that_came_before_the_store_was_open_gets_none_of_the_roots_that_it_held() {
+        let (log, chain) = (HeadLog::default(), after(Header::default(), 0, 5));
+        let (mut place, _) = log.place(None);
+        log.start(|| chain[..3].to_vec());
+        reach(&log, &chain[..3]);
+        assert_eq!(log.advance(&mut place), NewHeads::default());
+        reach(&log, &chain);
+        assert_eq!(log.advance(&mut place).heads, chain[3..]);
+    }
+
+    #[test]
+    fn a_client_is_told_as_soon_as_one_head_has_left_the_list() {
+        let (log, chain) = (HeadLog::default(), after(Header::default(), 0, MAX_HEADS + 1));
+        let (place, _) = log.place(None);
+        chain[..MAX_HEADS].chunks(1).for_each(|head| reach(&log, head));
+        let all = NewHeads { has_gap: false, heads: chain[..MAX_HEADS].to_vec() };
+        assert_eq!(log.advance(&mut { place }), all);
+        reach(&log, &chain[MAX_HEADS..]);
+        assert!(log.advance(&mut { place }).has_gap);
+    }
+
+    #[test]
+    fn a_branch_that_the_chain_returns_to_is_news_only_to_those_who_do_not_have_it() {
+        let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, 3));
+        let b = [&a[..1], &after(*a[0], 0xb, 1)].concat();
+        log.start(|| a[..2].to_vec());
+        reach(&log, &a);
+        let (mut early, _) = log.place(a.last());
+        reach(&log, &a[..2]);
+        let (mut late, _) = log.place(Some(&a[1]));
+        assert_eq!(log.advance(&mut late).heads, []);
+        reach(&log, &a);
+        assert_eq!(log.advance(&mut early).heads, []);
+        assert_eq!(log.advance(&mut late).heads, a[2..]);
+
+        reach(&log, &b);
+        assert_eq!(log.advance(&mut early).heads, b[1..]);
+        reach(&log, &a);
+        assert_eq!(log.advance(&mut early).heads, a[1..]);
+    }
+}

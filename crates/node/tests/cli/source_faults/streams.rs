@@ -1,0 +1,97 @@
+//! Filters and subscriptions get each head once, whatever the store holds by the time that they ask.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use alloy_primitives::{B256, U64};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tungstenite::{Message, WebSocket};
+
+use super::{NETWORK, Sourced};
+use crate::source::block;
+use crate::websockets::{call, connect, next_text};
+
+fn subscribe(it: &Sourced, kind: &str) -> WebSocket<TcpStream> {
+    let mut socket = connect(&it.node);
+    socket.send(Message::text(call("eth_subscribe", json!([kind])).to_string())).unwrap();
+    next_text(&mut socket).unwrap();
+    socket
+}
+
+fn next_news(socket: &mut WebSocket<TcpStream>) -> Value {
+    serde_json::from_str::<Value>(&next_text(socket).unwrap()).unwrap()["params"]["result"].take()
+}
+
+fn reload(it: &Sourced) {
+    it.place.write("network.toml", &NETWORK.replace("1s", "2s"));
+    it.node.signal(Signal::HUP);
+    it.node.wait_until("the new file", |status| status["root_max_age_seconds"] == 2000.0);
+}
+
+#[test]
+fn a_filter_gives_the_heads_that_have_left_the_window_since_it_was_asked() {
+    let it = Sourced::start();
+    it.place.write("network.toml", &NETWORK.replace("32", "2"));
+    let it = it.restart();
+    let filter = json!([it.node.call("eth_newBlockFilter", json!([]))["result"]]);
+    (0xa2..=0xa5).for_each(|name| it.reach(name, name - 1));
+    assert_eq!(it.balance_at("0x2")["error"]["code"], -32001);
+    let heads = it.node.call("eth_getFilterChanges", filter)["result"].take();
+    assert_eq!(heads, json!([0xa2, 0xa3, 0xa4, 0xa5].map(B256::repeat_byte)));
+}
+
+#[test]
+fn a_filter_outlasts_a_new_network_file_and_a_subscriber_is_disconnected() {
+    let it = Sourced::start();
+    let filter = json!([it.node.call("eth_newBlockFilter", json!([]))["result"]]);
+    it.reach(0xa2, 0xa1);
+    let mut socket = subscribe(&it, "newHeads");
+    reload(&it);
+    it.reach(0xa3, 0xa2);
+    let heads = it.node.call("eth_getFilterChanges", filter)["result"].take();
+    assert_eq!(heads, json!([0xa2, 0xa3].map(B256::repeat_byte)));
+    assert!(next_text(&mut socket).is_err());
+}
+
+#[test]
+fn a_connection_from_before_a_new_network_file_is_answered_by_the_new_node() {
+    let it = Sourced::start();
+    let mut socket = TcpStream::connect(it.node.http).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    write!(socket, "GET /ready HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+    assert!(lines.any(|line| line == "synced"));
+    reload(&it);
+    it.reach(0xa2, 0xa1);
+    let body = call("eth_blockNumber", json!([])).to_string();
+    let head =
+        "POST / HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\nconnection: close";
+    write!(socket, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    assert!(lines.any(|line| line.contains(r#""result":"0x2""#)));
+}
+
+#[test]
+fn a_subscriber_that_comes_before_the_node_is_synced_gets_the_logs_of_the_blocks_that_it_skips() {
+    let it = Sourced::start();
+    it.reach(0xa2, 0xa1);
+    it.node.stop();
+    it.source.reply_to("eth_getBlockByNumber", json!({ "error": { "code": -32603 } }));
+    let it = Sourced { node: Sourced::run(&it.place, &it.source), ..it };
+    let [mut heads, mut logs] = ["newHeads", "logs"].map(|kind| subscribe(&it, kind));
+
+    it.source.add(&[(0xa3, 0xa2, B256::repeat_byte(1)), (0xa4, 0xa3, it.root)]);
+    it.source.set_fault(|method, params| {
+        let hash: B256 = serde_json::from_value(params[0]["blockHash"].clone()).ok()?;
+        let log = json!({
+            "address": crate::common::USER,
+            "topics": [],
+            "blockHash": hash,
+            "blockNumber": U64::from(hash[0] & 0xf),
+        });
+        (method == "eth_getLogs").then(|| json!({ "result": [log] }))
+    });
+    for name in [0xa3, 0xa4] {
+        assert_eq!(next_news(&mut logs)["blockHash"], json!(B256::repeat_byte(name)));
+    }
+    assert_eq!(next_news(&mut heads)["hash"], block((0xa4, 0xa3, it.root))["hash"]);
+}
