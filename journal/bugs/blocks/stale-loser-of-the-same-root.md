@@ -1,6 +1,6 @@
 # A node left the block that it had applied for another of that number, which it had only heard of first
 
-Fixed.
+Fixed. Part of its cost [has since been removed](losers-child-confirmed.md).
 
 ## How it showed
 
