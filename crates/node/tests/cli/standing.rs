@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::Block;
-use larkspur_store::{Options, Store};
+use larkspur_store::{Options, Store, Submitted};
 use serde_json::json;
 
 use crate::RUN;
@@ -232,4 +232,37 @@ fn a_lost_block_is_not_missed_once_the_node_has_followed_a_restart_that_gave_it_
     assert!(place.output("backup --datadir data --to copy").contains("block 2"));
     set_balance(&place, "data", KEPT, 40);
     other.wait_for_block(3);
+}
+
+/// Without the lost blocks, nothing shows that the restart has given them up. It ends at the lost number.
+#[test]
+fn known_issue_block_refuses_a_node_without_its_block_log_after_a_restart_from_another_store() {
+    let place = behind_two_lost_handovers();
+    let store = Store::open_to_read(place.path("data/state")).unwrap();
+    let lost = store.submitted().unwrap().unwrap().header;
+    drop(store);
+    for path in files(&place.path("data/state")).into_keys() {
+        if path.file_stem() == Some("blocks".as_ref()) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    let store = Store::open(place.path("data/state"), Options::default()).unwrap();
+    store.save_submitted(&Submitted { header: lost, block: Bytes::new() }).unwrap();
+    store.close().unwrap();
+
+    let heir = place.output("key new e.key");
+    let restart = "network restart --network network.toml --datadir other --to network.toml";
+    place.output(&format!("{restart} --validator {heir}"));
+    let other = place.start(&format!("{RUN} --datadir other"));
+    let node = place.start(&format!("{RUN} --peer {}", other.enode()));
+    for number in 2..=5 {
+        let next = "block changes.json --network network.toml --datadir other --key e.key";
+        place.write("block.json", &place.output(next));
+        place.output("submit block.json --datadir other");
+        node.wait_for_block(number);
+        if number < 5 {
+            place.refuses("block changes.json --datadir data", 1, &["back from block 5"]);
+        }
+    }
+    place.output("block changes.json --datadir data");
 }

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::RUN;
-use crate::handovers::write_edited;
+use crate::handovers::{extend, write_edited};
 use crate::harness::{Place, Running, wait_until};
 use crate::validating::{KEPT, SUBMIT, make_block, network, set_balance};
 
@@ -156,4 +156,30 @@ fn a_handover_of_several_chunks_is_taken() {
     make_block(&place, &json!([{ "address": KEPT, "storage": storage }]), &flags);
     place.output(SUBMIT);
     node.wait_for_block(1);
+}
+
+#[test]
+fn a_confirmed_block_is_not_called_refused_under_a_later_network_file() {
+    let (place, node) = network();
+    extend(&place, "data", "ab", Some("c"));
+    fs::rename(place.path("block.json"), place.path("handover.json")).unwrap();
+    extend(&place, "data", "c", None);
+    node.wait_for_block(2);
+    place.output("network current --datadir data --to network.toml");
+    node.stop();
+    let _node = place.start(RUN);
+    place.refuses("submit handover.json --datadir data", 3, &["already at block 2"]);
+}
+
+/// The record cannot tell this from signing again after a refusal. A disk that is two blocks old is caught.
+#[test]
+fn known_issue_the_last_number_is_signed_again_from_a_disk_one_block_old_with_nobody_to_ask() {
+    let (place, node) = network();
+    place.output("backup --datadir data --to copy");
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    restore(&place);
+    let first = fs::read(place.path("block.json")).unwrap();
+    make_block(&place, &json!([]), "--key a.key --key b.key");
+    assert_ne!(fs::read(place.path("block.json")).unwrap(), first);
 }
