@@ -10,6 +10,8 @@ const MOVING: u8 = 1;
 const RETURNING: u8 = 2;
 const PARTIAL: u8 = 3;
 const PINNED: u8 = 4;
+const TENTATIVE: u8 = 5;
+const TENTATIVE_RETURNING: u8 = 6;
 
 #[derive(RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
@@ -30,6 +32,8 @@ impl Fields {
                 Position::Returning(_) => RETURNING,
                 Position::Partial { .. } => PARTIAL,
                 Position::Pinned(..) => PINNED,
+                Position::Tentative { is_returning: false, .. } => TENTATIVE,
+                Position::Tentative { is_returning: true, .. } => TENTATIVE_RETURNING,
             },
             has_lost_records: position.has_lost_records(),
             progress: position.progress(),
@@ -61,6 +65,9 @@ impl Decodable for Position {
             (RETURNING, Some(base), None) => Ok(Self::Returning(base)),
             (PINNED, Some(base), Some(end)) => Ok(Self::Pinned(base, progress, end)),
             (PARTIAL, base, None) => Ok(Self::Partial { base, progress, has_lost_records }),
+            (TENTATIVE | TENTATIVE_RETURNING, Some(base), None) => {
+                Ok(Self::Tentative { base, progress, is_returning: kind == TENTATIVE_RETURNING })
+            }
             _ => Err(Error::Custom("no such position")),
         }
     }

@@ -7,6 +7,7 @@
 //! ```
 //!
 //! A `Moving` store that runs short of room becomes `Pinned`, and goes on from there in the same ways.
+//! A `Partial` store that has to write a validator's unchecked blocks becomes `Tentative`, so that they can be rolled back.
 //! A declaration makes any of them `Complete`, and is all that moves the base. Damage makes any of them `Partial`.
 
 mod encoding;
@@ -38,13 +39,22 @@ pub enum Position {
         /// Whether damage has cost records, which the blocks after the base need not bring back.
         has_lost_records: bool,
     },
+    /// It has no complete root either, and its last writes are provisional. They have blocks that may be wrong.
+    Tentative {
+        /// The header that those blocks go on from.
+        base: TrustedHeader,
+        /// What it has written since.
+        progress: Progress,
+        /// Whether the next opening rolls the provisional writes back.
+        is_returning: bool,
+    },
 }
 
 /// How far the writes since the base have gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
 pub struct Progress {
-    /// The number of the latest root that they are known to have leaves of, or zero.
+    /// The number of the latest root that they are known to have been on their way to, or zero.
     pub highest_target: u64,
     /// The last of the blocks after the base that have been written for lack of room to wait.
     pub written_to: Option<TrustedHeader>,
@@ -77,7 +87,9 @@ pub(crate) enum Step {
     Write { keeps_base: bool, progress: Progress },
     /// The base is [pinned](crate::files::BaseMark) at this place in the log, and the writes since become final.
     Pin(files::LogPosition),
-    /// The writes since the base, and any that follow, are not to outlast this opening.
+    /// The writes from now on are provisional, in a store whose base is gone.
+    BeginTentative,
+    /// The provisional writes, and any that follow, are not to outlast this opening.
     RollBack,
     /// Those writes become final, so that what they have replaced can be compacted.
     GiveUpBase,
@@ -101,6 +113,11 @@ impl Position {
             progress: self.progress().then(progress),
             has_lost_records: has_lost_records || self.has_lost_records(),
         };
+        let tentative = |base: &TrustedHeader, progress, is_returning| Self::Tentative {
+            base: base.clone(),
+            progress,
+            is_returning,
+        };
         match (self, step) {
             (_, Step::Declare(header)) => Self::Complete(header),
             (_, Step::Damage { has_lost_records }) => {
@@ -123,7 +140,18 @@ impl Position {
             | (Self::Returning(base), Step::RollBack | Step::Write { keeps_base: true, .. }) => {
                 Self::Returning(base.clone())
             }
-            (_, step @ Step::Pin(_))
+            (
+                Self::Partial { base: Some(base), progress, has_lost_records: false }
+                | Self::Moving(base, progress),
+                Step::BeginTentative,
+            ) => tentative(base, progress.clone(), false),
+            (Self::Tentative { base, is_returning, .. }, Step::Write { progress, .. }) => {
+                tentative(base, self.progress().then(progress), *is_returning)
+            }
+            (Self::Tentative { base, .. }, Step::RollBack) => {
+                tentative(base, self.progress(), true)
+            }
+            (_, step @ (Step::Pin(_) | Step::BeginTentative))
             | (Self::Returning(_), step @ (Step::Write { .. } | Step::GiveUpBase))
             | (
                 Self::Partial { .. },
@@ -148,7 +176,8 @@ impl Position {
             Self::Complete(base)
             | Self::Moving(base, _)
             | Self::Returning(base)
-            | Self::Pinned(base, ..) => Some(base),
+            | Self::Pinned(base, ..)
+            | Self::Tentative { base, .. } => Some(base),
             Self::Partial { base, .. } => base.as_ref(),
         }
     }
@@ -160,7 +189,7 @@ impl Position {
 
     /// Whether all of the base's state is on the disk, if perhaps under provisional writes.
     pub fn has_base(&self) -> bool {
-        !matches!(self, Self::Partial { .. })
+        !matches!(self, Self::Partial { .. } | Self::Tentative { .. })
     }
 
     /// Whether damage has cost records that only a peer may be able to bring back.
@@ -173,14 +202,15 @@ impl Position {
         match self {
             Self::Moving(_, progress)
             | Self::Pinned(_, progress, _)
-            | Self::Partial { progress, .. } => progress.clone(),
+            | Self::Partial { progress, .. }
+            | Self::Tentative { progress, .. } => progress.clone(),
             Self::Complete(_) | Self::Returning(_) => Progress::default(),
         }
     }
 
-    /// Whether nothing that the last writes have replaced may leave the disk, since the base needs it.
+    /// Whether nothing that the last writes have replaced may leave the disk, since they may be rolled back.
     pub(crate) fn is_provisional(&self) -> bool {
-        matches!(self, Self::Moving(..) | Self::Returning(_))
+        matches!(self, Self::Moving(..) | Self::Returning(_) | Self::Tentative { .. })
     }
 
     /// Where the log ended at a base that is pinned.
@@ -193,7 +223,11 @@ impl Position {
     }
 
     pub(crate) fn is_returning(&self) -> bool {
-        matches!(self, Self::Returning(_))
+        matches!(self, Self::Returning(_) | Self::Tentative { is_returning: true, .. })
+    }
+
+    pub(crate) fn is_tentative(&self) -> bool {
+        matches!(self, Self::Tentative { .. })
     }
 }
 

@@ -86,7 +86,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
     if !read_only && writer.meta().position.pinned_end().is_none() {
         writer.shared().log.unpin_snapshot()?;
     }
-    let hides_heal = read_only && unfinished.is_heal();
+    let hides_heal = read_only && unfinished.is_heal() && writer.meta().position.has_base();
     Ok(Opened { writer, maintenance, unfinished, hides_heal, torn })
 }
 

@@ -149,12 +149,12 @@ fn adopt(mut changes: Changes, file: u32, commit: Commit, writer: &mut Writer, r
 }
 
 /// Format 10 also has provisional writes with no base under them: a whole block that it could not check.
-/// They read as [`Moving`](crate::LogPosition::Moving), which is not true of them, so an opening makes them final.
+/// They read as [`Moving`](crate::Position::Moving), which is not true of them, so an opening says what they are.
 pub(crate) fn keep_unchecked_block(
     writer: &mut Writer,
     maintenance: &mut Maintenance,
 ) -> Result<()> {
     maintenance.release_reserve(writer)?;
-    let meta = writer.meta().clone().after(Step::GiveUpBase);
+    let meta = writer.meta().clone().after(Step::BeginTentative);
     writer.apply(Changes::default(), meta, Durability::Now).map(drop)
 }

@@ -56,7 +56,7 @@ pub enum Applied {
     WrongRoot,
     /// A validator's do not fit beside the base. Nothing has changed.
     NoRoom,
-    /// A validator's have met a heal. Open the store again, which rolls that back, and apply them then.
+    /// A validator's have met a heal, or unchecked blocks. Open the store again, which rolls that back, and apply them then.
     MustReopen,
 }
 
@@ -68,12 +68,20 @@ impl Store {
             let waiting =
                 if sender == Sender::Peer { self.waiting_before(&blocks[0].0) } else { &[] };
             self.apply_to_base(&[waiting, blocks].concat(), sender)
-        } else if sender == Sender::Validator && self.has_base() {
+        } else if sender == Sender::Validator
+            && (self.has_base() || self.begins_again(&blocks[0].0))
+        {
             self.roll_back()?;
             Ok(Applied::MustReopen)
         } else {
             self.apply_over_heal(blocks, sender)
         }
+    }
+
+    /// Whether `header` follows the base, though other blocks have been written after that and can be rolled back.
+    fn begins_again(&self, header: &TrustedHeader) -> bool {
+        self.position().is_tentative()
+            && self.base().is_some_and(|base| base.hash() == header.parent)
     }
 
     /// How many of these blocks to [apply](Self::apply) next. Those that are merged cost the less the more
@@ -150,13 +158,17 @@ impl Store {
         new: &[(TrustedHeader, Bytes)],
         sender: Sender,
     ) -> Result<Applied> {
+        let bytes = new.iter().map(|(_, block)| block.len()).sum();
+        if sender == Sender::Validator && !self.make_room_to_keep(&decode(new).0, bytes)? {
+            return Ok(Applied::NoRoom);
+        }
         let Some(run) = self.after_waiting_blocks(new, sender)? else {
             return Ok(Applied::Waiting(self.written(Vec::new(), false)));
         };
         let (blocks, header) = decode(&run);
         if self.root_after(&blocks)? != Some(header.root) {
             drop(blocks);
-            return self.let_wait(run).map(Applied::Waiting);
+            return self.let_wait(run, sender).map(Applied::Waiting);
         }
         if sender == Sender::Validator {
             // After a crash, a block that this one replaces must not be waiting still.
@@ -245,14 +257,19 @@ impl Store {
         }
     }
 
-    /// Has the next opening roll back all writes since the base, and any that follow, unless a header is
-    /// declared first. The store must [have its base](Self::has_base).
+    /// Has the next opening roll back all provisional writes, and any that follow, unless a header is
+    /// declared first. The store must [have its base](Self::has_base), or have such writes.
     pub fn roll_back(&mut self) -> Result<()> {
         self.forget_unchecked()?;
+        self.begin_file_with(Step::RollBack)
+    }
+
+    /// Takes a `step` after which writes are provisional.
+    pub(super) fn begin_file_with(&mut self, step: Step) -> Result<()> {
         // Whole files can be removed even from a full disk.
         self.writer.start_file()?;
         self.provisional = self.provisional();
-        let meta = self.writer.meta().clone().after(Step::RollBack);
+        let meta = self.writer.meta().clone().after(step);
         self.writer.apply(Changes::default(), meta, Durability::Now).map(drop)
     }
 

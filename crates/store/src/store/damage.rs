@@ -65,7 +65,7 @@ impl Store {
             return Ok(repair);
         }
         // Only a closed store can take the first two steps of a repair.
-        if self.is_healing_over_base() {
+        if self.is_healing_over_base() || self.position().is_tentative() {
             return Err(Error::Damaged("its unfinished writes have to be rolled back".into()));
         }
         if self.has_state_before(&bad, &suspects)? {

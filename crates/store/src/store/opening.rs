@@ -73,7 +73,7 @@ impl Store {
         self.unchecked.blocks = self.unchecked_blocks()?;
         let has_base = self.has_base();
         self.provisional = unfinished.resume(&mut self.writer, &self.reader)?;
-        if !has_base && self.position().is_provisional() {
+        if !has_base && self.has_base() {
             recovery::keep_unchecked_block(&mut self.writer, &mut self.maintenance)?;
         }
         self.heal_bytes = self.provisional.disk_bytes as usize;

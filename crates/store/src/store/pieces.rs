@@ -38,21 +38,24 @@ pub(super) enum Goal<'a> {
 }
 
 impl Goal<'_> {
-    fn number(self) -> u64 {
+    /// See [`Progress::highest_target`].
+    fn target(self) -> u64 {
         match self {
             Self::Toward(number) => number,
             Self::Before(next_block) => next_block.number.saturating_sub(1),
-            Self::Past(header) | Self::Complete(header) | Self::Checked(header) => header.number,
+            // These blocks say nothing of how far the heal under them has gone, which may not be known.
+            Self::Past(_) => 0,
+            Self::Complete(header) | Self::Checked(header) => header.number,
         }
     }
 
     /// That of a part of the write which is not the last.
     pub(super) fn partly(self) -> Self {
-        Self::Toward(self.number())
+        Self::Toward(self.target())
     }
 
     fn progress(self) -> Progress {
-        let progress = Progress::toward(self.number());
+        let progress = Progress::toward(self.target());
         match self {
             Self::Before(next_block) => Progress { next_block: Some(next_block), ..progress },
             Self::Past(header) => Progress { written_to: Some(header.clone()), ..progress },
@@ -116,6 +119,9 @@ impl Store {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
             if !is_large && self.compact_beside_base(bytes)? {
+                continue;
+            }
+            if self.end_tentative_without_room(bytes)? {
                 continue;
             }
             if !self.fits(bytes) && !self.must_reopen() {

@@ -5,7 +5,9 @@
 //! shows whether they are right, and validators may yet replace the last. They wait in the block log.
 //!
 //! A heal can span more blocks than the memory or the size limit allows. All but the last are then written
-//! unchecked, as they are to a download. The validators have signed a child of each.
+//! unchecked, as they are to a download. The validators have signed a child of each. They may have given that branch up
+//! all the same, so their blocks are written provisionally for as long as there is room, and are rolled back when they begin
+//! again from the base.
 //!
 //! A store can also become complete at its base again, as when what damage had cost comes back. The blocks go on
 //! waiting then. Only the engine may apply them, since the network may have been restarted without them.
@@ -16,6 +18,7 @@ use larkspur_chain::TrustedHeader;
 use super::blocks::decode;
 use super::pieces::Goal;
 use super::{Sender, Store, Written};
+use crate::position::Step;
 use crate::write::StorageRoots;
 use crate::{Result, SavedBlock};
 
@@ -97,7 +100,11 @@ impl Store {
     }
 
     /// Durably makes `run` the blocks that wait.
-    pub(super) fn let_wait(&mut self, mut run: Vec<(TrustedHeader, Bytes)>) -> Result<Written> {
+    pub(super) fn let_wait(
+        &mut self,
+        mut run: Vec<(TrustedHeader, Bytes)>,
+        sender: Sender,
+    ) -> Result<Written> {
         let bytes: usize = run.iter().map(|(_, block)| block.len()).sum();
         let fits = run.len() <= MOST_WAITING && bytes <= self.writer.options().saved_blocks_bytes();
         let written = if fits || run.len() == 1 {
@@ -105,12 +112,39 @@ impl Store {
             self.reader.checkpoint()?;
             self.written(Vec::new(), true)
         } else {
+            if sender == Sender::Validator {
+                self.begin_tentative(bytes as u64)?;
+            }
             let earlier = Vec::from_iter(run.drain(..run.len() - 1));
             let (blocks, header) = decode(&earlier);
             self.write_blocks(&blocks, StorageRoots::Computed, Goal::Past(header))?
         };
         self.set_unchecked(run)?;
         Ok(written)
+    }
+
+    /// Makes the next writes provisional, if there is room for `bytes` of them. No garbage can go meanwhile, so all
+    /// of it goes first.
+    fn begin_tentative(&mut self, bytes: u64) -> Result<()> {
+        if self.position().is_tentative() || self.has_lost_records() {
+            return Ok(());
+        }
+        self.maintenance.compact_for(&mut self.writer, u64::MAX)?;
+        if !self.maintenance.can_wait_for(&self.writer, bytes) {
+            return Ok(());
+        }
+        self.begin_file_with(Step::BeginTentative)
+    }
+
+    /// Makes those writes final if compaction cannot wait until after one of `bytes`. Returns whether it has.
+    pub(super) fn end_tentative_without_room(&mut self, bytes: u64) -> Result<bool> {
+        let is_open = self.position().is_tentative() && !self.must_reopen();
+        if !is_open || self.maintenance.can_wait_for(&self.writer, bytes) {
+            return Ok(false);
+        }
+        self.give_up_base()?;
+        self.maintenance.compact_for(&mut self.writer, bytes)?;
+        Ok(true)
     }
 
     /// Forgets the unchecked blocks of a store that has declared a header, or rolls back the heal that they wait for.

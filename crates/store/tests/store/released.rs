@@ -299,6 +299,20 @@ fn each_opens_on_a_full_disk_and_goes_on_once_there_is_room() {
 }
 
 #[test]
+fn a_block_that_the_release_could_not_check_can_still_be_replaced() {
+    let released = Released::unpack(10);
+    let disk = released.disk("unchecked");
+    let without = disk.open_store(Options { read_only: true, ..options() }).unwrap().root();
+    drop(open("unchecked", &disk));
+    let mut store = open("unchecked", &disk);
+    assert!(store.root() != without && !store.has_base());
+    let Link { header, block } = &released.chain[store.base().unwrap().number as usize];
+    store.apply(&[(header.clone(), block.clone())], larkspur_store::Sender::Validator).unwrap();
+    drop(store);
+    assert_eq!(open("unchecked", &disk).root(), without);
+}
+
+#[test]
 fn one_that_has_lost_its_snapshot_keeps_its_root() {
     for_each_of(&WITH_ROOT, |released, name| {
         let store = rebuilt(&released.disk(name), &options());

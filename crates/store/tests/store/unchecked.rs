@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::path::Path;
 
 use alloy_primitives::B256;
-use larkspur_chain::Block;
+use larkspur_chain::{Block, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Applied, CheckedBlocks, Options, Result, Store};
+use larkspur_store::{Applied, CheckedBlocks, Options, Result, Sender, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed};
@@ -201,6 +201,7 @@ fn catch_up(
     options: &Options,
     loaded: usize,
     changes: &[(usize, usize)],
+    sender: Sender,
     check: impl Fn(&Store, &SimFs),
 ) {
     let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
@@ -217,17 +218,84 @@ fn catch_up(
     lose_base(&mut store, &missed[changes.len()].0);
     for (block, header) in missed {
         assert_eq!(store.tip().unwrap().hash(), header.parent);
-        let (_, moments) = disk.record(|| submit(&mut store, &block, header).unwrap());
+        let (before, block) = (Summary::of(&store), block[0].encode());
+        let is_too_large = block.len() > options.saved_blocks_bytes();
+        let (applied, moments) = disk.record(|| store.apply(&[(header, block)], sender).unwrap());
         moments.iter().for_each(|moment| check(&store, moment));
+        if matches!(applied, Applied::NoRoom) {
+            assert!(is_too_large && sender == Sender::Validator);
+            return assert_eq!(Summary::of(&store), before);
+        }
     }
     assert_eq!(store.head(), Some(world.header()));
+}
+
+/// A store that has lost its base, and has had to write all but the last few of `count` blocks that the validators
+/// have given up. Also the right blocks.
+fn with_stray_blocks(options: &Options, count: usize) -> (SimFs, Vec<([Block; 1], TrustedHeader)>) {
+    let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
+    world.large_block(2_000, 0, 0);
+    let mut store = world.import(&disk, options.clone());
+    let mut stray = world.clone();
+    let right = Vec::from_iter((0..3).map(|_| ([world.block()], world.header())));
+    lose_base(&mut store, &right[2].0);
+    for _ in 0..count {
+        submit(&mut store, &[stray.large_block(10, 500, 0)], stray.header()).unwrap();
+    }
+    let progress = store.position().progress();
+    assert!(progress.written_to.is_some());
+    assert_eq!(progress.highest_target, 0, "it takes its own blocks for the target of the heal");
+    (disk, right)
+}
+
+/// Submits the `right` blocks, and returns whether they have given the store their root.
+fn is_put_right(disk: &SimFs, options: &Options, right: &[([Block; 1], TrustedHeader)]) -> bool {
+    let mut store = disk.open_store(options.clone()).unwrap();
+    for (block, header) in right {
+        while store.head().is_none()
+            && matches!(submit(&mut store, block, header.clone()).unwrap(), Applied::MustReopen)
+        {
+            drop(store);
+            store = disk.open_store(options.clone()).unwrap();
+        }
+    }
+    store.audit(|_| {}).is_ok_and(|audit| audit.header == right[2].1)
+}
+
+fn room_for_two_blocks() -> Options {
+    Options { slack_bytes: 800_000, page_bytes: 8_000, file_bytes: 30_000, ..world::options() }
+}
+
+#[test]
+fn wrong_blocks_that_had_to_be_written_are_rolled_back_for_the_right_ones_whenever_it_crashes() {
+    let options = room_for_two_blocks();
+    let (disk, right) = with_stray_blocks(&options, 5);
+    let (is_right, moments) = disk.record(|| is_put_right(&disk, &options, &right));
+    assert!(is_right, "a wrong block has stayed");
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        assert!(is_put_right(&crashed(moment, at % CRASHES.len(), at), &options, &right), "{at}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a wrong block has stayed")]
+fn known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too() {
+    let options = room_for_two_blocks();
+    let (disk, right) = with_stray_blocks(&options, 40);
+    let is_right = is_put_right(&disk, &options, &right);
+    let store = disk.open_store(options).unwrap();
+    world::assert_consistent(&store);
+    assert_eq!(store.reader().held().is_empty(), !is_right, "it has become worse");
+    assert!(is_right, "a wrong block has stayed");
 }
 
 /// A store keeps all of its files open, and a process may have only so many.
 #[test]
 fn many_small_unchecked_blocks_share_a_file() {
     let options = Options { network: 1, ..Options::default() };
-    catch_up(&options, 2_000, &[(1, 0); 150], |_, disk| assert!(disk.files().len() < 10));
+    catch_up(&options, 2_000, &[(1, 0); 150], Sender::Validator, |_, disk| {
+        assert!(disk.files().len() < 10)
+    });
 }
 
 fn little_slack() -> Options {
@@ -239,9 +307,14 @@ const LARGE_BLOCKS: [(usize, usize); 5] =
     [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
 
 /// The most that the files for which `counts` holds take at any moment, in percent of the size limit.
-fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
+fn most_percent(
+    loaded: usize,
+    changes: &[(usize, usize)],
+    sender: Sender,
+    counts: impl Fn(&Path) -> bool,
+) -> u64 {
     let most = Cell::new(0);
-    catch_up(&little_slack(), loaded, changes, |store, disk| {
+    catch_up(&little_slack(), loaded, changes, sender, |store, disk| {
         let others = disk.files().into_iter().filter(|path| !counts(path));
         let bytes = disk.used_bytes() - others.map(|path| disk.size(&path) as u64).sum::<u64>();
         let limit_bytes = little_slack().disk_limit_bytes(store.stored_bytes());
@@ -252,13 +325,20 @@ fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path
 
 #[test]
 fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &LARGE_BLOCKS, |path| !is_block_log(path));
+    let percent = most_percent(2_000, &LARGE_BLOCKS, Sender::Validator, |_| true);
+    assert!(percent <= 100, "{percent}%");
+}
+
+/// A peer's block cannot be refused.
+#[test]
+fn such_blocks_of_a_peer_pass_it_by_no_more_than_the_block_log() {
+    let percent = most_percent(2_000, &LARGE_BLOCKS, Sender::Peer, |path| !is_block_log(path));
     assert!(percent <= 100, "{percent}%");
 }
 
 #[test]
 fn small_unchecked_blocks_keep_within_the_size_limit_while_files_are_smaller_than_the_slack() {
-    let percent = most_percent(100, &[(0, 150); 30], |_| true);
+    let percent = most_percent(100, &[(0, 150); 30], Sender::Validator, |_| true);
     assert!(percent <= 100, "{percent}%");
 }
 
@@ -267,16 +347,8 @@ fn small_unchecked_blocks_keep_within_the_size_limit_while_files_are_smaller_tha
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &[(0, 150); 30], |_| true);
+    let percent = most_percent(2_000, &[(0, 150); 30], Sender::Validator, |_| true);
     assert!(percent <= 120, "it has become worse: {percent}%");
-    assert!(percent <= 100, "the folder has passed its size limit");
-}
-
-#[test]
-#[should_panic(expected = "the folder has passed its size limit")]
-fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &LARGE_BLOCKS, |_| true);
-    assert!(percent <= 185, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }
 

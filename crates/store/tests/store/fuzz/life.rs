@@ -139,12 +139,23 @@ impl Life {
         self.confirmed = tip.map(|_| self.right_tip(&store));
         self.is_block_log_harmed = false;
         self.last_without_undo = None;
-        self.is_harmed &= !(is_repaired || (scrubs && store.unheld_base().is_none()));
+        self.is_harmed =
+            self.is_harmed && !(is_repaired || (scrubs && self.has_no_damage_under_heal(&store)));
         if !self.is_harmed || scrubs {
             world::assert_consistent(&store);
             self.assert_log_is_enough(&store);
         }
         store
+    }
+
+    /// The scrub leaves out a base that is not held. A node checks that after a rollback, as this does on a copy.
+    fn has_no_damage_under_heal(&self, store: &Store) -> bool {
+        let scrub_base = || {
+            let (copy, options) = (self.disk.copy(), &self.features.options);
+            copy.open_store(options.clone())?.roll_back()?;
+            copy.open_store(options.clone())?.reader().scrub(|| true)
+        };
+        store.unheld_base().is_none() || scrub_base().is_ok()
     }
 
     /// All do in a complete store that has the room for them.

@@ -31,10 +31,15 @@ use self::features::Features;
 /// As many as take about half a minute of one core.
 const USUAL_SEEDS: Range<u64> = 0..60;
 
-fn seeds() -> Range<u64> {
-    let Ok(seeds) = std::env::var("LARKSPUR_FUZZ") else { return USUAL_SEEDS };
+/// This one has had damage in a base under a heal, which no usual seed has.
+const PINNED_SEED: u64 = 7156;
+
+fn seeds() -> impl Iterator<Item = u64> {
+    let Ok(seeds) = std::env::var("LARKSPUR_FUZZ") else {
+        return USUAL_SEEDS.chain(Some(PINNED_SEED));
+    };
     let (first, end) = seeds.split_once("..").expect("a range of seeds, such as 0..1000");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).chain(None)
 }
 
 #[test]

@@ -148,8 +148,11 @@ impl Syncer {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
         };
-        let target = Target::of(&self.held, tip, chain);
         let is_served = self.follower.is_served(now);
+        // The node has asked for the block after the store's tip. With no heal to disturb, it takes that.
+        let asked_after =
+            self.held.tip.as_ref().filter(|_| !is_served && !self.held.position.has_base());
+        let target = Target::of(&self.held, tip.or(asked_after), chain);
         if let Some(submitted) = self.submissions.next(target, chain, is_coming, is_served, now) {
             return Some(submitted);
         }

@@ -126,7 +126,11 @@ impl Syncer {
             Applied::NoRoom => {
                 self.backlog.end_write(true);
                 self.submissions.on_written(Err(Rejection::NoRoom));
-                self.on_complete();
+                if self.held.position.head().is_some() {
+                    self.on_complete();
+                } else {
+                    self.mode = Mode::Partial;
+                }
             }
             Applied::MustReopen => {
                 self.backlog.end_write(true);
