@@ -1,5 +1,7 @@
 # One block log
 
+**Status: partly replaced.** When a node repairs, and what comes back without a peer, is now decided by [one sequence of steps](one-recovery.md).
+
 ## The problem
 
 Blocks lay in three kinds of file: `blocks` for those that waited, `submitted` for the newest that was confirmed, and `applied.0` to `applied.7` for peers. Each had its own rules for durability and for a full disk,

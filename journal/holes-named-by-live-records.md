@@ -36,6 +36,9 @@ When it fails, no page of that tree is dropped, and the repair names the tree an
 What is left of the three damaged lists could propose a choice for the root to judge. That was not built: it would be a fourth way to find the live pages, made of bytes that have failed their checksums,
 and it does nothing once their sectors are gone. One bad sector in any live page costs the root as well, and this takes three.
 
+[Going back to an earlier state](one-recovery.md) was tried on `aged` later. The saved blocks do remove dead pages if they reach back to the deletions, but `aged` has none.
+Its log leads to a root at block 2, and the store may not go there: that would cut off the only copy of blocks 3 and 4. For block 4 the count above stands, so no fix is possible.
+
 ## Test
 
 `the_hashes_tell_which_eight_of_hundreds_of_old_pages_were_deleted` failed before. `the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion` also loses every clear record, while holes come and go.

@@ -1,6 +1,6 @@
 # Damage to the last commit cost a root whose pages were all sound
 
-Fixed.
+Fixed. Its rule for a write that has lost pages too has been [overturned](half-a-write-is-kept.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Mending kept a failed trial, and gave up a sound base
 
-Fixed. The fix below has since been replaced, in part or whole, by [checking the root before the write](../../root-before-the-write.md): no block is on trial any more.
+Fixed. The fix below has since been replaced, in part or whole, by [checking the root before the write](../../root-before-the-write.md): no block is on trial any more. And [no heal is mended](rot-in-dead-code.md).
 
 ## How it showed
 

@@ -35,6 +35,8 @@ Both tests that still fail have a slack of 100 kB, and proportions that a node d
 | small blocks | 14% | The state was loaded as one file of 100 kB, and compacting a file takes its room twice. The same blocks on a state that was written in small steps keep the limit. A node loads 4 MiB at a time. |
 | large blocks | 79% | Two blocks of 173 kB are in the block log for a moment, since the one that waits must be durable before the other goes. A real block is at most a sixteenth of the slack. |
 
+Refusing a validator's block that is too large for the limit was tried. The whole folder then kept the limit, but such a store could not get its root back by blocks, which another test and the fuzzer demand. It was not kept.
+
 We had blamed the first on a block that rewrote every page. Loading a 32nd of the slack at a time would remove that file, and was not kept: it changes nothing in a node, and lays out the stores of many fault tests anew.
 
 ## Test

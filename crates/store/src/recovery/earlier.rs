@@ -16,7 +16,7 @@ use crate::shared::Shared;
 
 /// How far back a store may go.
 pub(crate) struct Reach {
-    /// The highest header that it has declared.
+    /// The header that it has to get back to.
     pub goal: TrustedHeader,
     /// The hashes of that, and of the headers from which saved blocks lead to it.
     starts: B256Set,
@@ -34,15 +34,16 @@ struct Stop {
 }
 
 impl Reach {
-    /// That of a store whose block log has been loaded, if it may go back at all.
-    pub(crate) fn of(shared: &Shared, meta: &Meta) -> Result<Option<Self>> {
-        let floor = shared.blocks.floor();
-        let known = floor.declared.iter().chain(meta.position.base());
-        let Some(goal) = known.max_by_key(|header| header.number).cloned() else { return Ok(None) };
+    /// That of a store whose block log has been loaded, if it may go back at all. `declared` is the last header
+    /// that its log has writes of. That is the base of its last commit, `meta`, unless later commits are lost.
+    pub(crate) fn of(
+        shared: &Shared,
+        declared: Option<&TrustedHeader>,
+        meta: &Meta,
+    ) -> Result<Option<Self>> {
         // Nobody submits the blocks of a root source and none are saved, so an earlier root would be of no use.
-        if !goal.is_signed() {
-            return Ok(None);
-        }
+        let Some(goal) = declared.filter(|it| it.is_signed()).cloned() else { return Ok(None) };
+        let floor = shared.blocks.floor();
         let line = shared.blocks.blocks_up_to(&goal, u64::MAX)?;
         let starts = line.iter().map(|it| it.signed.header.parent).chain([goal.hash()]).collect();
         let mut healed_since = None;

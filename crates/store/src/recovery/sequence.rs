@@ -32,7 +32,7 @@ pub(crate) fn repair(
 ) -> Result<Repair> {
     let steps = Steps { folder, options: &options, go_on };
     let (mut replayed, mut repair) = steps.roll_back()?;
-    if let Some(reach) = Reach::of(&replayed.shared, &replayed.meta)? {
+    if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
         let states = states_to_try(&replayed, &reach)?;
         if !states.is_empty() && !steps.leads_to_a_root(&replayed, &reach.goal)? {
             // Once the log is cut, only the floor knows how far the store had got.

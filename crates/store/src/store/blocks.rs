@@ -158,10 +158,6 @@ impl Store {
         new: &[(TrustedHeader, Bytes)],
         sender: Sender,
     ) -> Result<Applied> {
-        let bytes = new.iter().map(|(_, block)| block.len()).sum();
-        if sender == Sender::Validator && !self.make_room_to_keep(&decode(new).0, bytes)? {
-            return Ok(Applied::NoRoom);
-        }
         let Some(run) = self.after_waiting_blocks(new, sender)? else {
             return Ok(Applied::Waiting(self.written(Vec::new(), false)));
         };

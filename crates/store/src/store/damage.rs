@@ -108,11 +108,9 @@ impl Store {
             }
         }
         let shared = self.writer.shared();
-        match Reach::of(shared, self.writer.meta())? {
-            Some(reach) if self.head().is_some() => {
-                Ok(!reach.states_before(&shared.log, &(&places & suspects))?.is_empty())
-            }
-            _ => Ok(false),
-        }
+        let Some(reach) = Reach::of(shared, self.position().head(), self.writer.meta())? else {
+            return Ok(false);
+        };
+        Ok(!reach.states_before(&shared.log, &(&places & suspects))?.is_empty())
     }
 }

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountState, Block, Header, Signature, SignedHeader, TrustedHeader};
@@ -208,6 +209,24 @@ fn nor_does_one_of_the_last_block_in_a_store_that_is_being_compacted() {
             while validator.store.maintain().unwrap() {}
         }
     }
+}
+
+/// Such a sector has the only copy of some leaves.
+#[test]
+#[should_panic(expected = "a sector has cost the root")]
+fn known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root() {
+    let (validator, _) = after_blocks(0);
+    let has_lost_root = AtomicBool::new(false);
+    validator.sweep(&[], |store| {
+        world::assert_consistent(store);
+        if store.head().is_some() {
+            validator.assert_has_confirmed_root(store);
+        } else {
+            assert!(store.has_lost_records() && store.reader().held().is_empty());
+            has_lost_root.store(true, Relaxed);
+        }
+    });
+    assert!(!has_lost_root.into_inner(), "a sector has cost the root");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::Path;
 use alloy_primitives::B256;
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Applied, CheckedBlocks, Options, Result, Sender, Store};
+use larkspur_store::{Applied, CheckedBlocks, Options, Result, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed};
@@ -201,7 +201,6 @@ fn catch_up(
     options: &Options,
     loaded: usize,
     changes: &[(usize, usize)],
-    sender: Sender,
     check: impl Fn(&Store, &SimFs),
 ) {
     let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
@@ -218,14 +217,8 @@ fn catch_up(
     lose_base(&mut store, &missed[changes.len()].0);
     for (block, header) in missed {
         assert_eq!(store.tip().unwrap().hash(), header.parent);
-        let (before, block) = (Summary::of(&store), block[0].encode());
-        let is_too_large = block.len() > options.saved_blocks_bytes();
-        let (applied, moments) = disk.record(|| store.apply(&[(header, block)], sender).unwrap());
+        let (_, moments) = disk.record(|| submit(&mut store, &block, header).unwrap());
         moments.iter().for_each(|moment| check(&store, moment));
-        if matches!(applied, Applied::NoRoom) {
-            assert!(is_too_large && sender == Sender::Validator);
-            return assert_eq!(Summary::of(&store), before);
-        }
     }
     assert_eq!(store.head(), Some(world.header()));
 }
@@ -293,9 +286,7 @@ fn known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too(
 #[test]
 fn many_small_unchecked_blocks_share_a_file() {
     let options = Options { network: 1, ..Options::default() };
-    catch_up(&options, 2_000, &[(1, 0); 150], Sender::Validator, |_, disk| {
-        assert!(disk.files().len() < 10)
-    });
+    catch_up(&options, 2_000, &[(1, 0); 150], |_, disk| assert!(disk.files().len() < 10));
 }
 
 fn little_slack() -> Options {
@@ -307,14 +298,9 @@ const LARGE_BLOCKS: [(usize, usize); 5] =
     [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
 
 /// The most that the files for which `counts` holds take at any moment, in percent of the size limit.
-fn most_percent(
-    loaded: usize,
-    changes: &[(usize, usize)],
-    sender: Sender,
-    counts: impl Fn(&Path) -> bool,
-) -> u64 {
+fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
     let most = Cell::new(0);
-    catch_up(&little_slack(), loaded, changes, sender, |store, disk| {
+    catch_up(&little_slack(), loaded, changes, |store, disk| {
         let others = disk.files().into_iter().filter(|path| !counts(path));
         let bytes = disk.used_bytes() - others.map(|path| disk.size(&path) as u64).sum::<u64>();
         let limit_bytes = little_slack().disk_limit_bytes(store.stored_bytes());
@@ -325,20 +311,13 @@ fn most_percent(
 
 #[test]
 fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &LARGE_BLOCKS, Sender::Validator, |_| true);
-    assert!(percent <= 100, "{percent}%");
-}
-
-/// A peer's block cannot be refused.
-#[test]
-fn such_blocks_of_a_peer_pass_it_by_no_more_than_the_block_log() {
-    let percent = most_percent(2_000, &LARGE_BLOCKS, Sender::Peer, |path| !is_block_log(path));
+    let percent = most_percent(2_000, &LARGE_BLOCKS, |path| !is_block_log(path));
     assert!(percent <= 100, "{percent}%");
 }
 
 #[test]
 fn small_unchecked_blocks_keep_within_the_size_limit_while_files_are_smaller_than_the_slack() {
-    let percent = most_percent(100, &[(0, 150); 30], Sender::Validator, |_| true);
+    let percent = most_percent(100, &[(0, 150); 30], |_| true);
     assert!(percent <= 100, "{percent}%");
 }
 
@@ -347,8 +326,16 @@ fn small_unchecked_blocks_keep_within_the_size_limit_while_files_are_smaller_tha
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &[(0, 150); 30], Sender::Validator, |_| true);
+    let percent = most_percent(2_000, &[(0, 150); 30], |_| true);
     assert!(percent <= 120, "it has become worse: {percent}%");
+    assert!(percent <= 100, "the folder has passed its size limit");
+}
+
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit() {
+    let percent = most_percent(2_000, &LARGE_BLOCKS, |_| true);
+    assert!(percent <= 185, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }
 

@@ -156,3 +156,19 @@ fn blocks_that_are_written_for_lack_of_room_to_wait_are_never_confirmed_and_neve
         }
     }
 }
+
+/// With a wrong block among them, they fall short of the root that the heal was going to.
+#[test]
+fn a_node_without_a_root_takes_the_block_that_it_has_asked_for() {
+    let (joiner, mut chain) = left_behind_without_slack();
+    chain.change_every(1);
+    let target = chain.headers.len() - 1;
+    replace_block(&mut chain, target, Block::default().encode());
+    let options = joiner.options.clone();
+    let mut joiner = without_its_root(joiner, &chain, options);
+    chain.change_every(200);
+    for number in 1..chain.headers.len() {
+        let expected = Err(Rejection::Unchecked(number as u64 + 1));
+        assert_eq!(submit_real(&mut joiner, &chain, number), expected);
+    }
+}

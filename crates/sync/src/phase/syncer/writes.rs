@@ -126,11 +126,7 @@ impl Syncer {
             Applied::NoRoom => {
                 self.backlog.end_write(true);
                 self.submissions.on_written(Err(Rejection::NoRoom));
-                if self.held.position.head().is_some() {
-                    self.on_complete();
-                } else {
-                    self.mode = Mode::Partial;
-                }
+                self.on_complete();
             }
             Applied::MustReopen => {
                 self.backlog.end_write(true);
