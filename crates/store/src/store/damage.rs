@@ -65,7 +65,7 @@ impl Store {
             return Ok(repair);
         }
         // Only a closed store can take the first two steps of a repair.
-        if self.is_healing_over_base() {
+        if self.is_healing_over_base() || self.position().is_tentative() {
             return Err(Error::Damaged("its unfinished writes have to be rolled back".into()));
         }
         if self.has_state_before(&bad, &suspects)? {
@@ -108,11 +108,9 @@ impl Store {
             }
         }
         let shared = self.writer.shared();
-        match Reach::of(shared, self.writer.meta())? {
-            Some(reach) if self.head().is_some() => {
-                Ok(!reach.states_before(&shared.log, &(&places & suspects))?.is_empty())
-            }
-            _ => Ok(false),
-        }
+        let Some(reach) = Reach::of(shared, self.position().head(), self.writer.meta())? else {
+            return Ok(false);
+        };
+        Ok(!reach.states_before(&shared.log, &(&places & suspects))?.is_empty())
     }
 }

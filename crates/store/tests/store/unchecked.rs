@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::path::Path;
 
 use alloy_primitives::B256;
-use larkspur_chain::Block;
+use larkspur_chain::{Block, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Applied, CheckedBlocks, Options, Result, Store};
 use rayon::prelude::*;
@@ -221,6 +221,65 @@ fn catch_up(
         moments.iter().for_each(|moment| check(&store, moment));
     }
     assert_eq!(store.head(), Some(world.header()));
+}
+
+/// A store that has lost its base, and has had to write all but the last few of `count` blocks that the validators
+/// have given up. Also the right blocks.
+fn with_stray_blocks(options: &Options, count: usize) -> (SimFs, Vec<([Block; 1], TrustedHeader)>) {
+    let (mut world, disk) = (World::sized(0, 50, 0), SimFs::default());
+    world.large_block(2_000, 0, 0);
+    let mut store = world.import(&disk, options.clone());
+    let mut stray = world.clone();
+    let right = Vec::from_iter((0..3).map(|_| ([world.block()], world.header())));
+    lose_base(&mut store, &right[2].0);
+    for _ in 0..count {
+        submit(&mut store, &[stray.large_block(10, 500, 0)], stray.header()).unwrap();
+    }
+    let progress = store.position().progress();
+    assert!(progress.written_to.is_some());
+    assert_eq!(progress.highest_target, 0, "it takes its own blocks for the target of the heal");
+    (disk, right)
+}
+
+/// Submits the `right` blocks, and returns whether they have given the store their root.
+fn is_put_right(disk: &SimFs, options: &Options, right: &[([Block; 1], TrustedHeader)]) -> bool {
+    let mut store = disk.open_store(options.clone()).unwrap();
+    for (block, header) in right {
+        while store.head().is_none()
+            && matches!(submit(&mut store, block, header.clone()).unwrap(), Applied::MustReopen)
+        {
+            drop(store);
+            store = disk.open_store(options.clone()).unwrap();
+        }
+    }
+    store.audit(|_| {}).is_ok_and(|audit| audit.header == right[2].1)
+}
+
+fn room_for_two_blocks() -> Options {
+    Options { slack_bytes: 800_000, page_bytes: 8_000, file_bytes: 30_000, ..world::options() }
+}
+
+#[test]
+fn wrong_blocks_that_had_to_be_written_are_rolled_back_for_the_right_ones_whenever_it_crashes() {
+    let options = room_for_two_blocks();
+    let (disk, right) = with_stray_blocks(&options, 5);
+    let (is_right, moments) = disk.record(|| is_put_right(&disk, &options, &right));
+    assert!(is_right, "a wrong block has stayed");
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        assert!(is_put_right(&crashed(moment, at % CRASHES.len(), at), &options, &right), "{at}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a wrong block has stayed")]
+fn known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too() {
+    let options = room_for_two_blocks();
+    let (disk, right) = with_stray_blocks(&options, 40);
+    let is_right = is_put_right(&disk, &options, &right);
+    let store = disk.open_store(options).unwrap();
+    world::assert_consistent(&store);
+    assert_eq!(store.reader().held().is_empty(), !is_right, "it has become worse");
+    assert!(is_right, "a wrong block has stayed");
 }
 
 /// A store keeps all of its files open, and a process may have only so many.
