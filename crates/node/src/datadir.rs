@@ -130,7 +130,7 @@ impl DataDir {
             || names_in(&state).iter().any(|name| is_store_file(name))
             || names_in(&self.0).iter().any(|name| name.starts_with(ADDRESS_PREFIX));
         if was_used {
-            return Ok(());
+            return self.sync().map_err(|error| DataDirError::Io(self.0.clone(), error));
         }
         if let Some(file) = [self.peers(), self.pace()].into_iter().find(|file| file.exists()) {
             return Err(DataDirError::InTheWay(file));
@@ -144,6 +144,24 @@ impl DataDir {
             return Err(DataDirError::InTheWay(validators));
         }
         make_folder_durably(&self.0).map_err(|error| DataDirError::Io(self.0.clone(), error))
+    }
+
+    /// Makes the folder durable, with the files beside the store: it may be a copy that nobody has synced.
+    fn sync(&self) -> io::Result<()> {
+        for path in names_in(&self.0).iter().map(|name| self.0.join(name)) {
+            // A file that cannot be opened is one that the node does not rely on.
+            if path.is_file()
+                && let Ok(file) = File::open(path)
+            {
+                file.sync_all()?;
+            }
+        }
+        OsFileSystem.sync_dir(&self.0)?;
+        // The store may be a link to another disk.
+        if self.state().is_symlink() && self.state().is_dir() {
+            make_folder_durably(&self.state())?;
+        }
+        make_folder_durably(&self.0)
     }
 
     /// Removes the store if it is not in use and nothing was ever put in it, as after a start with the

@@ -20,6 +20,7 @@ A command that reads a running node's store took the end of the log from the mar
 - A command then takes the end of the last file for the mark. The scrub replaces a damaged mark.
 
 If the whole mark is lost and so are the last files of the log, or whole writes at its end, nothing on the disk shows that. The node then logs that this may have happened.
+The block log has since become a second witness. If that is lost too, the store can do no more: its files are, byte for byte, those of a store that stopped earlier and lost only its mark and its block log, and that one must open. Only a peer can tell them apart.
 
 ## Cost
 

@@ -21,7 +21,8 @@ The rule still goes by chance, so a longer spell may do it.
 ## Cost
 
 A failing read asks the device twice. A sound record that shares a unit with a bad sector is no longer taken for damaged and written elsewhere, so reading it waits for the device to fail first, until its file is cleaned.
-On a file system that cannot bypass the cache, or without `/proc`, nothing has changed.
+On a file system that cannot bypass the cache nothing has changed: no call reads less than the kernel's unit there. The file is opened again by its name, so `/proc` is needed only if it has been renamed or removed.
+No finite wait tells a sector that will be readable later from one that will not, so a long enough spell of errors can always pass for damage.
 
 ## Test
 

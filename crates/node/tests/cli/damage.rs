@@ -103,3 +103,32 @@ fn a_backup_that_would_not_verify_fails_and_leaves_nothing() {
     place.refuses("backup --datadir data --to copy", 1, &["does not verify", "damaged"]);
     assert!(!place.path("copy").exists());
 }
+
+#[test]
+fn a_store_that_damage_has_left_without_a_root_is_not_backed_up() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    rot_unseen(&place);
+    Store::repair(place.path("data/state"), Options::default(), || true).unwrap();
+    place.refuses("backup --datadir data --to copy", 1, &["no complete root", "damage"]);
+    assert!(!place.path("copy").exists());
+}
+
+#[test]
+fn a_follower_that_damage_has_set_back_is_neither_exported_nor_backed_up() {
+    let place = Place::new();
+    let state = place.path("data/state");
+    common::genesis(&state);
+    let earlier = crate::harness::files(&state);
+    let mut store = Store::open(&state, Options::default()).unwrap();
+    common::advance(&mut store);
+    store.save_applied(&[]).unwrap();
+    drop(store);
+    fs::remove_file(state.join("00000002.log")).unwrap();
+    for (path, bytes) in earlier.iter().filter(|(path, _)| path.ends_with("mark")) {
+        fs::write(state.join(path), bytes).unwrap();
+    }
+    for line in ["export --datadir data", "backup --datadir data --to copy"] {
+        place.refuses(line, 1, &["damage has cost this node block 1"]);
+    }
+}

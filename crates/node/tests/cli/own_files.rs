@@ -125,3 +125,23 @@ fn every_folder_that_gets_a_new_name_is_synced() {
         }
     }
 }
+
+#[test]
+fn a_folder_that_may_have_been_copied_is_synced_when_it_is_locked() {
+    if !Command::new("strace").arg("true").output().is_ok_and(|it| it.status.success()) {
+        return skip("strace: the files that a start syncs");
+    }
+    let place = place_with(&[]);
+    let top = place.path("").canonicalize().unwrap();
+    place.output("key enode --datadir a/data --at localhost:1");
+    place.write("a/data/validators.rlp", "");
+    let mut strace = Command::new("strace");
+    strace.current_dir(&top).args(["-f", "-y", "-e", "trace=fsync", "-o", "trace"]);
+    strace.arg(env!("CARGO_BIN_EXE_larkspur"));
+    // It locks the folder as `run` does, and ends by itself.
+    let output = strace.args(format!("{INIT} --datadir a/data").split(' ')).output().unwrap();
+    let trace = fs::read_to_string(place.path("trace")).unwrap();
+    for name in ["", "/a", "/a/data", "/a/data/node.key", "/a/data/validators.rlp"] {
+        assert!(trace.contains(&format!("<{}{name}>", top.display())), "{name}: {output:?}");
+    }
+}

@@ -45,6 +45,8 @@ impl Log {
         if let Some(last) = files.get(&end.file) {
             self.folder().copy(last, end.offset.into(), &*clone.create(Name::Log(end.file))?)?;
         }
+        // A link is as durable as its source, which may be a copy that nobody has synced.
+        clone.sync_files()?;
         clone.sync()
     }
 }

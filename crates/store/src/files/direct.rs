@@ -7,7 +7,7 @@
 //! They wait in a queue, and reach the file strictly in order. So the file never has a hole, and a sync
 //! need wait only for what was appended before it. Writing several blocks at once gained nothing (journal/packing-where-it-is-verified.md).
 //!
-//! A read bypasses the cache only after it has failed there.
+//! A read bypasses the cache only after it has failed there, or to [check the device](super::device).
 
 use std::collections::VecDeque;
 use std::fs;
@@ -28,7 +28,7 @@ use super::system::Cache;
 
 /// What the device is asked for at a time, by a read that bypasses the cache.
 #[cfg(target_os = "linux")]
-const READ_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 1 << 20;
 
 /// One thread fills its buffer while the other's is written, so that the device is never idle.
 const THREADS: usize = 2;
@@ -252,15 +252,12 @@ const DIRECT: i32 = OFlags::empty().bits() as i32;
 
 /// Fills `buffer` from the device, and asks it for no sector but those that hold these bytes.
 #[cfg(target_os = "linux")]
-pub(super) fn read(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
+pub(super) fn read(file: (&fs::File, &Path), buffer: &mut [u8], offset: u64) -> io::Result<()> {
     use super::system::SECTOR_BYTES;
 
-    // The file may have another name by now, or none.
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let direct = fs::File::options().read(true).custom_flags(DIRECT).open(path)?;
-    let mut room = vec![0; READ_BYTES + SECTOR_BYTES];
+    let direct = super::os::reopen(file, fs::File::options().read(true).custom_flags(DIRECT))?;
+    let most_bytes = (buffer.len() + SECTOR_BYTES).next_multiple_of(SECTOR_BYTES);
+    let mut room = vec![0; READ_BYTES.min(most_bytes) + SECTOR_BYTES];
     let aligned = room.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
     let mut done = 0;
     while done < buffer.len() {

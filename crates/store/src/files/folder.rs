@@ -1,5 +1,6 @@
 //! The store's folder and the names in it.
 
+use std::fmt;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -51,6 +52,13 @@ pub(crate) enum Name {
 }
 
 impl Name {
+    /// Whether roots or blocks are read from it. The block log is left out, since it syncs its own files.
+    fn has_data(&self) -> bool {
+        let is_of_format_10 = matches!(self, Self::Blocks | Self::Submitted | Self::Applied(_));
+        is_of_format_10
+            || matches!(self, Self::Log(_) | Self::Undo(_) | Self::Snapshot | Self::BaseSnapshot)
+    }
+
     /// The opposite of [`Folder::path`].
     pub(super) fn parse(name: &str) -> Option<Self> {
         Some(match name {
@@ -74,6 +82,30 @@ impl Name {
                 _ => Self::Log(log_number(name)?),
             },
         })
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Log(number) => write!(f, "{number:08}.log"),
+            Self::Snapshot => f.write_str("index"),
+            Self::SnapshotDraft => f.write_str("index.draft"),
+            Self::Mark => f.write_str("mark"),
+            Self::MarkDraft => f.write_str("mark.draft"),
+            Self::BaseSnapshot => f.write_str("base.index"),
+            Self::BaseMark => f.write_str("base.mark"),
+            Self::Reserve => f.write_str("reserve"),
+            Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
+            Self::Undo(number) => write!(f, "undo.{number:08}"),
+            Self::Blocks => f.write_str("blocks"),
+            Self::BlocksDraft => f.write_str("blocks.draft"),
+            Self::Submitted => f.write_str("submitted"),
+            Self::SubmittedDraft => f.write_str("submitted.draft"),
+            Self::Applied(place) => write!(f, "applied.{place}"),
+            Self::LogDraft => f.write_str("log.draft"),
+            Self::Probe => f.write_str("probe"),
+        }
     }
 }
 
@@ -110,25 +142,11 @@ impl Folder {
     }
 
     pub(super) fn path(&self, name: Name) -> PathBuf {
-        match name {
-            Name::Log(number) => self.dir.join(format!("{number:08}.log")),
-            Name::Snapshot => self.dir.join("index"),
-            Name::SnapshotDraft => self.dir.join("index.draft"),
-            Name::Mark => self.dir.join("mark"),
-            Name::MarkDraft => self.dir.join("mark.draft"),
-            Name::BaseSnapshot => self.dir.join("base.index"),
-            Name::BaseMark => self.dir.join("base.mark"),
-            Name::Reserve => self.dir.join("reserve"),
-            Name::BlockLog(number) => self.dir.join(format!("blocks.{number:08}")),
-            Name::Undo(number) => self.dir.join(format!("undo.{number:08}")),
-            Name::Blocks => self.dir.join("blocks"),
-            Name::BlocksDraft => self.dir.join("blocks.draft"),
-            Name::Submitted => self.dir.join("submitted"),
-            Name::SubmittedDraft => self.dir.join("submitted.draft"),
-            Name::Applied(place) => self.dir.join(format!("applied.{place}")),
-            Name::LogDraft => self.dir.join("log.draft"),
-            Name::Probe => self.dir.join("probe"),
-        }
+        self.dir.join(name.to_string())
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        &self.dir
     }
 
     /// Makes the folder if it is missing, and its own name durable.
@@ -212,6 +230,20 @@ impl Folder {
     /// Makes its names durable.
     pub(crate) fn sync(&self) -> Result<()> {
         Ok(self.fs.sync_dir(&self.dir)?)
+    }
+
+    /// Makes the bytes of all files that [have data](Name::has_data) durable. If that fails, reads show what the device has.
+    pub(crate) fn sync_files(&self) -> Result<()> {
+        for name in self.names()?.into_iter().filter(Name::has_data) {
+            if let Some(file) = self.open(name)?
+                && let Err(error) = file.sync()
+            {
+                // Linux now calls those bytes clean, and the next sync would succeed.
+                file.drop_cache()?;
+                return Err(error.into());
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn free_bytes(&self) -> Option<u64> {

@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::device::OnDevice;
 use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
 use super::mark::{MarkCopies, new_mark};
@@ -98,6 +99,14 @@ impl Frozen {
         }
         Err(Error::Io("the store is in use, and its files do not stand still; try again".into()))
     }
+
+    /// Has all its files read past the page cache.
+    pub(crate) fn on_device(mut self) -> Self {
+        for file in self.files.values_mut() {
+            *file = OnDevice::of(file);
+        }
+        self
+    }
 }
 
 /// The files that have blocks. The last of the block log is copied, since any writer goes on in it.
@@ -123,6 +132,11 @@ fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
 }
 
 impl Folder {
+    /// The folder as it is now, while its writer goes on.
+    pub(crate) fn freeze(&self) -> Result<Frozen> {
+        Frozen::capture(self.fs.clone(), &self.dir)
+    }
+
     /// The same folder, for reading, as it would be after a return to the base at `mark`.
     pub(crate) fn at_base(&self, mark: &BaseMark) -> Result<Self> {
         let end = mark.header.position;
@@ -174,7 +188,7 @@ fn header_bytes(file: &dyn File) -> io::Result<[u8; HEADER_BYTES as usize]> {
     Ok(bytes)
 }
 
-fn read_only<T>() -> io::Result<T> {
+pub(super) fn read_only<T>() -> io::Result<T> {
     Err(io::ErrorKind::ReadOnlyFilesystem.into())
 }
 
@@ -268,6 +282,10 @@ impl File for Prefix {
 
     fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_uncached(buffer, offset)
+    }
+
+    fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.rewrite(bytes, offset)
     }
 
     fn is_cached(&self, offset: u64) -> bool {

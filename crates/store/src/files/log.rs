@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use super::device::OnDevice;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkCopies, MarkFile, mark_bytes};
@@ -51,6 +52,7 @@ pub(crate) struct Log {
     /// Whether the scrub has found damage that an opening would meet, and the writer has yet to learn.
     has_damage_in_replay: AtomicBool,
     has_had_snapshot: AtomicBool,
+    kept_base: Mutex<Option<LogPosition>>,
     _lock: Lock,
 }
 
@@ -93,6 +95,7 @@ impl Log {
             suspects: Mutex::default(),
             has_damage_in_replay: AtomicBool::new(false),
             has_had_snapshot: AtomicBool::new(false),
+            kept_base: Mutex::default(),
             _lock: lock,
         }
     }
@@ -244,7 +247,7 @@ impl Log {
     pub(crate) fn mend_mark(&self) -> Result<bool> {
         let mut mark = self.mark.lock();
         if let Some(file) = self.folder.open(Name::Mark)?
-            && MarkCopies::read(&self.folder, &file)?.are_all()
+            && MarkCopies::read(&self.folder, &OnDevice::of(&file))?.are_all()
         {
             return Ok(false);
         }
@@ -379,6 +382,15 @@ impl Log {
         self.has_damage_in_replay.swap(false, Relaxed)
     }
 
+    /// Tells the scrub where the log ended at a base that is kept under a heal, if the index no longer has that.
+    pub(crate) fn set_kept_base(&self, end: Option<LogPosition>) {
+        *self.kept_base.lock() = end;
+    }
+
+    pub(crate) fn kept_base(&self) -> Option<LogPosition> {
+        *self.kept_base.lock()
+    }
+
     /// Whether a sample of `records` is in the page cache.
     pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
         let is_cached = |Location { start, .. }| {
@@ -389,16 +401,35 @@ impl Log {
 
     /// Has the device start on all of `records` at once. Read one by one, they take ten times as long.
     pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
-        let mut records = Vec::from_iter(records);
-        records.sort_unstable();
-        let adjoin = |a: &Location, b: &Location| {
-            a.start.file == b.start.file && a.end() + BLOCK_BYTES >= b.start.offset.into()
-        };
-        for run in records.chunk_by(adjoin) {
-            let bytes = run[0].start.offset.into()..run[run.len() - 1].end();
-            if let Some(file) = self.file(run[0].start.file) {
+        for (number, bytes) in runs(records) {
+            if let Some(file) = self.file(number) {
                 file.prefetch(bytes);
             }
         }
     }
+
+    /// A log from which just these `records` can be read, as the device has them.
+    pub(crate) fn on_device(&self, records: impl Iterator<Item = Location>) -> Self {
+        let mut files = BTreeMap::new();
+        for (number, bytes) in runs(records) {
+            if let Some(file) = self.file(number) {
+                files.entry(number).or_insert_with(|| OnDevice::new(file)).load(bytes);
+            }
+        }
+        let files = files.into_iter().map(|(number, file)| (number, Arc::new(file) as _));
+        let start = LogPosition::default();
+        let note = Note::new(start, None);
+        Self::new(self.folder.clone(), Box::new(()), files.collect(), self.header(start), note)
+    }
+}
+
+/// The file and the bytes of each run of adjoining `records`, ascending.
+fn runs(records: impl Iterator<Item = Location>) -> Vec<(u32, Range<u64>)> {
+    let mut records = Vec::from_iter(records);
+    records.sort_unstable();
+    let adjoin = |a: &Location, b: &Location| {
+        a.start.file == b.start.file && a.end() + BLOCK_BYTES >= b.start.offset.into()
+    };
+    let span = |run: &[Location]| run[0].start.offset.into()..run[run.len() - 1].end();
+    records.chunk_by(adjoin).map(|run| (run[0].start.file, span(run))).collect()
 }

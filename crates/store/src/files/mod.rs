@@ -5,6 +5,7 @@
 mod buffers;
 mod clone;
 mod cut;
+mod device;
 mod direct;
 mod folder;
 mod frozen;
@@ -23,6 +24,7 @@ mod snapshot;
 mod stretch;
 mod system;
 
+pub(crate) use self::device::{OnDevice, restore};
 pub(crate) use self::folder::{Folder, Name};
 pub(crate) use self::frozen::Frozen;
 pub use self::header::FORMAT;

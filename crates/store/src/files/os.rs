@@ -3,6 +3,7 @@
 use std::fs::{self, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -83,6 +84,24 @@ impl Drop for Locked {
     }
 }
 
+/// Opens `file` a second time. It was at `path`, and may have another name by now, or none.
+pub(super) fn reopen(
+    (file, path): (&fs::File, &Path),
+    options: &fs::OpenOptions,
+) -> io::Result<fs::File> {
+    let identity = |file: &fs::File| file.metadata().map(|it| (it.dev(), it.ino()));
+    for path in [path, Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd()))] {
+        match options.open(path) {
+            Ok(again) if identity(&again)? == identity(file)? => return Ok(again),
+            // The file system does not know a flag.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => break,
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 struct OsFile {
     file: fs::File,
     path: PathBuf,
@@ -113,7 +132,16 @@ impl File for OsFile {
 
     #[cfg(target_os = "linux")]
     fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        super::direct::read(&self.file, buffer, offset)
+        if self.direct.read(buffer, offset)? {
+            return Ok(());
+        }
+        super::direct::read((&self.file, &self.path), buffer, offset)
+    }
+
+    fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let file = reopen((&self.file, &self.path), fs::File::options().write(true))?;
+        file.write_all_at(bytes, offset)?;
+        file.sync_data()
     }
 
     #[cfg(target_os = "linux")]

@@ -79,8 +79,13 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset` on, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
-    /// The same past the page cache, which may fail many good sectors together with a bad one.
+    /// The same past the page cache, which may hide a bad sector, or fail many good ones together with it.
     fn read_uncached(&self, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Durably writes `bytes`, which it has at `offset`, there once more. It need not be open for writing.
+    fn rewrite(&self, _bytes: &[u8], _offset: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

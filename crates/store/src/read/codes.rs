@@ -4,7 +4,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_trie::keccak_all;
 
 use crate::code::{is_small_code, take_code};
-use crate::files::{Location, RecordKind, Stretch};
+use crate::files::{Location, Log, RecordKind, Stretch};
 use crate::shared::Shared;
 use crate::{Error, Result};
 
@@ -12,13 +12,27 @@ use crate::{Error, Result};
 /// early has read no more than this in vain, and only small codes.
 const TOGETHER: usize = 32;
 
+impl Log {
+    /// The code with this hash, whose record is at `location`.
+    pub(crate) fn read_code(&self, hash: &B256, location: Location) -> Result<Bytes> {
+        let mut buffer = vec![0; location.bytes() as usize];
+        let body = self.read(location, RecordKind::Code, &mut buffer)?;
+        let (found, code) = take_code(&buffer[body])?;
+        if found != *hash {
+            return Err(Error::replaced(location));
+        }
+        let start = buffer.len() - code.len();
+        Ok(Bytes::from(buffer).slice(start..))
+    }
+}
+
 impl Shared {
     /// The code with this hash.
     pub(crate) fn code(&self, hash: &B256) -> Result<Option<Bytes>> {
         let locate = || self.index.read().codes().get(hash).copied();
         loop {
             let Some(location) = locate() else { return Ok(None) };
-            match self.read_code(hash, location) {
+            match self.log.read_code(hash, location) {
                 // Compaction has moved it, and removed its file, since it was looked up.
                 Err(Error::Damaged(_)) if locate() != Some(location) => {}
                 read => return read.map(Some),
@@ -34,17 +48,6 @@ impl Shared {
                 None => self.code(hash),
             })
         })
-    }
-
-    fn read_code(&self, hash: &B256, location: Location) -> Result<Bytes> {
-        let mut buffer = vec![0; location.bytes() as usize];
-        let body = self.log.read(location, RecordKind::Code, &mut buffer)?;
-        let (found, code) = take_code(&buffer[body])?;
-        if found != *hash {
-            return Err(Error::replaced(location));
-        }
-        let start = buffer.len() - code.len();
-        Ok(Bytes::from(buffer).slice(start..))
     }
 
     /// For each of `hashes`, its code if that is small and has been read without any trouble.

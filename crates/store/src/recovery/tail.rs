@@ -53,6 +53,8 @@ impl LogFiles {
             }
         }
         if !read_only && !files.is_empty() {
+            // The folder may be a copy that nobody has synced.
+            folder.sync_files()?;
             sync_last_file(folder, &files)?;
             folder.forget_unsynced_mark()?;
         }

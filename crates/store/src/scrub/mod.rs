@@ -3,7 +3,11 @@
 //! The index says what to read, so garbage is passed over. Only an opening reads any, and
 //! `rehearsal` scrubs that. What is written or moved meanwhile may be left out: the writer
 //! has just read it.
+//!
+//! Both read past the page cache. What the device has lost and the cache still has is written back.
 
+mod kept_base;
+mod outside;
 mod rehearsal;
 
 use std::ops::Range;
@@ -12,7 +16,7 @@ use alloy_primitives::B256;
 use rayon::prelude::*;
 
 pub(crate) use self::rehearsal::rehearse_opening;
-use crate::files::{Location, LogPosition};
+use crate::files::{Location, Log, LogPosition, Name, restore};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::shared::{READ_TOGETHER, Shared};
@@ -30,13 +34,11 @@ const STRETCH_CODES: u64 = 100_000;
 /// Pages that are passed under one lock of the index, so that the writer waits little.
 const WALKED_TOGETHER: usize = 4096;
 
-/// The records that are read between two calls of `go_on`: about a megabyte in a scrub, and enough to
-/// keep a fast device busy in a check.
-const SCRUB_ROUND: usize = 3 * READ_TOGETHER;
-const CHECK_ROUND: usize = 256 * READ_TOGETHER;
+/// What a scrub reads between two calls of `go_on`.
+const ROUND_BYTES: u64 = 1 << 20;
 
-/// The held pages that a scrub lists at a time. A destroyed tree may leave millions.
-const HELD_TOGETHER: usize = 32 * SCRUB_ROUND;
+/// The records that a check reads between two, which are enough to keep a fast device busy.
+const CHECK_ROUND: usize = 256 * READ_TOGETHER;
 
 /// Something in the log that the index names.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +56,19 @@ impl Live {
                 (stored.base(), stored.delta())
             }
             Self::Code(_, location) => (*location, None),
+        }
+    }
+
+    fn locations(&self) -> impl Iterator<Item = Location> {
+        let (first, delta) = self.records();
+        [Some(first), delta].into_iter().flatten()
+    }
+
+    fn read(&self, log: &Log) -> Result<()> {
+        match self {
+            Self::Page(page) => RawPage::read(log, page).map(drop),
+            Self::Held(page) => RawPage::read_by_node(log, page.node, &page.stored).map(drop),
+            Self::Code(hash, location) => log.read_code(hash, *location).map(drop),
         }
     }
 
@@ -93,6 +108,9 @@ impl Shared {
     /// It begins at a random round. A pass can take days, and otherwise a node that is restarted more
     /// often than that would never read the end of its store.
     pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        if !kept_base::scrub_kept_base(&self.log, &go_on)? {
+            return Ok(false);
+        }
         let rounds = self.scrub_rounds(0..0, &go_on)?.unwrap_or(0);
         let first = (self.log.folder().random() >> 32) % rounds.max(1);
         Ok(self.scrub_rounds(first..u64::MAX, &go_on)?.is_some()
@@ -101,47 +119,39 @@ impl Shared {
 
     /// Reads the `wanted` rounds of a scrub. Returns how many there are in all, unless it was stopped.
     fn scrub_rounds(&self, wanted: Range<u64>, go_on: impl Fn() -> bool) -> Result<Option<u64>> {
+        let mut rest = self.in_order_of_index().peekable();
         let mut rounds = 0;
-        let mut read = |round: &[Live]| -> Result<bool> {
-            let is_wanted = wanted.contains(&rounds);
-            rounds += 1;
-            if is_wanted {
+        while rest.peek().is_some() {
+            let mut round = Vec::new();
+            let mut bytes = 0;
+            while bytes < ROUND_BYTES
+                && let Some(live) = rest.next()
+            {
+                bytes += live.locations().map(|record| record.bytes()).sum::<u64>();
+                round.push(live);
+            }
+            if wanted.contains(&rounds) {
                 if !go_on() {
-                    return Ok(false);
-                }
-                self.read_all(round)?;
-            }
-            Ok(true)
-        };
-        let mut walk = Walk::all();
-        while !walk.is_done() {
-            let pages = walk.next_pages(&self.index.read(), SCRUB_ROUND);
-            if !read(&Vec::from_iter(pages.into_iter().map(Live::Page)))? {
-                return Ok(None);
-            }
-        }
-        // These come last, since a page can become held during the walk.
-        for first in (0..).step_by(HELD_TOGETHER) {
-            let held = self.held_from(first);
-            for round in held.chunks(SCRUB_ROUND) {
-                if !read(round)? {
                     return Ok(None);
                 }
+                self.read_all(&round)?;
             }
-            if held.len() < HELD_TOGETHER {
-                break;
-            }
-        }
-        let mut rest = self.code_hashes().peekable();
-        while rest.peek().is_some() {
-            let hashes = Vec::from_iter(rest.by_ref().take(SCRUB_ROUND));
-            let locate =
-                |hash: &B256| Some(Live::Code(*hash, *self.index.read().codes().get(hash)?));
-            if !read(&Vec::from_iter(hashes.iter().filter_map(locate)))? {
-                return Ok(None);
-            }
+            rounds += 1;
         }
         Ok(Some(rounds))
+    }
+
+    /// All that the index names. It is listed a part at a time.
+    fn in_order_of_index(&self) -> impl Iterator<Item = Live> {
+        let mut walk = Walk::all();
+        let pages = std::iter::from_fn(move || {
+            (!walk.is_done()).then(|| walk.next_pages(&self.index.read(), READ_TOGETHER))
+        });
+        // These come after them, since a page can become held during the walk.
+        let held = (0..).step_by(WALKED_TOGETHER).map(|first| self.held_from(first));
+        let held = held.take_while(|some| !some.is_empty()).flatten();
+        let locate = |hash| Some(Live::Code(hash, *self.index.read().codes().get(&hash)?));
+        pages.flatten().map(Live::Page).chain(held).chain(self.code_hashes().filter_map(locate))
     }
 
     /// Some of the held pages, from the `first` on. New ones come before all others, and those that go are
@@ -150,7 +160,7 @@ impl Shared {
         let mut held = Vec::new();
         let mut at = 0;
         self.index.read().held_pages(|page| {
-            if (first..first + HELD_TOGETHER).contains(&at) {
+            if (first..first + WALKED_TOGETHER).contains(&at) {
                 held.push(Live::Held(page));
             }
             at += 1;
@@ -194,7 +204,7 @@ impl Shared {
                 if stretch.len() >= CHECK_ROUND {
                     round.par_chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
                 } else {
-                    round.chunks(SCRUB_ROUND).try_for_each(|some| self.read_all(some))?;
+                    round.chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
                 }
             }
             from = from.max(next);
@@ -203,22 +213,39 @@ impl Shared {
     }
 
     pub(crate) fn prefetch(&self, all: &[Live]) {
-        let records = all.iter().map(Live::records);
-        self.log.prefetch(records.flat_map(|(first, delta)| [Some(first), delta]).flatten());
+        self.log.prefetch(all.iter().flat_map(Live::locations));
     }
 
+    /// Reads `all` from the device. What fails there is damage only if the page cache cannot make up for it.
     fn read_all(&self, all: &[Live]) -> Result<()> {
-        self.prefetch(all);
-        all.iter().try_for_each(|live| self.read_unless_gone(live))
+        let device = self.log.on_device(all.iter().flat_map(Live::locations));
+        let mut outcome = Ok(());
+        for live in all {
+            match live.read(&device) {
+                Err(Error::Damaged(_)) => outcome = outcome.and(self.restore_from_cache(live)),
+                read => read?,
+            }
+        }
+        outcome
+    }
+
+    fn restore_from_cache(&self, live: &Live) -> Result<()> {
+        self.read_unless_gone(live)?;
+        for record in live.locations() {
+            let LogPosition { file: number, offset } = record.start;
+            if let Some(file) = self.log.file(number) {
+                restore(Name::Log(number), &*file, offset.into()..record.end());
+            }
+        }
+        Ok(())
     }
 
     /// Reads something that the index named a while ago. Its file may have been compacted away since.
     fn read_unless_gone(&self, live: &Live) -> Result<()> {
         let (first, delta) = live.records();
         let read = match live {
-            Live::Page(page) => RawPage::read(&self.log, page).map(drop),
-            Live::Held(page) => RawPage::read_by_node(&self.log, page.node, &page.stored).map(drop),
             Live::Code(hash, _) => self.code(hash).map(drop),
+            _ => live.read(&self.log),
         };
         let is_there = self.log.has_file(first) && delta.is_none_or(|it| self.log.has_file(it));
         if is_there || !matches!(read, Err(Error::Damaged(_))) {

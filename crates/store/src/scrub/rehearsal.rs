@@ -7,13 +7,12 @@
 
 use std::sync::Arc;
 
+use super::ROUND_BYTES;
 use crate::Result;
 use crate::files::{
-    File, Found, HEADER_BYTES, Header, Log, LogPosition, Name, RecordKind, Scanner, Snapshot,
+    File, Found, HEADER_BYTES, Header, Log, LogPosition, Name, OnDevice, RecordKind, Scanner,
+    Snapshot, restore,
 };
-
-/// What is read between two calls of `go_on`.
-const ROUND_BYTES: u64 = 1 << 20;
 
 /// Returns the names of the files in which it has found damage. It stops when `go_on` returns false.
 pub(crate) fn rehearse_opening(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Vec<String>> {
@@ -60,8 +59,8 @@ fn check_snapshot(
 ) -> Result<Option<LogPosition>> {
     let Some(position) = position_in_header(log, file)? else { return Ok(None) };
     let size = file.size()?;
-    let start = LogPosition { file: 0, offset: HEADER_BYTES };
-    let is_sound = size > HEADER_BYTES.into() && has_whole_writes(log, file, start, size, go_on)?;
+    let is_sound =
+        size > HEADER_BYTES.into() && is_whole_on_device(log, Name::Snapshot, file, size, go_on)?;
     Ok(is_sound.then_some(position))
 }
 
@@ -69,7 +68,6 @@ fn check_snapshot(
 /// not needed any more.
 fn is_sound(log: &Log, number: u32, end: LogPosition, go_on: &dyn Fn() -> bool) -> Result<bool> {
     let Some(file) = log.file(number) else { return Ok(true) };
-    let first = LogPosition { file: number, offset: HEADER_BYTES };
     let mut last = end.offset;
     if number < end.file {
         // A crash may have left a torn write after the end, which the next file names.
@@ -77,9 +75,35 @@ fn is_sound(log: &Log, number: u32, end: LogPosition, go_on: &dyn Fn() -> bool) 
         let Some(end) = position_in_header(log, &next)? else { return Ok(false) };
         last = end.offset;
     }
-    Ok(position_in_header(log, &file)?.is_some()
-        && u64::from(last) <= file.size()?
-        && has_whole_writes(log, &file, first, last.into(), go_on)?)
+    is_whole_on_device(log, Name::Log(number), &file, last.into(), go_on)
+}
+
+/// Whether the device has a file's header, and whole writes after it up to `end`. If only the page cache has
+/// them, they are written back.
+pub(super) fn is_whole_on_device(
+    log: &Log,
+    name: Name,
+    file: &Arc<dyn File>,
+    end: u64,
+    go_on: &dyn Fn() -> bool,
+) -> Result<bool> {
+    let number = if let Name::Log(number) = name { number } else { 0 };
+    let start = LogPosition { file: number, offset: HEADER_BYTES };
+    let is_whole = |file: &Arc<dyn File>, go_on: &dyn Fn() -> bool| -> Result<bool> {
+        Ok(position_in_header(log, file)?.is_some()
+            && end <= file.size()?
+            && has_whole_writes(log, file, start, end, go_on)?)
+    };
+    let device = OnDevice::of(file);
+    if is_whole(&device, go_on)? {
+        return Ok(true);
+    }
+    // The rest does not pause, since the kernel may drop the sound bytes at any moment.
+    if !go_on() || !is_whole(file, &|| true)? {
+        return Ok(false);
+    }
+    restore(name, &**file, 0..end);
+    is_whole(&device, &|| true)
 }
 
 fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<LogPosition>> {

@@ -32,6 +32,7 @@ impl Store {
     pub(super) fn publish_disk_use(&mut self) {
         self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
         let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
+        self.writer.shared().log.set_kept_base(self.unheld_base().map(|_| self.base_end()));
         let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
         let bytes = bytes + self.writer.undo_log().bytes();
         self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root });

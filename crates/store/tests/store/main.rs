@@ -6,6 +6,7 @@ mod chosen_keys;
 mod codes;
 mod crashes;
 mod deletions;
+mod device;
 mod downloads;
 mod folder;
 mod foreign_files;

@@ -216,6 +216,15 @@ fn a_crash_at_any_call_of_the_first_opening_and_its_maintenance_loses_nothing() 
 }
 
 #[test]
+fn a_copy_that_nobody_has_synced_is_durable_once_it_has_been_opened() {
+    for_each_folder(|released, name| {
+        let disk = released.disk(name).copy_unsynced();
+        let _store = open(name, &disk);
+        released.assert_goes_on(name, &without_unsynced(&disk), &released.peer());
+    });
+}
+
+#[test]
 fn the_failure_of_any_call_of_the_first_opening_loses_nothing() {
     for_each_folder(|released, name| {
         let (sound, peer) = (released.disk(name), released.peer());

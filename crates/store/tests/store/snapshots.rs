@@ -339,6 +339,10 @@ fn a_store_that_is_closed_right_after_such_rot_was_found_opens_without_a_repair(
 fn scrubs_that_are_each_stopped_early_come_to_the_end_of_the_store_too() {
     let (world, disk) = (World::sized(0, 2_000, 100), SimFs::default());
     let mut store = world.import(&disk, options());
+    // Each of these is a round of its own.
+    for byte in 1..5 {
+        store.write(&Proven::from_codes(vec![vec![byte; 1 << 20].into()])).unwrap();
+    }
     store.write(&Proven::from_codes(vec![vec![9; 100].into()])).unwrap();
     let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
     let is_ours = |record: &Record| record.holds() == Holds::Code(keccak256([9; 100]));

@@ -77,6 +77,12 @@ impl Contents {
         Self { synced: Synced::Prefix(bytes.len()), bytes: Arc::new(bytes), ..Self::default() }
     }
 
+    pub(crate) fn copy_unsynced(&self) -> Self {
+        let mut copy = Self { unreadable: self.unreadable.clone(), ..Self::default() };
+        copy.write(0, &self.bytes);
+        copy
+    }
+
     /// The device's copy, which may then differ from the page cache's in any way.
     fn apart(&mut self) -> &mut Arc<Vec<u8>> {
         if let Synced::Prefix(len) = self.synced {
@@ -101,6 +107,27 @@ impl Contents {
         }
         buffer.copy_from_slice(self.bytes.get(offset..end).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    /// The same past the page cache, which first writes back what is dirty.
+    pub(crate) fn read_device(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.read(offset, buffer)?;
+        let Synced::Apart(synced) = &self.synced else { return Ok(()) };
+        buffer.fill(0);
+        let unsynced = self.unsynced.iter().map(|(at, bytes)| (*at, &bytes[..]));
+        for (at, bytes) in [(0, &synced[..])].into_iter().chain(unsynced) {
+            let start = offset.max(at);
+            let end = (offset + buffer.len()).min(at + bytes.len());
+            if start < end {
+                buffer[start - offset..end - offset].copy_from_slice(&bytes[start - at..end - at]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Changes the device's copy, and not the page cache's.
+    pub(crate) fn write_device(&mut self, offset: usize, bytes: &[u8]) {
+        overwrite(Arc::make_mut(self.apart()), offset, bytes);
     }
 
     pub(crate) fn write(&mut self, offset: usize, bytes: &[u8]) {

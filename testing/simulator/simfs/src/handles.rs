@@ -62,7 +62,13 @@ impl State {
     }
 
     fn open(&mut self, fs: &SimFs, file: u64, is_writable: bool) -> Arc<dyn File> {
-        let handle = Arc::new(SimFile { fs: fs.clone(), file, is_writable, lost: OnceLock::new() });
+        let handle = Arc::new(SimFile {
+            fs: fs.clone(),
+            file,
+            is_writable,
+            lost: OnceLock::new(),
+            failed_at: Mutex::default(),
+        });
         self.opened.retain(|(_, handle)| handle.strong_count() > 0);
         self.opened.push((file, Arc::downgrade(&handle)));
         handle
@@ -256,6 +262,27 @@ impl SimFs {
         self.with_file(path, |contents| contents.flip_bit(offset));
     }
 
+    /// Flips a bit on the device, while the page cache keeps the sound byte.
+    pub fn flip_bit_under_cache(&self, path: &Path, offset: usize) {
+        self.with_file(path, |file| file.write_device(offset, &[file.bytes()[offset] ^ 1]));
+    }
+
+    /// Another file system, to which all files have just been copied as `cp -a` does it: with their links and
+    /// without any sync. Bad sectors stay where they are.
+    pub fn copy_unsynced(&self) -> Self {
+        let from = &mut self.0.lock().disk;
+        let mut disk = Disk::default();
+        let mut copies = BTreeMap::new();
+        for (path, mut node) in Vec::from_iter(from.names().map(|(it, node)| (it.clone(), node))) {
+            if let Node::File(file) = &mut node {
+                let copy = || disk.new_file(from.contents(*file).copy_unsynced());
+                *file = *copies.entry(*file).or_insert_with(copy);
+            }
+            disk.rename(vec![(path, Some(node))]);
+        }
+        Self::with_disk(disk)
+    }
+
     /// Durably gives a name a file of its own with these bytes, or removes it.
     pub fn replace(&self, path: &Path, bytes: Option<Vec<u8>>) {
         let disk = &mut self.0.lock().disk;
@@ -359,6 +386,8 @@ struct SimFile {
     file: u64,
     is_writable: bool,
     lost: OnceLock<LostAppend>,
+    /// The offset of the last read through the cache, if the device has failed it.
+    failed_at: Mutex<Option<u64>>,
 }
 
 /// An uncached append goes on behind its caller's back. One that has failed can still be read, and only
@@ -372,6 +401,27 @@ struct LostAppend {
 impl SimFile {
     fn report_lost_append(&self) -> io::Result<()> {
         self.lost.get().map_or(Ok(()), |lost| Err(lost.errno.into()))
+    }
+
+    fn read(
+        &self,
+        buffer: &mut [u8],
+        offset: u64,
+        read: fn(&Contents, usize, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if let Some(lost) = self.lost.get().filter(|it| offset + buffer.len() as u64 > it.offset) {
+            let rest = offset.checked_sub(lost.offset).and_then(|at| lost.bytes.get(at as usize..));
+            buffer.copy_from_slice(rest.and_then(|it| it.get(..buffer.len())).ok_or(lost.errno)?);
+            return Ok(());
+        }
+        self.fs.call(Call::Read, |State { disk, faults, traffic, .. }| {
+            faults.reads += 1;
+            traffic.read_bytes += buffer.len() as u64;
+            if faults.failing_reads.contains(&(faults.reads - 1)) {
+                return Err(Errno::IO.into());
+            }
+            read(disk.contents(self.file), offset as usize, buffer)
+        })
     }
 
     fn look<T>(&self, look: impl FnOnce(&mut Contents) -> io::Result<T>) -> io::Result<T> {
@@ -392,33 +442,27 @@ impl File for SimFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        if let Some(lost) = self.lost.get().filter(|it| offset + buffer.len() as u64 > it.offset) {
-            let rest = offset.checked_sub(lost.offset).and_then(|at| lost.bytes.get(at as usize..));
-            buffer.copy_from_slice(rest.and_then(|it| it.get(..buffer.len())).ok_or(lost.errno)?);
-            return Ok(());
-        }
-        self.fs.call(Call::Read, |State { disk, faults, traffic, .. }| {
-            faults.reads += 1;
-            traffic.read_bytes += buffer.len() as u64;
-            if faults.failing_reads.contains(&(faults.reads - 1)) {
-                return Err(Errno::IO.into());
-            }
-            let (contents, offset) = (disk.contents(self.file), offset as usize);
-            if touches(&contents.uncacheable, offset, buffer) {
-                return Err(Errno::IO.into());
-            }
-            contents.read(offset, buffer)
-        })
+        let read = self.read(buffer, offset, Contents::read);
+        let is_eio = read.as_ref().is_err_and(|it| Errno::from_io_error(it) == Some(Errno::IO));
+        *self.failed_at.lock() = is_eio.then_some(offset);
+        read?;
+        let uncacheable = self.fs.0.lock().disk.contents(self.file).uncacheable.clone();
+        if touches(&uncacheable, offset as usize, buffer) { Err(Errno::IO.into()) } else { Ok(()) }
     }
 
-    /// Every other failure of a read is the device's own, and counts once.
+    /// A read that the device has just failed fails here too, and counts once.
     fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let disk = &mut self.fs.0.lock().disk;
-        let (contents, offset) = (disk.contents(self.file), offset as usize);
-        if !touches(&contents.uncacheable, offset, buffer) {
+        if self.failed_at.lock().take() == Some(offset) {
             return Err(Errno::IO.into());
         }
-        contents.read(offset, buffer)
+        self.read(buffer, offset, Contents::read_device)
+    }
+
+    fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.fs.call(Call::Sync, |state| {
+            state.disk.contents(self.file).write_device(offset as usize, bytes);
+            Ok(())
+        })
     }
 
     fn drop_cache(&self) -> io::Result<()> {

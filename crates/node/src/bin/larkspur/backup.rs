@@ -10,8 +10,8 @@ use larkspur::{DataDir, sync_name};
 use larkspur_store::Store;
 
 use crate::extras;
-use crate::store::{Source, ensure_has_confirmed};
-use crate::verify::audit;
+use crate::store::{Source, ensure_has_newest_state};
+use crate::verify::{audit, check_device};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -28,7 +28,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let name = args.to.display();
     ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
     let head = args.source.with(|store| {
-        ensure_has_confirmed(store)?;
+        ensure_has_newest_state(store)?;
         let is_new = !args.to.exists();
         let copied = copy(store, &args.source.datadir(), &DataDir::from(&args.to));
         if copied.is_err() && is_new {
@@ -82,10 +82,9 @@ fn check(draft: &Path, original: &Store) -> Result<()> {
     ensure!(copy.head() == original.head(), "it has another root than the store");
     if copy.head().is_some() {
         audit(&copy)?;
-    } else {
-        copy.reader().check_files(|| true)?;
     }
-    Ok(())
+    drop(copy);
+    check_device(draft)
 }
 
 /// With the handovers, a node that starts from the backup does not need a current network file.

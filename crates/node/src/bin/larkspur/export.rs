@@ -5,11 +5,11 @@ use std::io::{self, BufWriter};
 use anyhow::{Context, Result};
 use larkspur::dump;
 
-use crate::store::{Source, ensure_has_confirmed};
+use crate::store::{Source, ensure_has_newest_state};
 
 pub(crate) fn main(source: &Source) -> Result<()> {
     source.with(|store| {
-        ensure_has_confirmed(store)?;
+        ensure_has_newest_state(store)?;
         let output = BufWriter::new(io::stdout().lock());
         dump::export(&store.reader(), output).context("cannot export the whole state")
     })

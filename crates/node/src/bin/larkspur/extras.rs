@@ -22,8 +22,8 @@ use crate::client::Client;
 const TRANSACTIONS: &str = "transactions";
 const FEES: &str = "fees";
 
-/// Saves those of `head` from the node that runs in `from`. The state is what matters, so a failure
-/// is only warned of.
+/// Saves those of `head` from `from`, which is a backup that has them or the folder of a running node. The state is
+/// what matters, so a failure is only warned of.
 pub(crate) fn save(head: &TrustedHeader, from: &DataDir, backup: &DataDir) {
     let Some(json) = head.source_json() else { return };
     let warn = |what: &str, why: anyhow::Error| {
@@ -52,8 +52,15 @@ fn save_transactions(
     from: &DataDir,
     backup: &DataDir,
 ) -> Result<()> {
-    if serde_json::from_slice::<Value>(source_json)?["transactions"].get(0).is_none() {
-        return Ok(());
+    let header = serde_json::from_slice::<Value>(source_json)?;
+    let Some(first) = header["transactions"].get(0) else { return Ok(()) };
+    // A node may have gone on from that backup since.
+    let is_of_head = |saved: &Value| {
+        let block = &saved[0]["blockHash"];
+        saved[0]["hash"] == *first && (block.is_null() || *block == json!(head.hash()))
+    };
+    if let Some(saved) = read(&from.path().join(TRANSACTIONS)).filter(is_of_head) {
+        return write(&backup.path().join(TRANSACTIONS), &saved);
     }
     let node = Client::of_folder(from.path())?;
     let block = node.call("eth_getBlockByHash", json!([head.hash(), true]))?;
@@ -62,6 +69,10 @@ fn save_transactions(
 }
 
 fn save_fees(head: &TrustedHeader, from: &DataDir, backup: &DataDir) -> Result<()> {
+    let is_of_head = |saved: &SavedFees| saved.block == head.hash();
+    if let Some(saved) = read(&from.path().join(FEES)).filter(is_of_head) {
+        return write(&backup.path().join(FEES), &saved);
+    }
     let node = Client::of_folder(from.path())?;
     let mut fees = SavedFees { block: head.hash(), ..SavedFees::default() };
     // One call may name only a hundred percentiles.

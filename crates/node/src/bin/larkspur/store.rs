@@ -20,13 +20,27 @@ pub(crate) struct Source {
     datadir: PathBuf,
 }
 
-/// Fails if the state is from before a block that the node has confirmed.
-pub(crate) fn ensure_has_confirmed(store: &Store) -> Result<()> {
-    let Some(number) = store.lost_block()? else { return Ok(()) };
+/// Fails if the store has had a complete root, and has none now.
+pub(crate) fn ensure_has_base(store: &Store) -> Result<()> {
+    let Some(base) = store.base().filter(|_| store.head().is_none()) else { return Ok(()) };
+    let cause = if store.has_lost_records() { "damage" } else { "an unfinished heal" };
     bail!(
-        "damage has cost this node block {number}, which it had confirmed. Start the node, which \
-         applies that block again or fetches its state"
+        "the store has no complete root: {cause} has cost it the state of block {}. Keep your \
+         earlier backups. `larkspur run` fetches what is missing from peers",
+        base.number
     )
+}
+
+/// Fails unless the store has the newest state that it has ever had whole, if any.
+pub(crate) fn ensure_has_newest_state(store: &Store) -> Result<()> {
+    if let Some(lost) = store.gone_back_from()? {
+        bail!(
+            "damage has cost this node block {}, which it had confirmed or followed. Start the \
+             node, which applies that block again or fetches its state",
+            lost.number
+        );
+    }
+    ensure_has_base(store)
 }
 
 impl Source {

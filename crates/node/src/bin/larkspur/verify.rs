@@ -1,10 +1,13 @@
 //! `larkspur verify`: rehashes all that is under the root, from the disk.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use anyhow::{Context, Result, bail};
-use larkspur_store::{Audit, Store};
+use larkspur_store::{Audit, Error, OsFileSystem, Store};
 
 use crate::display::{STEPS, bar};
-use crate::store::Source;
+use crate::store::{Source, ensure_has_base};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -13,15 +16,33 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    args.source.with(verify)
+    let audit = args.source.with(verify)?;
+    check_device(&args.source.datadir().state())?;
+    report(audit)
 }
 
-/// Rehashes the newest root of `store`, and prints what it has verified.
-pub(crate) fn verify(store: &Store) -> Result<()> {
+/// Rehashes the newest root of `store`.
+pub(crate) fn verify(store: &Store) -> Result<Audit> {
+    ensure_has_base(store)?;
     if store.head().is_none() {
         bail!("the store has no complete root yet; `larkspur run` goes on with its join");
     }
-    let Audit { header, accounts, slots } = audit(store).context("the state does not verify")?;
+    audit(store).context("the state does not verify")
+}
+
+/// Reads the store in `state` once more, past the page cache, which may hide damage until the next reboot.
+pub(crate) fn check_device(state: &Path) -> Result<()> {
+    match Store::check_device(Arc::new(OsFileSystem), state) {
+        Err(Error::Damaged(why)) => bail!(
+            "the store is damaged on the disk: {why}. The kernel may still have the sound bytes in \
+             memory, so make a backup to another disk before the machine restarts"
+        ),
+        checked => checked.context("cannot read the store from the disk"),
+    }
+}
+
+/// Prints what has been verified.
+pub(crate) fn report(Audit { header, accounts, slots }: Audit) -> Result<()> {
     crate::print(format!(
         "verified root {} of block {}: {accounts} accounts and {slots} slots\n",
         header.root, header.number

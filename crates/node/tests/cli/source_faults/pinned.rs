@@ -37,6 +37,15 @@ fn a_backup_of_a_running_node_has_its_whole_transactions_unless_they_rot() {
 }
 
 #[test]
+fn a_backup_of_a_backup_has_its_transactions_too() {
+    let (it, _) = with_a_transaction();
+    it.place.output("backup --datadir data --to backup");
+    it.place.output("backup --datadir backup --to copy");
+    let read = |name| fs::read(it.place.path(name)).unwrap();
+    assert_eq!(read("copy/transactions"), read("backup/transactions"));
+}
+
+#[test]
 fn a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block() {
     let (it, line) = with_a_transaction();
     it.reach(0xa3, 0xa2);

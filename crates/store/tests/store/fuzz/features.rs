@@ -104,6 +104,8 @@ pub(super) struct Features {
     /// Another size for pages, for which those on disk are too large or too small. Only
     /// [`Features::draw_with_pruning`] has it.
     pub resize: Option<Chance>,
+    /// It is opened from a copy that nobody has synced. Only [`Features::draw_with_restores`] has it.
+    pub restore: Option<Chance>,
     pub power_cut: Chance,
     pub failing_call: Chance,
     pub read_outage: Chance,
@@ -155,6 +157,7 @@ impl Features {
             trial: None,
             unchecked: None,
             resize: None,
+            restore: None,
             power_cut: Chance::draw(rng, OFTEN),
             failing_call: Chance::draw(rng, ANY),
             read_outage: Chance::draw(rng, ANY),
@@ -202,6 +205,18 @@ impl Features {
         let mut features = Self::draw(seed);
         features.workload.prune = Some(Chance(0.3));
         Self { resize: Some(Chance(1.0)), restart: Chance(0.3), steps: 100, ..features }
+    }
+
+    /// Any of those, for a store that is often moved by a plain copy, and loses its power soon after.
+    pub(super) fn draw_with_restores(seed: u64) -> Self {
+        let often = Chance(0.5);
+        Self {
+            restore: Some(often),
+            power_cut: often,
+            restart: Chance(0.3),
+            steps: 60,
+            ..Self::draw(seed)
+        }
     }
 
     /// Any of those, for a store that is at its size limit. Its blocks are sparing, its branches are joined

@@ -65,6 +65,11 @@ pub(super) fn live(seed: u64, features: Features) {
         let store = life.open(found_damage);
         found_damage = life.run(store);
         life.suffer_while_closed();
+        if life.features.restore.is_some_and(|restore| restore.hits(&mut life.rng)) {
+            life.disk = life.disk.copy_unsynced();
+            // Only the store is opened, so a power cut may take the copy of the backup.
+            life.backup = None;
+        }
         if life.features.resize.is_some_and(|resize| resize.hits(&mut life.rng)) {
             life.features.options.page_bytes = pick(&mut life.rng, PAGE_SIZES);
         }

@@ -67,6 +67,11 @@ fn however_little_slack_there_is_every_held_root_reads_as_the_model_does() {
     run_seeds(Features::draw_with_little_slack);
 }
 
+#[test]
+fn whenever_it_is_restored_by_a_plain_copy_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_with_restores);
+}
+
 fn run_seeds(draw: fn(u64) -> Features) {
     let (left, failed, start) = (Mutex::new(seeds()), Mutex::new(None), Instant::now());
     let next = || left.lock().next().filter(|_| failed.lock().is_none());
