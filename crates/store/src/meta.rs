@@ -13,6 +13,7 @@ use crate::{CheckedBlocks, Debt, Gaps};
 
 /// What the store knows about itself, beside its leaves, code and debts.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
 pub(crate) struct Meta {
     /// The root of the account leaves.
     pub root: B256,
@@ -37,8 +38,16 @@ pub(crate) struct Meta {
     pub repairing: bool,
     /// This must come just before the position, since format 10 lacks it.
     pub checked: CheckedBlocks,
-    /// This must end the commit record, since format 10 does not say where it ends.
+    /// In format 10 this takes all the rest of the commit record.
     pub position: Position,
+    pub facts: Option<Facts>,
+}
+
+/// What a commit may end with from format 12 on.
+#[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
+pub(crate) struct Facts {
+    /// The genesis of the chain that a store without a base has data of.
+    pub genesis: B256,
 }
 
 impl Default for Meta {
@@ -55,6 +64,7 @@ impl Default for Meta {
             repairing: false,
             checked: CheckedBlocks::default(),
             position: Position::default(),
+            facts: None,
         }
     }
 }
@@ -63,6 +73,21 @@ impl Meta {
     /// Whether the store has never been complete, and still lacks ranges of accounts.
     pub(crate) fn is_first_download(&self) -> bool {
         self.position.base().is_none() && !self.gaps.is_empty()
+    }
+
+    /// The genesis of its chain, if that is known. A root source's header names none.
+    pub(crate) fn genesis(&self) -> Option<B256> {
+        match self.position.base() {
+            Some(base) => (!base.is_from_root_source()).then_some(base.genesis),
+            None => self.facts.as_ref().map(|facts| facts.genesis),
+        }
+    }
+
+    /// Notes `genesis` for as long as the store has data, and no base that names it.
+    pub(crate) fn with_genesis(self, genesis: B256) -> Self {
+        let is_needed =
+            self.position.base().is_none() && self.stored_bytes > 0 && !genesis.is_zero();
+        Self { facts: is_needed.then_some(Facts { genesis }), ..self }
     }
 
     pub(crate) fn after(mut self, step: Step) -> Self {

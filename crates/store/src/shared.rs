@@ -1,14 +1,16 @@
 //! What the writer and all readers of a store share: the log, and the index of it.
 
+use std::path::Path;
+
 use alloy_primitives::B256;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
-use crate::Result;
 use crate::block_log::BlockLog;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
+use crate::{Options, Result};
 
 /// So many codes take 11 MB in a list. Each list costs a pass over the places of all.
 const LISTED_TOGETHER: usize = 250_000;
@@ -28,6 +30,18 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    /// Makes a durable store in the new folder `dir`. It knows what this one has confirmed and seen of the chain.
+    pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
+        // It is read first, so that it is no later than the log.
+        let floor = self.blocks.floor();
+        self.log.clone_to(dir)?;
+        let clone = self.log.folder().beside(dir);
+        let identity = self.log.header(self.log.end());
+        let blocks = BlockLog::new(&clone, identity, &Options::default());
+        blocks.save_notes(self.blocks.notes())?;
+        blocks.save_floor(&[], &floor)
+    }
+
     /// Reads pages one after another, once the device has been asked for all of them.
     pub(crate) fn read_pages<'a>(
         &'a self,

@@ -286,7 +286,7 @@ impl Reader {
 
     /// Makes a store in the new folder `dir` that shares this one's files by hard links.
     pub fn clone_to(&self, dir: &Path) -> Result<()> {
-        self.shared.log.clone_to(dir)
+        self.shared.clone_to(dir)
     }
 
     pub(crate) fn set_disk_use(&self, disk_use: DiskUse) {

@@ -235,7 +235,8 @@ impl Writer {
         if std::mem::take(&mut self.follows_torn_write) {
             records.pad(self.options.sector_bytes().saturating_sub(records.len()));
         }
-        let commit = self.commit_for(&changes, meta);
+        let mut commit = self.commit_for(&changes, meta);
+        commit.meta = commit.meta.with_genesis(self.meta.genesis().unwrap_or(self.options.genesis));
         let mut digest = commit.put(&mut records);
         // Only a commit says which header the pages belong to, so one that moves the base has a copy.
         if commit.meta.position.base() != self.meta.position.base() {

@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use alloy_primitives::B256;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Span, Tree};
 use twox_hash::XxHash3_64;
 
 use crate::world::{World, options};
@@ -171,4 +173,20 @@ fn opening_a_store_that_is_in_use_writes_nothing() {
     let changes = disk.changes();
     Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap().close().unwrap();
     assert_eq!(disk.changes(), changes);
+}
+
+#[test]
+fn an_unfinished_join_is_refused_under_another_genesis_and_an_empty_store_is_not() {
+    let (world, disk) = (World::sized(0, 60, 0), SimFs::default());
+    let source = world.import(&SimFs::default(), options());
+    let under = |byte| Options { genesis: B256::repeat_byte(byte), ..options() };
+    drop(disk.open_store(under(2)).unwrap());
+    for (genesis, accounts) in [(1, 20), (0, 30)] {
+        let mut store = disk.open_store(under(genesis)).unwrap();
+        store.write(&world.range(&source, Tree::Accounts, Span::ALL, accounts)).unwrap();
+        store.close().unwrap();
+        assert_eq!(disk.open_store(under(2)).err(), Some(Error::OtherGenesis));
+        assert_eq!(disk.repair_store(under(2)).err(), Some(Error::OtherGenesis));
+    }
+    disk.open_store(under(1)).unwrap();
 }

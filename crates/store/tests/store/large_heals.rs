@@ -307,3 +307,22 @@ fn blocks_of_many_portions_that_are_replayed_over_a_heal_pass_the_size_limit_onl
     }
     assert_commands_see(&disk, &before);
 }
+
+#[test]
+fn a_root_with_confirmed_blocks_waits_for_room_in_a_restored_backup_too() {
+    let (sound, before, _, writes) = before_a_heal();
+    let store = sound.open_store(tight()).unwrap();
+    store.save_submitted(&Submitted { header: before.header(), block: Bytes::new() }).unwrap();
+    store.reader().clone_to("/backup".as_ref()).unwrap();
+    let disk = crate::crashes::without_unsynced(&sound);
+    let (backup, own): (Vec<_>, Vec<_>) =
+        disk.files().into_iter().partition(|path| path.starts_with("/backup"));
+    own.iter().for_each(|path| disk.replace(path, None));
+    for path in backup {
+        disk.replace(&own[0].with_file_name(path.file_name().unwrap()), Some(disk.read(&path)));
+        disk.replace(&path, None);
+    }
+    disk.set_capacity(Some(disk.used_bytes() + 200_000));
+    heal_on_a_small_disk(&disk, &tight(), &writes).expect("it has not waited");
+    assert_commands_see(&disk, &before);
+}
