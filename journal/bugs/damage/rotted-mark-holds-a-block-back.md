@@ -17,6 +17,7 @@ It does so only if three copies or more can be read. One of those is from the la
 ## Cost
 
 A power cut can tear both newest copies too. On such a disk the block after them is then served before the mark has passed it. If that block rots as well before the next write, it passes for a torn write.
+That is open: `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported`. A fix that has not been tried is to hold the block back unless the block log's floor has reached it.
 
 ## Test
 

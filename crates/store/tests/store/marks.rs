@@ -154,3 +154,28 @@ fn a_mark_that_is_damaged_while_the_store_is_open_is_replaced() {
         assert!(matches!(open_checked(&disk.copy()), Err(Error::Damaged(_))), "harm {harm}");
     }
 }
+
+/// The last block is served though the mark is behind it, since the disk takes no write that could say so.
+#[test]
+#[should_panic(expected = "has passed for a torn write")]
+fn known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported() {
+    let (_, sound, store, last) = followed();
+    let served = store.head().unwrap().number;
+    let mut unnoticed = Vec::new();
+    for first in [0, 1] {
+        let disk = sound.copy();
+        disk.flip_bit(Path::new(MARK), first * COPY_BYTES);
+        disk.flip_bit(Path::new(MARK), (first + 2) * COPY_BYTES);
+        disk.set_full(true);
+        assert_eq!(disk.open_store(one_file()).unwrap().head(), store.head());
+        let records = larkspur_simfs::StoreFile::read(&disk, &last).records;
+        let page = records.iter().rfind(|it| it.holds() != larkspur_simfs::Holds::Commit).unwrap();
+        disk.flip_bit(&last, page.at.end - 1);
+        if let Ok(opened) = disk.open_store(one_file()) {
+            assert_eq!(opened.head().unwrap().number, served - 1, "it has become worse");
+            unnoticed.push(first);
+        }
+    }
+    assert!(unnoticed.len() <= 1, "it has become worse");
+    assert!(unnoticed.is_empty(), "the block has passed for a torn write");
+}
