@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Error, Reader, Sources, View};
+use larkspur_store::{Error, Reader, View};
 use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
 use larkspur_wire::{
     Answer, DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response,
@@ -47,8 +47,8 @@ pub fn answer_within(
     }
 }
 
-/// The same for a node that has not caught up. It answers nothing until it [shares](Reader::share) a pivot, and
-/// then only lark's requests by hash. It answers no request for the leaves under a root of the state.
+/// The same for a node that has not caught up. It answers only lark's requests that name no root, since the asker
+/// checks those against a hash of its own. It answers no request for the leaves under a root of the state.
 pub fn answer_while_joining(
     reader: &Reader,
     recent: &RecentPieces,
@@ -58,7 +58,7 @@ pub fn answer_while_joining(
 ) -> Result<Answer, Error> {
     let budget = Budget::new(request, Instant::now().checked_add(time));
     match request {
-        _ if !reader.is_sharing() || encoding == Encoding::Snap => {
+        _ if encoding == Encoding::Snap || request.root().is_some() => {
             Ok(Response::refusal(request).into())
         }
         Request::GetPiece { node, .. }
@@ -66,14 +66,8 @@ pub fn answer_while_joining(
         {
             Ok(Response::refusal(request).into())
         }
-        Request::GetByteCodes { hashes, bytes } => {
-            codes(reader, hashes, *bytes, budget).map(Answer::from)
-        }
-        _ => {
-            let sources = Sources { complete: Vec::new(), ..reader.sources() };
-            // Its slots are hashed before they go with their accounts, which takes their list.
-            pieces::answer::<Lists>(&sources, recent, request, encoding, budget)
-        }
+        // Its slots are hashed before they go with their accounts, which takes their list.
+        _ => answer_on::<Lists>(budget, reader, recent, request, encoding),
     }
 }
 
@@ -99,6 +93,9 @@ fn answer_on<S: Sink>(
         }
         (Request::GetByteCodes { hashes, bytes }, _) => {
             codes(reader, hashes, *bytes, budget).map(Answer::from)
+        }
+        (Request::GetOutlines { tree, paths, .. }, _) => {
+            outlines(&reader.working(), *tree, paths, budget).map(Answer::from)
         }
         _ if request.is_for_pieces() => {
             pieces::answer::<S>(&reader.sources(), recent, request, encoding, budget)
@@ -160,6 +157,27 @@ fn nodes(
         }
     }
     Ok(Response::TrieNodes(nodes))
+}
+
+fn outlines(
+    view: &View,
+    tree: Tree,
+    paths: &[Path],
+    mut budget: Budget,
+) -> Result<Response, Error> {
+    let mut cursor = view.cursor();
+    let mut outlines = Vec::new();
+    for path in paths.iter().take(MAX_BLOBS) {
+        let outline = cursor.outline(tree, path)?;
+        outline.children.iter().for_each(|_| budget.looked_up());
+        let encoded = outline.encode();
+        budget.add(encoded.len());
+        outlines.push(encoded);
+        if budget.is_spent() {
+            break;
+        }
+    }
+    Ok(Response::TrieNodes(outlines))
 }
 
 fn diffs(

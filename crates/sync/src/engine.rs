@@ -1,5 +1,6 @@
 //! The engine: it routes each event to the part that owns it, and gathers the parts' actions.
 
+mod by_hash;
 mod chunks;
 mod connections;
 mod fellows;
@@ -16,8 +17,10 @@ use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::crowd::Hints;
 use crate::event::{Action, Event};
+use crate::jobs::Sketches;
 use crate::peers::{Nearest, Peers};
 use crate::phase::{Carried, Submissions, Syncer};
+use crate::rebuilder::Rebuilder;
 use crate::report::{Recorder, Report};
 use crate::requests::Scheduler;
 use crate::snap::Pardons;
@@ -43,6 +46,7 @@ pub struct Engine {
     hints: Hints,
     pardons: Pardons,
     requests: Scheduler,
+    rebuilder: Rebuilder,
     /// Present while the store is open.
     syncer: Option<Syncer>,
     /// What waits while it is not, such as blocks that were submitted meanwhile.
@@ -76,6 +80,7 @@ impl Engine {
             nearest: Nearest::new(config.network.root_interval),
             hints: Hints::default(),
             pardons: Pardons::default(),
+            rebuilder: Rebuilder::new(&config),
             requests: Scheduler::new(&config, chain.reader().clone()),
             chain,
             syncer: None,
@@ -124,12 +129,14 @@ impl Engine {
         self.chain.review_early_blocks();
         self.chain.review_hearing(self.clock.now());
         self.review_fellows();
+        self.rebuild_nodes();
         self.advance_store();
         self.finish_submissions();
         self.review_readiness();
         self.prefer_nearest();
         self.fetch_chunks();
         self.announce();
+        self.announce_stored();
         let can_follow = self.syncer.as_ref().is_some_and(Syncer::is_complete)
             && self.peers.all().any(|peer| peer.holdings().newest_root().is_some());
         let notes = self.chain.due_notes(can_follow, &self.config, self.clock.now());
@@ -229,6 +236,9 @@ impl Engine {
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Sketched(sketches), _) if sketches.opening != self.openings => {}
+            (Event::Sketched(Sketches { outlines: Some((id, outlines)), .. }), _) => {
+                self.rebuilder.on_outlines(id, outlines);
+            }
             (Event::Sketched(sketches), Some(syncer)) => syncer.on_sketched(sketches),
             (Event::Written(written), Some(syncer)) => {
                 syncer.on_written(written, now);

@@ -69,10 +69,10 @@ pub enum Action {
     NeedPeers(bool),
     /// The last complete root is not fresh, so even the useful peers may all lag. It is said only once.
     Stale,
-    /// From now until the store is closed, answer peers' requests from it, and answer reads while
+    /// From now until the store is closed, answer peers' requests that name a root, and answer reads while
     /// [`Ready::synced`] gives a root. Until now, refuse both.
     Ready(Ready),
-    /// From now until the store is closed, answer requests by hash, even before [`Action::Ready`]. It is said
+    /// Keep what fellows need to be passed pieces of this pivot, even before [`Action::Ready`]. It is said
     /// at each fresh pivot while there are fellow joiners. See [`Reader::share`](larkspur_store::Reader::share).
     Share {
         /// The pivot's number.

@@ -40,6 +40,7 @@ mod held;
 mod jobs;
 mod peers;
 mod phase;
+mod rebuilder;
 mod report;
 mod requests;
 mod resume;

@@ -153,6 +153,9 @@ pub(crate) struct Capacity {
     pub takes_prefetches: bool,
     /// What it has said that it can pass on.
     pub stock: Option<Arc<Stock>>,
+    /// Whether it may be asked for any hash, and whether it had none of the last.
+    pub answers_by_hash: bool,
+    pub has_just_refused: bool,
     pub source: Source,
     /// What all our fellows have, if there are any.
     pub crowd: Option<Arc<Crowd>>,
@@ -198,6 +201,7 @@ impl Capacity {
             }
             Task::Handovers(first) => self.handovers_from >= Some(*first),
             Task::Prefetch { .. } if self.heals_by_ranges => false,
+            _ if assignment.is_for_any_peer => self.answers_by_hash,
             task if task.is_bulk() && self.crowd.is_some() && !self.takes_bulk => false,
             _ => {
                 pivot.is_some_and(|pivot| self.holds(pivot))
@@ -267,6 +271,8 @@ pub(crate) struct Assignment {
     /// What the task is for in the terms of fellows' hints, if it was chosen among those. It is then asked
     /// for by hash, where the peer allows that.
     pub pieces: Vec<Piece>,
+    /// Whether no peer serves the pivot by its root, so that any peer is asked that answers by hash.
+    pub is_for_any_peer: bool,
     /// About how large the whole answer is.
     pub expected_bytes: usize,
     /// Where the peer is told to stop.
@@ -288,6 +294,7 @@ impl Assignment {
             pivot,
             lists: Vec::new(),
             pieces: Vec::new(),
+            is_for_any_peer: false,
             expected_bytes: expected_bytes.min(budget_bytes),
             budget_bytes,
             patience: Duration::ZERO,
@@ -299,6 +306,11 @@ impl Assignment {
         Self { pieces, ..self }
     }
 
+    /// Whether it is asked for by hash, where the peer allows that.
+    pub(crate) fn is_by_hash(&self) -> bool {
+        self.is_for_any_peer || !self.pieces.is_empty()
+    }
+
     /// How it is asked for by hash, if it can be.
     pub(crate) fn by_hash(&self, nodes: &VerifiedNodes) -> Option<(Request, Asked)> {
         let bytes = self.budget_bytes as u64;
@@ -306,7 +318,7 @@ impl Assignment {
             (Request::GetPiece { node: anchor.name(), span, bytes }, Asked::Under(Box::new(anchor)))
         };
         match &self.task {
-            _ if self.pieces.is_empty() => None,
+            _ if !self.is_by_hash() => None,
             Task::AccountRange(span) => {
                 let anchor = nodes.anchor(Tree::Accounts, self.pivot.root, *span);
                 (anchor.name().path != Path::ROOT).then(|| piece(anchor, *span))

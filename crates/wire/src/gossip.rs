@@ -42,6 +42,9 @@ pub enum Gossip {
         /// Its Unix time.
         unix_ms: u64,
     },
+    /// The numbers of the roots that the sender has whole and checked, and serves only by hash. It replaces the one
+    /// before. Even without any it says that the sender answers by hash, and `GetOutlines`. Only lark/2 carries it.
+    Stored(Option<RangeInclusive<u64>>),
 }
 
 impl Gossip {
@@ -63,6 +66,9 @@ impl Gossip {
                 }
             }),
             Self::Clock { unix_ms } => Raw::build(Code::Clock, 0, |out| unix_ms.encode(out)),
+            Self::Stored(roots) => {
+                Raw::build(Code::Stored, 0, |out| put_numbers(roots.as_ref(), out))
+            }
             Self::Have(have) => Raw::build(Code::Have, 0, |out| have.put(out)),
             Self::HaveChunks(blocks) => Raw::build(Code::HaveChunks, 0, |out| {
                 for (number, indices) in blocks {
@@ -91,6 +97,7 @@ impl Gossip {
                 state_bytes: fields.take(1, Reader::item)?.pop(),
             },
             Code::Clock => Self::Clock { unix_ms: fields.item()? },
+            Code::Stored => Self::Stored(numbers(fields.list()?)?),
             Code::Have => Self::Have(Have::read(&mut fields)?),
             Code::HaveChunks => Self::HaveChunks(
                 fields.take(MAX_CHUNKED_BLOCKS, |it| Ok((it.item()?, it.item()?)))?,

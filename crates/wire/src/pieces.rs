@@ -20,6 +20,11 @@ pub(crate) fn tree(fields: &mut Reader) -> Result<Tree, Malformed> {
     }
 }
 
+pub(crate) fn path(fields: &mut Reader) -> Result<Path, Malformed> {
+    let (path, is_leaf) = Path::ROOT.join_compact(fields.string()?)?;
+    if is_leaf { Err(Malformed) } else { Ok(path) }
+}
+
 pub(crate) fn put_name(name: &NodeName, out: &mut Vec<u8>) {
     put_list(out, |out| {
         put_tree(name.tree, out);
@@ -31,7 +36,7 @@ pub(crate) fn put_name(name: &NodeName, out: &mut Vec<u8>) {
 pub(crate) fn name(list: &mut Reader) -> Result<NodeName, Malformed> {
     let mut fields = list.list()?;
     let tree = tree(&mut fields)?;
-    let (path, false) = Path::ROOT.join_compact(fields.string()?)? else { return Err(Malformed) };
+    let path = path(&mut fields)?;
     let hash = fields.item()?;
     fields.finish(NodeName { tree, path, hash })
 }

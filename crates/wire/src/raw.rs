@@ -132,6 +132,7 @@ pub(crate) enum Subject {
     Piece,
     Trees,
     NamedNodes,
+    Outlines,
     Handovers,
     AccessLists(Encoding),
 }
@@ -150,6 +151,7 @@ impl Subject {
             | Self::Piece
             | Self::Trees
             | Self::NamedNodes
+            | Self::Outlines
             | Self::Handovers
             | Self::AccessLists(_) => None,
         }
@@ -168,6 +170,7 @@ pub(crate) enum Code {
     HaveChunks,
     Have,
     Clock,
+    Stored,
 }
 
 /// The messages of snap, each with its code. Those from 8 on are snap/2's.
@@ -210,6 +213,8 @@ const LARK: &[(u8, Code)] = &[
     (24, Code::Request(Subject::Trees)),
     (25, Code::Request(Subject::NamedNodes)),
     (27, Code::Clock),
+    (28, Code::Stored),
+    (29, Code::Request(Subject::Outlines)),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -233,7 +238,8 @@ impl Raw {
                 | Code::Holding
                 | Code::HaveChunks
                 | Code::Have
-                | Code::Clock,
+                | Code::Clock
+                | Code::Stored,
                 _,
             ) => Class::Gossip,
         })
@@ -272,9 +278,12 @@ impl Raw {
 
     /// Whether it is one of lark's requests that name no root, which a node may answer before it has synced.
     pub fn may_ask_a_joiner(&self) -> bool {
-        use Subject::{Blocks, Chunks, Codes, NamedNodes, Piece, Trees};
+        use Subject::{Blocks, Chunks, Codes, NamedNodes, Outlines, Piece, Trees};
         let Ok((Code::Request(subject), _)) = self.open() else { return false };
-        matches!(subject, Piece | Trees | NamedNodes | Codes(Encoding::Packed) | Blocks | Chunks)
+        matches!(
+            subject,
+            Piece | Trees | NamedNodes | Outlines | Codes(Encoding::Packed) | Blocks | Chunks
+        )
     }
 
     /// Whether it is lark/2's gossip of the pieces or chunks that its sender has.

@@ -117,6 +117,16 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// What the server's own copy of a tree has, whole or not, by lark/2. The answer has an encoded
+    /// [`Outline`](larkspur_trie::Outline) in place of each trie node.
+    GetOutlines {
+        /// The tree.
+        tree: Tree,
+        /// The paths whose children are wanted.
+        paths: Vec<Path>,
+        /// The soft limit.
+        bytes: u64,
+    },
     /// Consecutive blocks with their headers.
     GetBlocks {
         /// The number of the first.
@@ -168,6 +178,7 @@ impl Request {
             | Self::GetPiece { .. }
             | Self::GetTrees { .. }
             | Self::GetNodes { .. }
+            | Self::GetOutlines { .. }
             | Self::GetHandovers { .. }
             | Self::GetAccessLists { .. } => None,
         }
@@ -195,6 +206,7 @@ impl Request {
         | Self::GetPiece { bytes, .. }
         | Self::GetTrees { bytes, .. }
         | Self::GetNodes { bytes, .. }
+        | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes
@@ -249,6 +261,7 @@ impl Request {
         | Self::GetPiece { bytes, .. }
         | Self::GetTrees { bytes, .. }
         | Self::GetNodes { bytes, .. }
+        | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes = limit;
@@ -267,6 +280,7 @@ impl Request {
             Self::GetPiece { .. } => Subject::Piece,
             Self::GetTrees { .. } => Subject::Trees,
             Self::GetNodes { .. } => Subject::NamedNodes,
+            Self::GetOutlines { .. } => Subject::Outlines,
             Self::GetHandovers { .. } => Subject::Handovers,
             Self::GetAccessLists { .. } => Subject::AccessLists(encoding),
         };
@@ -302,6 +316,12 @@ impl Request {
                 Self::GetNodes { nodes, keys, .. } => {
                     put_list(out, |out| nodes.iter().for_each(|it| pieces::put_name(it, out)));
                     keys.encode(out);
+                }
+                Self::GetOutlines { tree, paths, .. } => {
+                    pieces::put_tree(*tree, out);
+                    put_list(out, |out| {
+                        paths.iter().for_each(|it| it.to_compact().as_slice().encode(out))
+                    });
                 }
                 Self::GetChunks { wanted, .. } => wanted.encode(out),
                 Self::GetHandovers { first, .. } => first.encode(out),
@@ -373,6 +393,11 @@ impl Request {
             Subject::NamedNodes => Self::GetNodes {
                 nodes: fields.list()?.take(MAX_ITEMS, pieces::name)?,
                 keys: fields.list()?.take(MAX_ITEMS, Reader::item)?,
+                bytes: fields.item()?,
+            },
+            Subject::Outlines => Self::GetOutlines {
+                tree: pieces::tree(&mut fields)?,
+                paths: fields.list()?.take(MAX_ITEMS, pieces::path)?,
                 bytes: fields.item()?,
             },
             Subject::Chunks => Self::GetChunks { wanted: fields.item()?, bytes: fields.item()? },

@@ -98,7 +98,9 @@ impl Response {
             | Request::GetPiece { .. }
             | Request::GetTrees { .. } => Self::StorageRanges { slots, counts: Vec::new(), proof },
             Request::GetByteCodes { .. } => Self::ByteCodes(Vec::new()),
-            Request::GetTrieNodes { .. } | Request::GetNodes { .. } => Self::TrieNodes(Vec::new()),
+            Request::GetTrieNodes { .. }
+            | Request::GetNodes { .. }
+            | Request::GetOutlines { .. } => Self::TrieNodes(Vec::new()),
             Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
             Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
@@ -258,7 +260,9 @@ impl Response {
             Subject::Codes(Encoding::Snap) => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             // These are answered with the messages above.
-            Subject::Piece | Subject::Trees | Subject::NamedNodes => return Err(Malformed),
+            Subject::Piece | Subject::Trees | Subject::NamedNodes | Subject::Outlines => {
+                return Err(Malformed);
+            }
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Chunks => Self::Chunks(Chunks::read(&mut fields, &raw.payload)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),

@@ -86,6 +86,10 @@ fn requests() -> impl Strategy<Value = Request> {
                 Request::GetPiece { node: NodeName { tree, path, hash: root }, span, bytes }
             }
             9 => Request::GetTrees { trees: hashes.iter().map(|it| (*it, root)).collect(), bytes },
+            10 if bytes % 2 == 0 => {
+                let paths = paths.into_iter().flatten().map(|(_, path)| path).collect();
+                Request::GetOutlines { tree: Tree::Storage(root), paths, bytes }
+            }
             10 => {
                 let nodes = paths.into_iter().flatten().map(|(tree, path)| NodeName {
                     tree,
@@ -155,6 +159,7 @@ fn gossip() -> impl Strategy<Value = Gossip> {
         }),
         vec((any::<u64>(), vec(0..MAX_CHUNKS, 0..9).prop_map(ChunkSet::from_iter)), 0..4)
             .prop_map(Gossip::HaveChunks),
+        numbers().prop_map(Gossip::Stored),
         vec(headers(), 0..=16).prop_map(Gossip::Headers),
         (numbers(), numbers(), any::<Option<u64>>()).prop_map(|(roots, blocks, state_bytes)| {
             Gossip::Holding { roots, blocks, state_bytes }
@@ -182,7 +187,7 @@ proptest! {
             let reply = refusal.encode(id, reply_encoding);
             prop_assert!(refusal.is_refusal());
             // Pieces come in the same messages as other ranges and nodes.
-            if !request.is_for_pieces() {
+            if !request.is_for_pieces() && !matches!(request, Request::GetOutlines { .. }) {
                 prop_assert_eq!((reply.protocol, reply.code), (raw.protocol, raw.code + 1));
             }
         }

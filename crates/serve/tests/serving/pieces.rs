@@ -252,7 +252,7 @@ fn a_view_of_an_old_pivot_does_not_keep_the_store_from_being_mended() {
 }
 
 #[test]
-fn a_joiner_answers_nothing_until_it_shares_and_never_for_a_root() {
+fn a_joiner_answers_by_hash_whether_or_not_it_shares_and_never_for_a_root() {
     let (world, mut joiner) = (world(), Joiner::alone());
     let root = world.root();
     joiner.learn(&world, accounts(root), &[]);
@@ -268,7 +268,7 @@ fn a_joiner_answers_nothing_until_it_shares_and_never_for_a_root() {
         Request::GetAccountRange { root, span: Span::ALL, bytes: ROOMY, known: 0 },
     ];
     let refusals = || requests.each_ref().map(|request| joiner.serve(request).is_refusal());
-    assert_eq!(refusals(), [true; 3]);
+    assert_eq!(refusals(), [false, true, true]);
     joiner.store.reader().share(0, joiner.nodes.clone());
     assert_eq!(refusals(), [false, true, true]);
 }

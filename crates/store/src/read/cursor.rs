@@ -1,7 +1,7 @@
 //! Reading the leaves of one version of the state.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Account, Malformed, Path, Span, SplitKey, Tree, Value};
+use larkspur_trie::{Account, Malformed, Outline, Path, Span, SplitKey, Tree, Value};
 
 use super::nodes;
 use super::trail::{Place, Reach, Trail};
@@ -204,6 +204,11 @@ impl<'a> Cursor<'a> {
     /// The node that the leaves under `path` make there. A partial tree may lack the siblings that would make one start there.
     pub fn top_node(&mut self, tree: Tree, path: &Path) -> Result<Option<Bytes>> {
         nodes::top_node(self.trail(tree)?, path)
+    }
+
+    /// The [top node](Self::top_node) under each child of `path`, and which of those have several pages.
+    pub fn outline(&mut self, tree: Tree, path: &Path) -> Result<Outline> {
+        nodes::outline(self.trail(tree)?, path)
     }
 
     /// The nodes that prove what each of `keys` holds, or that it holds nothing: root first,

@@ -3,7 +3,8 @@
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{
-    Hasher, Kind, Leaves, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch, shared_nibbles,
+    Hasher, Kind, Leaves, NodeRef, Outline, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch,
+    shared_nibbles,
 };
 
 use super::trail::{Place, Trail};
@@ -103,6 +104,24 @@ pub(super) fn node(trail: &mut Trail<'_>, path: &Path) -> Result<Option<Bytes>> 
 /// See [`Cursor::top_node`](super::Cursor::top_node).
 pub(super) fn top_node(trail: &mut Trail<'_>, path: &Path) -> Result<Option<Bytes>> {
     Ok(Under::of(trail, path)?.top())
+}
+
+/// See [`Cursor::outline`](super::Cursor::outline).
+pub(super) fn outline(trail: &mut Trail<'_>, path: &Path) -> Result<Outline> {
+    let mut outline = Outline::default();
+    if let Place::Branch(children) = trail.find(path)? {
+        for (nibble, cell) in children.cells().iter().enumerate() {
+            outline.children[nibble] = cell.node();
+            if matches!(cell, Cell::Branch { .. }) {
+                outline.split |= 1 << nibble;
+            }
+        }
+    } else if path.depth() < 64 {
+        for (nibble, child) in (0..).zip(&mut outline.children) {
+            *child = top_node(trail, &path.child(nibble))?.map(|node| NodeRef::to(&node));
+        }
+    }
+    Ok(outline)
 }
 
 /// Whether the parent of `path` has leaves under another child.

@@ -140,11 +140,6 @@ impl Reader {
         self.published.write().sharing.add(pivot, nodes);
     }
 
-    /// Whether a pivot is [shared](Self::share).
-    pub fn is_sharing(&self) -> bool {
-        self.published.read().sharing.nodes().is_some()
-    }
-
     /// Keeps the local tree as it is now for the shared pivots before `number`, unless they have been left
     /// before. The writer calls it before it changes leaves to those of that root.
     pub fn leave_pivots_before(&self, number: u64) {

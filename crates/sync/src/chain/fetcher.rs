@@ -161,6 +161,7 @@ impl Fetcher {
             pivot: Pivot::default(),
             lists: Vec::new(),
             pieces: Vec::new(),
+            is_for_any_peer: false,
             expected_bytes: HEADER_BYTES,
             // The bisection in `claims.rs` needs only one handover at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },

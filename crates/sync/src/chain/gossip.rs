@@ -47,6 +47,10 @@ const MAX_CHUNK_NEWS_DELAY: Duration = Duration::from_secs(1);
 const CHUNK_NEWS: Baseline = Baseline { burst_bytes: 8 << 10, bytes_per_second: 1536 };
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
+/// A peer is sent `Stored` no more often than this, and a node that has no root to serve waits as long before its
+/// first. Most nodes that restart are ready by then.
+const STORED_INTERVAL: Duration = Duration::from_secs(1);
+
 /// What a node offers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Offer {
@@ -84,6 +88,8 @@ pub(crate) struct Announcer {
     /// Our chunks at the last call, and the number of them for which no peer has had its turn yet.
     chunks: Vec<(u64, ChunkSet)>,
     untold_chunks: usize,
+    /// Since when every peer is to be sent `Stored`.
+    stored_for_all_since: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -103,6 +109,9 @@ struct Listener {
     /// Since when it has lacked a header, and `told` has been out of date.
     lacks_header_since: Option<Duration>,
     outdated_since: Option<Duration>,
+    /// Whether it has sent `Stored`, and the last that it was sent, with the time.
+    has_sent_stored: bool,
+    told_stored: Option<(Option<RangeInclusive<u64>>, Duration)>,
 }
 
 impl Listener {
@@ -182,6 +191,7 @@ impl Announcer {
             root_interval: config.network.root_interval,
             chunks: Vec::new(),
             untold_chunks: 0,
+            stored_for_all_since: None,
         }
     }
 
@@ -217,6 +227,36 @@ impl Announcer {
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.their_chunks = Some(chunks);
         }
+    }
+
+    pub(crate) fn on_stored(&mut self, peer: PeerId) {
+        if let Some(listener) = self.listeners.get_mut(&peer) {
+            listener.has_sent_stored = true;
+        }
+    }
+
+    /// The `Stored` messages that are due. Unless it `is_for_all`, only a peer that has sent or been sent one gets it.
+    pub(crate) fn announce_stored(
+        &mut self,
+        roots: Option<RangeInclusive<u64>>,
+        is_for_all: bool,
+        now: Duration,
+    ) -> Vec<(PeerId, Raw)> {
+        let is_for_all =
+            lasted(&mut self.stored_for_all_since, is_for_all, now) >= Some(STORED_INTERVAL);
+        let mut messages = Vec::new();
+        for (&peer, listener) in &mut self.listeners {
+            let is_due = match &listener.told_stored {
+                Some((told, at)) => *told != roots && now >= *at + STORED_INTERVAL,
+                // Only a lark/2 peer says which chunks it has.
+                None => listener.has_sent_stored || (is_for_all && listener.their_chunks.is_some()),
+            };
+            if is_due {
+                listener.told_stored = Some((roots.clone(), now));
+                messages.push((peer, Gossip::Stored(roots.clone()).encode()));
+            }
+        }
+        messages
     }
 
     /// The messages that show every peer that the validators have equivocated.

@@ -42,6 +42,11 @@ impl Engine {
                     self.chunks.on_reply((from, peer), id, &raw, &self.chain, now);
                 self.on_chunks(number, received);
             }
+            (Ok(Class::Response { id }), Some(_)) if self.rebuilder.awaits(from, id) => {
+                if self.rebuilder.on_reply(from, id, &raw).is_err() {
+                    self.on_lie(from, &"malformed outlines");
+                }
+            }
             (Ok(Class::Response { id }), Some(peer)) => {
                 if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
                     self.on_lie(from, &lie);
@@ -53,6 +58,10 @@ impl Engine {
                     self.chain.on_told(now);
                     self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
                     self.on_offers_changed();
+                }
+                Ok(Gossip::Stored(roots)) => {
+                    peer.holdings_mut().announced_stored(roots);
+                    self.announcer.on_stored(from);
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
                 Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),
@@ -108,6 +117,7 @@ impl Engine {
             let holdings = peer.holdings();
             let has_something = is_recent(holdings.newest_root())
                 || peer.is_trading(now)
+                || (syncer.snap().is_by_hash() && holdings.answers_by_hash())
                 || (complete && is_recent(holdings.newest_block()));
             if let Some(reputation) = peer.review(has_something || !needs_peers, patience, now) {
                 self.actions.push(Action::ReportPeer(id, reputation));

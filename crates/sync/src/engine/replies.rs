@@ -38,7 +38,7 @@ impl Engine {
 
     /// Notes what a reply shows of the roots that its peer holds. Code is asked for without a root.
     fn learn_holdings(&mut self, reply: &Reply, verdict: &Verdict) {
-        let Assignment { task, pivot, lists, pieces, .. } = reply.assignment();
+        let assignment @ Assignment { task, pivot, lists, .. } = reply.assignment();
         let Some(peer) = self.peers.get_mut(reply.peer()) else { return };
         match (verdict, task) {
             // It need not have the lists of an abandoned branch.
@@ -54,7 +54,7 @@ impl Engine {
             }
             (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
             // A fellow's answer is about pieces, and not about a root.
-            _ if !pieces.is_empty() && !peer.holdings().has_root(pivot.number) => {}
+            _ if assignment.is_by_hash() && !peer.holdings().has_root(pivot.number) => {}
             // An answer is empty also if the first prefetch was of an account that has gone.
             (_, Task::Prefetch { .. }) => {}
             (Verdict::Refusal, _) => {

@@ -1,7 +1,7 @@
 //! Reading what the store has in the places of the nodes that healing needs.
 
 use larkspur_store::{Reader, Result};
-use larkspur_trie::{Sketch, Target};
+use larkspur_trie::{Outline, Path, Sketch, Target, Tree};
 
 use crate::task::MissingNode;
 
@@ -13,6 +13,8 @@ pub struct ReadSketches {
     opening: u64,
     pass: u64,
     nodes: Vec<MissingNode>,
+    /// The places whose outlines are wanted to rebuild one, and the id under which they are.
+    outlines: Option<(u64, Tree, Vec<Path>)>,
 }
 
 /// What a [`ReadSketches`] found.
@@ -22,11 +24,16 @@ pub struct Sketches {
     pub(crate) pass: u64,
     /// The nodes, each with what the store has in its place.
     pub targets: Vec<Target>,
+    pub(crate) outlines: Option<(u64, Vec<Outline>)>,
 }
 
 impl ReadSketches {
     pub(crate) fn new(pass: u64, nodes: Vec<MissingNode>) -> Self {
-        Self { opening: 0, pass, nodes }
+        Self { opening: 0, pass, nodes, outlines: None }
+    }
+
+    pub(crate) fn of_outlines(id: u64, tree: Tree, paths: Vec<Path>) -> Self {
+        Self { outlines: Some((id, tree, paths)), ..Self::new(0, Vec::new()) }
     }
 
     pub(crate) fn for_opening(self, opening: u64) -> Self {
@@ -43,6 +50,11 @@ impl ReadSketches {
             Ok(Target { tree, path, node, local: Sketch::read(&mut cursor, tree, path)? })
         };
         let targets = self.nodes.into_iter().map(target).collect::<Result<_>>()?;
-        Ok(Sketches { opening: self.opening, pass: self.pass, targets })
+        let mut outlines = None;
+        if let Some((id, tree, paths)) = self.outlines {
+            let read = paths.iter().map(|path| cursor.outline(tree, path));
+            outlines = Some((id, read.collect::<Result<_>>()?));
+        }
+        Ok(Sketches { opening: self.opening, pass: self.pass, targets, outlines })
     }
 }

@@ -101,8 +101,8 @@ impl Verify {
             if is_range && nodes.has_left_any_out() {
                 return Err(Forgery::Surplus);
             }
-            // Fellows need them, to be passed the piece.
-            if !self.assignment.pieces.is_empty() {
+            // They name the next pieces, and fellows need them to be passed this one.
+            if self.assignment.is_by_hash() {
                 self.nodes.insert(&nodes);
             }
             let is_plain_range = is_range && matches!(self.asked, Asked::Plainly(_));
@@ -129,7 +129,7 @@ impl Verify {
         else {
             return ProvenNodes::default();
         };
-        let Assignment { task, pivot, pieces, .. } = &*self.assignment;
+        let Assignment { task, pivot, .. } = &*self.assignment;
         match (task, &self.asked) {
             (_, Asked::Under(anchor)) => ProvenNodes::under([**anchor], sent),
             (Task::AccountRange(_), _) => {
@@ -139,7 +139,7 @@ impl Verify {
                 let top = |&(account, root)| Anchor::root(Tree::Storage(account), root);
                 ProvenNodes::under(trees.iter().map(top), sent)
             }
-            (Task::Heal { nodes, .. }, _) if !pieces.is_empty() => {
+            (Task::Heal { nodes, .. }, _) if self.assignment.is_by_hash() => {
                 let anchor = |node: &HealNode| Anchor::trusted(node.target.name(), pivot.root);
                 ProvenNodes::under(nodes.iter().map(anchor), sent)
             }

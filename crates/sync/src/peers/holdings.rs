@@ -16,6 +16,9 @@ const TRAILING_BLOCKS: u64 = 4;
 pub(crate) struct Holdings {
     roots: Option<RangeInclusive<u64>>,
     earlier_roots: EarlierRoots,
+    /// Whether it has sent `Stored`, and the roots that it serves only by hash.
+    answers_by_hash: bool,
+    stored_roots: Option<RangeInclusive<u64>>,
     /// The oldest of the first roots that it announced.
     first_root: Option<u64>,
     blocks: Option<RangeInclusive<u64>>,
@@ -51,6 +54,25 @@ impl Holdings {
 
     pub(crate) fn earlier_roots(&self) -> &EarlierRoots {
         &self.earlier_roots
+    }
+
+    pub(crate) fn answers_by_hash(&self) -> bool {
+        self.answers_by_hash
+    }
+
+    pub(crate) fn stored_roots(&self) -> Option<&RangeInclusive<u64>> {
+        self.stored_roots.as_ref()
+    }
+
+    /// Takes in the peer's `Stored` message.
+    pub(crate) fn announced_stored(&mut self, roots: Option<RangeInclusive<u64>>) {
+        self.answers_by_hash = true;
+        self.stored_roots = roots;
+    }
+
+    /// The newest root that a heal could get from it, in either way.
+    pub(crate) fn newest_state(&self) -> Option<u64> {
+        self.newest_root().or(self.stored_roots().map(|roots| *roots.end()))
     }
 
     pub(crate) fn blocks(&self) -> Option<RangeInclusive<u64>> {

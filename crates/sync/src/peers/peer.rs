@@ -382,6 +382,8 @@ impl Peer {
             heals_by_ranges: self.speaks_snap_2,
             takes_prefetches: false,
             stock: self.stock.clone().filter(|_| !self.is_suspended),
+            answers_by_hash: state.answers_by_hash(),
+            has_just_refused: self.conduct.was_busy(),
             source: self.source(),
             crowd: None,
             takes_bulk: false,

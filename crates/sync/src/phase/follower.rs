@@ -173,6 +173,10 @@ impl Follower {
         !self.is_served(now) || (tip..pivot).all(|before| blocks.contains(before + 1))
     }
 
+    pub(super) fn served_at(&self) -> Option<Duration> {
+        self.served_at
+    }
+
     /// Whether a peer has lately sent state that verified.
     pub(super) fn is_served(&self, now: Duration) -> bool {
         self.served_at.is_some_and(|at| now < at + self.patience.usual())

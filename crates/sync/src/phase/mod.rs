@@ -9,6 +9,7 @@ mod pivot;
 mod readiness;
 mod submissions;
 mod syncer;
+mod unserved;
 mod waits;
 
 pub use self::readiness::Ready;

@@ -99,7 +99,7 @@ impl Patience {
         let Context { peers, requests, now, .. } = context;
         let passed = now - self.waited_at.replace(now).unwrap_or(now);
         let is_ahead = |peer: &Peer| {
-            peer.holdings().newest_root().max(peer.holdings().newest_block()) > Some(lag.tip)
+            peer.holdings().newest_state().max(peer.holdings().newest_block()) > Some(lag.tip)
         };
         if requests.are_we_the_limit(now) || !peers.all().any(is_ahead) {
             return;
@@ -238,5 +238,5 @@ fn offers_block(peer: &Peer, number: u64) -> bool {
 /// The newest root of those `peers` that do not send block `number`, or zero.
 fn newest_without_block<'a>(peers: impl Iterator<Item = &'a Peer>, number: u64) -> u64 {
     let others = peers.filter(|peer| !sends_block(peer, number));
-    others.filter_map(|peer| peer.holdings().newest_root()).max().unwrap_or(0)
+    others.filter_map(|peer| peer.holdings().newest_state()).max().unwrap_or(0)
 }

@@ -142,6 +142,11 @@ impl PivotSelector {
         self.waits.on_healed(is_fresh);
     }
 
+    /// The least number for a pivot, or nothing while none may be chosen.
+    pub(super) fn least_number(&mut self, inputs: PivotInputs<'_>) -> Option<u64> {
+        if self.needs_recent_head { None } else { Some(self.floor(inputs).max(inputs.lowest)) }
+    }
+
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
         if self.needs_recent_head {

@@ -21,6 +21,7 @@ use super::patience::SHORT_PATIENCE;
 use super::pivot::PivotSelector;
 use super::readiness::{Readiness, Ready};
 use super::submissions::Submissions;
+use super::unserved::Unserved;
 use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::{Config, RollForward};
 use crate::crowd::Lots;
@@ -30,6 +31,7 @@ use crate::peers::{Peer, Peers};
 use crate::requests::Scheduler;
 use crate::resume::Resume;
 use crate::snap::{Roller, SnapSync};
+use crate::task::Pivot;
 
 /// A write of blocks beside a download takes about one part in this many of the checkpoint interval. After twice
 /// that, no more replies are verified.
@@ -81,6 +83,11 @@ pub(crate) struct Syncer {
     mode: Mode,
     snap: SnapSync,
     pivot: PivotSelector,
+    /// What that last chose, and the choice of another pivot while no peer serves that one.
+    voted: Option<Pivot>,
+    unserved: Unserved,
+    /// Whether the files have been checked, which is all that serving by hash needs.
+    serves_by_hash: bool,
     roller: Roller,
     /// The number of the last write of blocks that roll the store forward.
     last_roll_write: u64,
@@ -131,6 +138,9 @@ impl Syncer {
             mode: held.position.head().cloned().map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config, nodes),
             pivot,
+            voted: None,
+            unserved: Unserved::default(),
+            serves_by_hash: false,
             roller: Roller::resume(
                 &config.network,
                 held.position.progress().next_block.map(|it| it.number),
@@ -185,7 +195,18 @@ impl Syncer {
         if self.readiness.is_ready() || self.is_complete() { self.held.stored_bytes } else { None }
     }
 
+    pub(crate) fn serves_by_hash(&self) -> bool {
+        self.serves_by_hash
+    }
+
+    /// The numbers of the roots that the store has whole, if they are of the trusted chain.
+    pub(crate) fn stored_roots(&self, chain: &Chain) -> Option<RangeInclusive<u64>> {
+        self.held.newest.as_ref().filter(|newest| chain.may_read(newest))?;
+        self.held.numbers.clone()
+    }
+
     pub(crate) fn on_files_checked(&mut self) {
+        self.serves_by_hash = true;
         self.readiness.on_files_checked();
     }
 

@@ -149,6 +149,11 @@ impl Frontier {
         }
     }
 
+    /// All open nodes that have been.
+    pub(super) fn all_sketched(&self) -> impl Iterator<Item = &Target> + Clone {
+        self.open.keys().filter_map(|place| self.sketched(place))
+    }
+
     /// Takes up to `most` nodes for one request, of those that are `suitable`. Disputed ones are
     /// a round trip late, and go first.
     pub(super) fn take(

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::Gaps;
-use larkspur_trie::{HealedSpan, NodeSet, Path, ProvenDiff, Span, Target, Tree, VerifiedNodes};
+use larkspur_trie::{
+    Anchor, HealedSpan, NodeName, NodeSet, Path, ProvenDiff, Span, Target, Tree, VerifiedNodes,
+};
 use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
@@ -70,6 +72,8 @@ pub(crate) struct Heal {
     node_bytes: Ewma,
     /// The last pivot at which a pass over what is held has finished.
     compared: Option<Pivot>,
+    /// Whether the pivot is fetched by hash. See `by_hash.rs`.
+    pub(super) is_by_hash: bool,
 }
 
 #[derive(Debug)]
@@ -128,6 +132,30 @@ impl Heal {
     /// Whether any node is ready to be asked for.
     pub(crate) fn has_free(&self) -> bool {
         self.pass.as_ref().is_some_and(|pass| pass.frontier.has_free())
+    }
+
+    /// One of the nodes that it waits for. Any `index` will do.
+    pub(crate) fn open_node(&self, index: usize) -> Option<Anchor> {
+        let pass = self.pass.as_ref()?;
+        let mut open = pass.frontier.all_sketched();
+        let index = index.checked_rem(open.clone().count())?;
+        Some(Anchor::trusted(open.nth(index)?.name(), pass.pivot.root))
+    }
+
+    /// Whether it waits for the node with this `name`.
+    pub(crate) fn is_open(&self, name: &NodeName) -> bool {
+        let open = self.pass.as_ref().and_then(|it| it.frontier.sketched(&(name.tree, name.path)));
+        open.is_some_and(|target| target.name() == *name)
+    }
+
+    /// The number of the pass and the answer for its node at `place`, if that is among the `verified` ones.
+    pub(super) fn answer(
+        &self,
+        place: Place,
+        verified: &VerifiedNodes,
+    ) -> Option<(u64, ProvenDiff)> {
+        let target = self.pass.as_ref()?.frontier.sketched(&place)?;
+        Some((self.last_id, answer_from(verified, target)?))
     }
 
     /// Whether so few are that round trips count for more than bytes.
@@ -298,6 +326,7 @@ impl Heal {
             // What is known from a diff would leave us without the node, which fellows need in proofs.
             let known = match pass.scope {
                 Scope::Held => answer_from(verified, &target),
+                _ if self.is_by_hash => answer_from(verified, &target),
                 _ => self.known.recall(&target),
             };
             if let Some(diff) = known.or_else(|| self.prefetcher.answer(&target)) {
@@ -458,6 +487,7 @@ impl Heal {
             && diff.missing.len() >= RANGE_CHILDREN
             && !overshoots
             && is_wanted
+            && !self.is_by_hash
         {
             return findings.ranges.push((tree, path.span()));
         }

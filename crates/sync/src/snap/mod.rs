@@ -5,6 +5,7 @@
 //! pivot's: around the debts whenever the pivot has moved, and everywhere once the download is in.
 //! This module hands out that work and accepts what verifies. It knows nothing of who is asked.
 
+mod by_hash;
 mod bytecodes;
 mod debt_limit;
 mod debts;
@@ -30,7 +31,8 @@ use larkspur_wire::PeerId;
 use self::debt_limit::DebtLimit;
 use self::debts::DebtQueue;
 use self::doubt::Doubt;
-use self::heal::{Findings, Heal, Healed, Scope};
+pub(crate) use self::heal::Heal;
+use self::heal::{Findings, Healed, Scope};
 pub(crate) use self::pardons::Pardons;
 pub(crate) use self::prefetch::PrefetchResults;
 use self::ranges::Ranges;
@@ -512,6 +514,7 @@ impl SnapSync {
         match lead_bytes.filter(|_| self.root != pivot.root || self.debts.needs_healing()) {
             // No range can prove that a tree is empty, and its root does.
             Some(_) if pivot.root == EMPTY_ROOT => Some(Scope::Everything),
+            Some(_) if self.needs_top_node(pivot) => Some(Scope::Everything),
             _ if self.sharing.is_on
                 && (self.has_unconfirmed || self.heal.scope() == Some(Scope::Held)) =>
             {
@@ -537,6 +540,10 @@ impl SnapSync {
 
     /// Work for `peer`. Accounts come last, so that debts stay few.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        self.take_offered(peer).or_else(|| self.take_by_hash(peer))
+    }
+
+    fn take_offered(&mut self, peer: &Capacity) -> Option<Assignment> {
         if let Some(crowd) = peer.crowd.as_deref() {
             // Nobody is offered anything after the last pass, so that can go by diffs.
             let is_server = self.heal.pivot().is_some_and(|pivot| peer.holds(pivot));

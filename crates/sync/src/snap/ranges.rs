@@ -57,9 +57,20 @@ impl Ranges {
         self.free.insert(span);
     }
 
+    /// Leaves `span` to healing.
+    pub(super) fn close(&mut self, span: Span) {
+        self.open.remove(span);
+        self.free.remove(span);
+    }
+
     /// Takes a span of about `size` bytes, and says what is expected of it.
     pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
-        let gap = *self.free.spans().first()?;
+        self.take_within(Span::ALL, size)
+    }
+
+    /// The same, of the keys within `bounds`.
+    pub(super) fn take_within(&mut self, bounds: Span, size: usize) -> Option<(Span, usize)> {
+        let gap = within(&self.free, bounds).next()?;
         let share = self.share_for(size);
         let span = if gap.share() < share { gap } else { gap.cut(share) };
         Some(self.take_span(span, size))
@@ -106,8 +117,7 @@ impl Ranges {
     pub(crate) fn accept(&mut self, span: Span, bytes: usize, old: bool) -> bool {
         let wanted = within(&self.open, span).next().is_some_and(|open| !old || open == span);
         if wanted {
-            self.open.remove(span);
-            self.free.remove(span);
+            self.close(span);
             self.density.add(bytes as f64, span.share());
         }
         wanted

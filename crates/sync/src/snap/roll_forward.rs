@@ -104,6 +104,11 @@ impl Roller {
         self.end_roll();
     }
 
+    /// Has it roll from block `number` on, whatever it has done without so far.
+    pub(crate) fn roll_from(&mut self, number: u64) {
+        self.next_block = Some(number);
+    }
+
     fn end_roll(&mut self) {
         self.progress_at = None;
         self.heal_waits_since = None;

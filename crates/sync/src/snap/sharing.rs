@@ -63,7 +63,7 @@ pub(super) struct Sharing {
     /// How many passes for their sake have been cut short in a row. The first few cost the servers none of their say
     /// over the pivot, since a lone joiner would not have had them to lose.
     pub passes_lost: u32,
-    rng: ChaCha8Rng,
+    pub rng: ChaCha8Rng,
     /// The last [`EARLIER_PIVOTS`], newest first.
     earlier: Vec<Pivot>,
     /// The first block that some stored ranges of an earlier pivot lack.

@@ -185,6 +185,7 @@ impl Kind {
             Request::GetPiece { .. } => (Self::Storage, 1),
             Request::GetTrees { trees, .. } => (Self::Storage, trees.len() as u32),
             Request::GetNodes { nodes, .. } => (Self::Nodes, nodes.len() as u32),
+            Request::GetOutlines { paths, .. } => (Self::Nodes, paths.len() as u32),
             Request::GetByteCodes { hashes, .. } => (Self::Codes, hashes.len() as u32),
             Request::GetTrieNodes { paths, .. } => (Self::Nodes, paths.len() as u32),
             Request::GetTrieDiffs { sketches, .. } => (Self::Nodes, sketches.len() as u32),

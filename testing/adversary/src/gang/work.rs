@@ -55,6 +55,7 @@ pub fn first_item(request: &Request) -> Request {
         | Request::GetByteCodes { hashes: list, .. } => list.truncate(1),
         Request::GetTrieNodes { paths, .. } => paths.truncate(1),
         Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),
+        Request::GetOutlines { paths, .. } => paths.truncate(1),
         Request::GetTrees { trees, .. } => trees.truncate(1),
         Request::GetNodes { nodes, keys, .. } => {
             nodes.truncate(1);

@@ -1,14 +1,16 @@
 //! Going toward a pivot by ranges and healing: when it moves, and which blocks roll the store after it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use larkspur_store::NextBlock;
 
 use super::{Context, Syncer, first_block_offered, may_come};
 use crate::peers::Peers;
 use crate::phase::pivot::PivotInputs;
+use crate::phase::unserved::{Candidates, Unserved};
 use crate::snap::{Roll, RollInputs};
-use crate::task::{Assignment, Task};
+use crate::task::{Assignment, Pivot, Task};
 
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
@@ -28,7 +30,7 @@ impl Syncer {
         let is_starting = complete && self.snap.pivot().is_none();
         let ahead = if is_starting { self.follower.patience().least_pivot(context) } else { 0 };
         let inputs = PivotInputs {
-            pivot: self.snap.pivot(),
+            pivot: if self.snap.is_by_hash() { self.voted } else { self.snap.pivot() },
             lowest: lowest.max(ahead),
             rolled_to: self.roller.applied_to().max(left_tip),
             healed_from: self.follower.tip().filter(|_| self.has_healed),
@@ -41,10 +43,20 @@ impl Syncer {
             now,
             unix_ms: context.unix_ms,
         };
-        let pivot = self.pivot.select(inputs);
-        if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
-            self.write(write, now);
+        self.voted = self.pivot.select(inputs);
+        let floor = self.pivot.least_number(inputs);
+        let unserved = self.unserved_pivot(floor, context);
+        if unserved.is_some() != self.snap.is_by_hash() {
+            self.set_pivot(None, now);
         }
+        if self.snap.pivot().is_none() {
+            self.snap.set_by_hash(unserved.is_some());
+        }
+        if unserved.is_some() && unserved != self.snap.pivot() {
+            self.roll_damaged_store(context);
+        }
+        self.set_pivot(unserved.or(self.voted), now);
+        self.snap.close_unnamed_ranges(self.base().is_none());
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
         if rolling.is_none() {
             self.roll_late_ranges(context);
@@ -74,6 +86,40 @@ impl Syncer {
                 (tip, _) => self.fetcher.want_after(tip, chain),
             }
         }
+    }
+
+    fn set_pivot(&mut self, pivot: Option<Pivot>, now: Duration) {
+        if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
+            self.write(write, now);
+        }
+    }
+
+    /// Has the blocks after a lost root applied to what is left of it, if they can be had. A page that a peer has
+    /// lost at a later root may be nowhere else.
+    fn roll_damaged_store(&mut self, Context { chain, peers, .. }: Context<'_>) {
+        let Some(base) = self.base().filter(|_| !self.held.position.has_base()) else { return };
+        let next =
+            self.held.position.progress().next_block.unwrap_or(NextBlock::after(base)).number;
+        if chain.blocks().contains(next) || peers.all().any(|it| it.holdings().has_block(next)) {
+            self.roller.roll_from(next);
+        }
+    }
+
+    /// The pivot to fetch by hash, from `floor` on, unless the votes have given one that is fresh or is served.
+    fn unserved_pivot(&mut self, floor: Option<u64>, context: Context<'_>) -> Option<Pivot> {
+        let Context { chain, peers, now, unix_ms, .. } = context;
+        let headers = chain.headers();
+        let is_enough = |pivot: Pivot| {
+            headers.get(pivot.number).is_some_and(|it| self.freshness.admits(it, unix_ms))
+                || peers.all().any(|it| it.is_credible(now) && it.holdings().has_root(pivot.number))
+        };
+        let Some(floor) = floor.filter(|_| !self.voted.is_some_and(is_enough)) else {
+            self.unserved = Unserved::default();
+            return None;
+        };
+        let has_lost_its_root = self.base().is_some() && !self.held.position.has_base();
+        let candidates = Candidates { voted: self.voted, floor, has_lost_its_root, headers, peers };
+        self.unserved.select(candidates, self.follower.served_at(), now)
     }
 
     /// All blocks that a store which rolls forward still lacks, if it is about to be complete. It answers only once

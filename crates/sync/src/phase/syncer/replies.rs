@@ -7,6 +7,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::Packed;
+use larkspur_trie::NodeName;
 use larkspur_wire::PeerId;
 
 use super::{Mode, Syncer};
@@ -114,6 +115,11 @@ impl Syncer {
 
     pub(crate) fn on_sketched(&mut self, sketches: Sketches) {
         self.snap.on_sketched(sketches);
+    }
+
+    /// Notes that the node with this `name` has been rebuilt, and is among the verified ones.
+    pub(crate) fn on_rebuilt(&mut self, name: &NodeName) {
+        self.snap.on_rebuilt(name);
     }
 
     /// The numbers of the blocks that are to be fetched, unless they have come.
