@@ -16,3 +16,22 @@ Two cases remain. An unseen branch of the same second is followed, since nothing
 A source that has left our head still has it by hash and not by number, and a late one has never had it. Other backends may answer those two calls, so every poll must find so for 0.8 root intervals.
 
 On a chain with several blocks a second, a late backend's block that is as high as ours, of the same second and never seen before is still followed, until the chain's next block.
+
+## Answers
+
+`SourceClient::ask` takes a judge, which compares the answer with our headers, and asks up to three times. Whether a block is ours goes by parent hashes, for 128 blocks.
+
+The hard answer is one that names no block, such as a search whose last blocks have no match. None of the rejected options was built or measured.
+
+| option | why not |
+|---|---|
+| Check the source before and after, as before | Other backends answer those calls: 32 to 37 of 200 searches were short. It stays, since it catches a failover at any depth. |
+| Send the checks and the call as one batch | Some proxies split a batch, and some providers refuse one. |
+| Ask for the last block by its hash | That mends a backend that is one block late, and no other. |
+| Ask by hash for each block whose bloom allows a match | Mainnet's blooms allow much, so that is thousands of calls for a wide range. |
+| **Widen the filter to one log of the range's last block, and require that log** | Chosen. It takes two more calls at most, and the answer itself shows that its backend has our chain to the end. |
+| Compare a block's receipts with its `receiptsRoot` | It is the stronger proof, but needs each chain's encoding of receipts. A mismatch could not be told from a chain that has another, and logs alone do not give the root. |
+
+So a block's logs must account for every bit of its bloom, with no gap in their numbers, and its receipts for every transaction that it lists. That catches a backend that lacks the block. It does not catch one that lies, or that has a hole in the middle of a range.
+
+Only the checks before and after cover: a block by number that is over 128 from ours, a denial of what is older than the known headers, a range whose last 128 blocks have no log at all, and the tips in a history of fees.

@@ -116,6 +116,21 @@ func TestASourceThatAsksForAPauseGetsIt(tt *testing.T) {
 	t.await(t.startNode(t.followerOf(chain, source)), larkspur.SyncedAt(head.Root))
 }
 
+func TestWeJoinThroughASourceThatRefusesOneCallOfTheHandshakeAtFirst(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	var hasRefused atomic.Bool
+	source := t.sourceWith(chain, func(call string, w http.ResponseWriter) string {
+		if strings.Contains(call, `"0x0"`) && !hasRefused.Swap(true) {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return ""
+		}
+		return call
+	})
+	t.await(t.startNode(t.followerOf(chain, source)), larkspur.SyncedAt(head.Root))
+}
+
 func TestWeJoinFromAPeerWhoseHandshakeHasATotalDifficulty(tt *testing.T) {
 	t := begin(tt)
 	chain := t.startGeth(littleState)

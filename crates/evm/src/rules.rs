@@ -122,11 +122,16 @@ impl Rules {
         }
         let precompiles = BTreeSet::from_iter(config.precompiles.values());
         let has_them = |fork: &&Fork| precompiles == fork.precompiles().addresses().collect();
-        let mut rules = Self::from(*Fork::with_fields_of(header).iter().find(has_them)?);
+        Some(Self::from(*Fork::with_fields_of(header).iter().find(has_them)?).with_blobs_of(config))
+    }
+
+    /// The same, with the price of blob gas that `config` gives.
+    #[must_use]
+    pub fn with_blobs_of(mut self, config: &ForkConfig) -> Self {
         if let Some(blobs) = config.blob_schedule {
-            rules.blob_fraction = blobs.base_fee_update_fraction;
+            self.blob_fraction = blobs.base_fee_update_fraction;
         }
-        Some(rules)
+        self
     }
 
     /// The rules for `header` by the schedule of one of Ethereum's public networks.

@@ -7,7 +7,7 @@ use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
-use crate::{Reason, Status};
+use crate::{Forks, Reason, Status};
 
 /// How the answer to a block ends if it names the block to submit next.
 pub const GO_ON: &str = "Go on with that one";
@@ -60,6 +60,16 @@ pub trait Backend: Send + Sync {
     /// The number of a recent header that it has heard of, whether or not it has that block yet.
     fn number_of(&self, _hash: B256) -> Option<u64> {
         None
+    }
+
+    /// A recent header that it has heard of, or whose root it holds.
+    fn header(&self, _hash: B256) -> Option<TrustedHeader> {
+        None
+    }
+
+    /// What its root source has said of the chain's forks.
+    fn forks(&self) -> Forks {
+        Forks::default()
     }
 
     /// Whether it would be synced, but has yet to link its root source's new head to its own.

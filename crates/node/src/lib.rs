@@ -34,5 +34,6 @@ pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;
 pub use rpc_client::{CallError, RpcClient};
 pub use settings::{CallSettings, SecretUrl, Settings};
+pub use source_client::Forks;
 pub use status::{Liar, Peer, Staller, Status, VERSION};
 pub use vote_lock::Voter;

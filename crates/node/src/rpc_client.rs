@@ -25,6 +25,10 @@ const MAX_REPLY_BYTES: u64 = 20 << 20;
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
+/// These are about the caller or the moment, and say nothing of the call, whatever their body has.
+const PASSING_STATUSES: [StatusCode; 3] =
+    [StatusCode::UNAUTHORIZED, StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS];
+
 /// Why a call has no result. Each message continues a sentence whose subject is the endpoint.
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
@@ -145,12 +149,21 @@ impl RpcClient {
             let pause = retry_after(response.headers()).unwrap_or_default();
             *self.paused_until.lock() = Some(Instant::now() + pause.clamp(MIN_PAUSE, MAX_PAUSE));
         }
-        if status.is_client_error() || status.is_server_error() {
+        if status.is_server_error() || PASSING_STATUSES.contains(&status) {
             return Err(ureq::Error::StatusCode(status.into()));
         }
         *self.clock_lead.lock() = clock_lead(sent, response.headers()).unwrap_or_default();
-        response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()
+        let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec();
+        // Some providers send their JSON-RPC errors with HTTP 400 or 403.
+        if status.is_client_error() && !body.as_deref().is_ok_and(is_refusal) {
+            return Err(ureq::Error::StatusCode(status.into()));
+        }
+        body
     }
+}
+
+fn is_refusal(body: &[u8]) -> bool {
+    serde_json::from_slice::<Reply>(body).is_ok_and(|reply| reply.error["code"].is_i64())
 }
 
 /// The pause that a `reply` asks for, in seconds or by a date.

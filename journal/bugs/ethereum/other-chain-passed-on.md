@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** Only the thread that follows the head asked for the chain id.
 
-**Fix.** Every call that is passed on is followed by `eth_chainId`, and its answer is dropped unless that is ours (`source_client.rs`). Going by
+**Fix.** Every call that is passed on is followed by `eth_chainId`, and its answer is dropped unless that is ours (`source_client/mod.rs`). Going by
 the last poll's verdict would have left a gap of one poll. It is now [asked before the call too](source-changes-during-a-call.md).
 
 **Cost.** Two calls to the source for each that is passed on, one after the other.

@@ -1,6 +1,6 @@
 # A source that came back during a call had its wrong answer passed on
 
-Fixed.
+Fixed. That a load balancer cannot be noticed is [overturned](../../many-backends.md#answers).
 
 ## How it showed
 

@@ -7,7 +7,7 @@ A syntax error in the settings file quoted the line, and `--help` showed the fil
 
 **Cause.** Only our own messages left the URL out. Those of the source and of libraries were passed on as they were.
 
-**Fix.** Nothing that the source says is repeated but its error's number (`source_client.rs`). Cutting the key out of its words would miss
+**Fix.** Nothing that the source says is repeated but its error's number (`source_client/mod.rs`). Cutting the key out of its words would miss
 one that is shortened or encoded. The command line, the environment and the settings file name what is wrong without the value.
 
 **Cost.** An operator who wants the words of a refusal must ask the source. A syntax error in the settings file gives the line's number, and not its text.

@@ -133,6 +133,15 @@ impl Backend for Node {
         self.shared.chain.number_of(hash)
     }
 
+    fn header(&self, hash: B256) -> Option<TrustedHeader> {
+        let held = || self.reader()?.held().into_iter().find(|header| header.hash() == hash);
+        self.shared.chain.header(hash).or_else(held)
+    }
+
+    fn forks(&self) -> crate::Forks {
+        self.shared.forks.clone()
+    }
+
     fn is_linking_head(&self) -> bool {
         self.shared.source_limit().is_none()
             && self.shared.source_trouble.lock().is_none()

@@ -18,6 +18,7 @@ use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
 use super::stopwatch::Stopwatch;
 use crate::Settings;
+use crate::source_client::Forks;
 use crate::supervisor::Access;
 
 pub(super) struct Shared {
@@ -43,6 +44,7 @@ pub(super) struct Shared {
     pub lead_over_source: Mutex<Option<Duration>>,
     pub peer_clocks: Mutex<PeerClocks>,
     pub offenders: Mutex<Offenders>,
+    pub forks: Forks,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
     /// A head of the root source that may not descend from the engine's. Only the roots that
@@ -85,6 +87,7 @@ impl Shared {
             offenders: Mutex::default(),
             lead_over_source: Mutex::default(),
             peer_clocks: Mutex::default(),
+            forks: Forks::default(),
             source_trouble: Mutex::default(),
             awaited_head: Mutex::default(),
             linking_since: Mutex::default(),

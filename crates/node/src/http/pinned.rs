@@ -42,7 +42,7 @@ pub struct Pinned {
     header: TrustedHeader,
     state: View,
     extras: Extras,
-    root_source: Option<RpcClient>,
+    root_source: Option<SourceClient>,
     evm_fork: Option<Fork>,
     commit: &'static str,
 }
@@ -59,6 +59,8 @@ impl Pinned {
         commit: &'static str,
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
+        let root_source = root_source
+            .map(|client| SourceClient::new(client, header.network, Some(header.clone())));
         Some(Self { reader, header, state, extras, root_source, evm_fork, commit })
     }
 
@@ -107,9 +109,7 @@ impl StateSource for Pinned {
     }
 
     fn root_source(&self) -> Option<SourceClient> {
-        Some(
-            SourceClient::new(self.root_source.clone()?, self.header.network).through(&self.header),
-        )
+        self.root_source.clone()
     }
 
     fn extras(&self) -> Option<&Extras> {

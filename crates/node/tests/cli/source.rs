@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use alloy_primitives::{B256, U64};
+use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use larkspur_sync::Now;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-/// Sees each call's method and parameters, and may give the whole reply. It may also block.
+/// Sees each call's method and parameters, and may give the whole reply, with an HTTP `status`. It may also block.
 type Fault = Arc<dyn Fn(&str, &Value) -> Option<Value> + Send + Sync>;
 
 /// An endpoint that has some blocks, of which the last is its head.
@@ -40,7 +41,9 @@ impl Source {
             let reply = tokio::task::block_in_place(|| fault(method, params));
             let honest = || json!({ "id": 1, "result": result(&known.lock(), method, &params[0]) });
             let date = httpdate::fmt_http_date(SystemTime::now() - by);
-            ([("date", date)], Json(reply.unwrap_or_else(honest)))
+            let reply = reply.unwrap_or_else(honest);
+            let status = StatusCode::from_u16(reply["status"].as_u64().unwrap_or(200) as u16);
+            (status.unwrap(), [("date", date)], Json(reply))
         };
         runtime.spawn(axum::serve(listener, Router::new().fallback(post(answer))).into_future());
         Self { blocks, url, fault, runtime: Some(runtime) }

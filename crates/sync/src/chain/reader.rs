@@ -115,6 +115,11 @@ impl ChainReader {
         snapshot.headers.window().rfind(|header| header.hash() == hash).map(|header| header.number)
     }
 
+    /// The trusted header with this hash, if that is within the window.
+    pub fn header(&self, hash: B256) -> Option<TrustedHeader> {
+        self.snapshot.read().headers.window().rfind(|header| header.hash() == hash).cloned()
+    }
+
     /// The oldest header from number `least` on that the store needs, to go on by blocks from where it was opened.
     pub fn resumes_from(&self, least: u64) -> Option<u64> {
         let opened_at = self.snapshot.read().standing.opened_at;

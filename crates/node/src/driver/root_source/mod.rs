@@ -53,8 +53,9 @@ const BLOCKS_AT_ONCE: usize = 16;
 /// may hang for longer than a stop may take.
 pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) -> io::Result<()> {
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
-    let source = SourceClient::new(RpcClient::new(url), network.id);
-    let new_heads = eth_status::keep_current(source.clone(), network.eth, net.clone())?;
+    let source = SourceClient::new(RpcClient::new(url), network.id, None);
+    let new_heads =
+        eth_status::keep_current(source.clone(), shared.forks.clone(), network.eth, net.clone())?;
     let window = network.retained_roots as usize;
     let watch = move || {
         let Some(seen) = seen_by_store(&shared, window) else { return };

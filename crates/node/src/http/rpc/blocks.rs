@@ -4,6 +4,8 @@
 //! transactions, so it is shown as an empty Ethereum block with our number, hash, parent, time and
 //! state root. Clients refuse a block that lacks any of the other fields.
 
+use std::sync::Arc;
+
 use alloy_primitives::{Address, B64, B256, Bloom, U64, b256};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::Error::Damaged;
@@ -15,9 +17,8 @@ use super::answer::Answer;
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
-use crate::source_client::{SourceClient, SourceError};
+use crate::source_client::{Outline, SourceChain, SourceError};
 
-const BY_NUMBER: &str = "eth_getBlockByNumber";
 const BY_HASH: &str = "eth_getBlockByHash";
 
 /// No block is executed here, but estimates and forks take this as their limit. It is mainnet's at Osaka.
@@ -51,27 +52,43 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
         Found::Held(header) => header,
         Found::Nowhere(null) => return Ok(null),
         Found::AtSource(block) => {
-            return Ok(Answer::passed_on(move || block.fetch(full_transactions)));
+            return Ok(Answer::passed_on(move || match block.outline()? {
+                Some(outline) => Ok(fetch(&block.chain, &outline, full_transactions)?.into()),
+                None => Ok(Value::Null),
+            }));
         }
     };
     let mut block = block_json(&header)?;
     if full_transactions && !transaction_hashes(&block).is_empty() {
         let saved = source.extras().map_or(&[][..], |extras| &extras.transactions);
-        if !are_transactions_of(saved, &block) {
+        let outline = outline(&header)?;
+        if !are_transactions_of(saved, &outline) {
             let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
-            let ask = move || with_transactions(&root_source, header.hash(), block);
-            return Ok(Answer::passed_on(ask));
+            // Only the hashes of a block's transactions are stored.
+            return Ok(Answer::passed_on(move || {
+                let mut whole = fetch(&root_source.through(&header), &outline, true)?;
+                block.insert("transactions".into(), whole.remove("transactions").into());
+                Ok(block.into())
+            }));
         }
         block.insert("transactions".into(), saved.into());
     }
     Ok(Value::from(block).into())
 }
 
-/// After a reorganisation, another block may list the very same transactions.
-fn are_transactions_of(saved: &[Value], block: &Map<String, Value>) -> bool {
-    let names_it =
-        |it: &Value| it["blockHash"].is_null() || it.get("blockHash") == block.get("hash");
-    saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(block)) && saved.iter().all(names_it)
+fn are_transactions_of(given: &[Value], block: &Outline) -> bool {
+    given.len() == block.transactions.len()
+        && given.iter().zip(&block.transactions).all(|(it, hash)| is_transaction(it, *hash, block))
+}
+
+/// Whether `given` is the transaction `hash` of `block`. After a reorganisation, another block may list the same.
+pub(super) fn is_transaction(given: &Value, hash: B256, block: &Outline) -> bool {
+    is_hash(&given["hash"], hash)
+        && (given["blockHash"].is_null() || is_hash(&given["blockHash"], block.hash))
+}
+
+fn is_hash(json: &Value, hash: B256) -> bool {
+    B256::deserialize(json).is_ok_and(|it| it == hash)
 }
 
 /// Where a block is to be had.
@@ -88,71 +105,74 @@ pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error
         opened => return Ok(Found::Held(opened?.0)),
     };
     let null = Found::Nowhere(Answer::NotYet { block: id, newest });
+    let not_held = Error::NotHeld { block: id, oldest: oldest_held, newest };
     match (id, source.root_source()) {
         (BlockId::Number(number), _) if number > newest => Ok(null),
+        // A block that was given above the newest would be null by its number.
+        (BlockId::Exact(number, _), _) if number > newest => Err(not_held),
+        (BlockId::Safe | BlockId::Finalized, _) => Err(not_held),
         (BlockId::Hash(_), None) => Ok(null),
         (BlockId::Hash(_), _) if source.is_arriving(id, newest) => Ok(null),
         (_, Some(root_source)) => {
-            Ok(Found::AtSource(Box::new(UnheldBlock { root_source, id, oldest_held })))
+            let chain = root_source.through(&source.open(BlockId::Latest)?.0);
+            Ok(Found::AtSource(Box::new(UnheldBlock { chain, id })))
         }
-        (_, None) => Err(Error::NotHeld { block: id, oldest: oldest_held, newest }),
+        (_, None) => Err(not_held),
     }
 }
 
 /// A block that is not held. A receipt that was passed on can name any block of the chain, and null
 /// would say that there is no such block.
 pub(super) struct UnheldBlock {
-    pub root_source: SourceClient,
+    pub chain: SourceChain,
     id: BlockId,
-    oldest_held: u64,
 }
 
 impl UnheldBlock {
-    pub(super) fn fetch(&self, full_transactions: bool) -> Result<Value, SourceError> {
-        let Self { root_source, id, oldest_held } = self;
-        let name = match *id {
-            BlockId::Latest => "latest",
-            BlockId::Safe => "safe",
-            BlockId::Finalized => "finalized",
-            BlockId::Number(number) => return old_block(root_source, number, full_transactions),
-            BlockId::Exact(_, hash) => {
-                return root_source.call(BY_HASH, json!([hash, full_transactions]));
-            }
-            BlockId::Hash(hash) => {
-                return old_block_by_hash(root_source, hash, full_transactions, *oldest_held);
-            }
+    /// There is none for a hash that is unknown, is of a branch that the chain has left, or has not come yet.
+    pub(super) fn outline(&self) -> Result<Option<Arc<Outline>>, SourceError> {
+        let chain = &self.chain;
+        let number = match self.id {
+            BlockId::Hash(hash) => return self.by_hash(hash),
+            BlockId::Number(number) | BlockId::Exact(number, _) => number,
+            BlockId::Latest | BlockId::Safe | BlockId::Finalized => chain.head.number,
         };
-        root_source.call(BY_NUMBER, json!([name, full_transactions]))
+        let block = chain.source.outline(chain.hash_at(number)?)?;
+        block.ok_or(SourceError::Lacks(number)).map(Some)
+    }
+
+    fn by_hash(&self, hash: B256) -> Result<Option<Arc<Outline>>, SourceError> {
+        let chain = &self.chain;
+        let Some(block) = chain.while_source_has_head(|| chain.source.outline(hash))? else {
+            chain
+                .ensure_none(|it| it.hash == hash || (it.parent_hash == hash && it.number() > 0))?;
+            return Ok(None);
+        };
+        let is_ours = block.number() <= chain.head.number && chain.has(block.number(), hash)?;
+        Ok(is_ours.then_some(block))
     }
 }
 
-/// A block that the chain has reached. A source that lags or has pruned it gives null.
-fn old_block(
-    root_source: &SourceClient,
-    number: u64,
+/// All that the root source has of one of our blocks.
+fn fetch(
+    chain: &SourceChain,
+    outline: &Outline,
     full_transactions: bool,
-) -> Result<Value, SourceError> {
-    let block: Option<Map<String, Value>> =
-        root_source.call(BY_NUMBER, json!([U64::from(number), full_transactions]))?;
-    block.map(Value::from).ok_or(SourceError::Lacks(number))
-}
-
-/// A source also gives the blocks of branches that the chain has left. Those are null.
-fn old_block_by_hash(
-    root_source: &SourceClient,
-    hash: B256,
-    full_transactions: bool,
-    oldest_held: u64,
-) -> Result<Value, SourceError> {
-    let block: Value = root_source.call(BY_HASH, json!([hash, full_transactions]))?;
-    if block.is_null() {
-        return Ok(block);
-    }
-    let number = U64::deserialize(&block["number"]).map_err(|_| SourceError::Malformed(BY_HASH))?;
-    // Any newer block that is not held has not come yet, or is on such a branch.
-    let is_on_chain = number.to::<u64>() < oldest_held
-        && old_block(root_source, number.to(), false)?["hash"] == block["hash"];
-    Ok(if is_on_chain { block } else { Value::Null })
+) -> Result<Map<String, Value>, SourceError> {
+    let params = json!([outline.hash, full_transactions]);
+    chain.ask(BY_HASH, params, |block: Option<Map<String, Value>>| {
+        let block = block.ok_or(SourceError::Lacks(outline.number()))?;
+        let given = transaction_hashes(&block);
+        let is_whole = if full_transactions {
+            are_transactions_of(given, outline)
+        } else {
+            given.len() == outline.transactions.len()
+        };
+        if !is_whole || block.get("hash").is_some_and(|hash| !is_hash(hash, outline.hash)) {
+            return Err(SourceError::Incomplete(outline.number()));
+        }
+        Ok(block)
+    })
 }
 
 /// The header alone, as a subscription to `newHeads` gets it.
@@ -168,29 +188,9 @@ pub(super) fn ethereum_header(header: &TrustedHeader) -> Result<larkspur_evm::He
         .map_err(|_| Error::UnknownFork(header.number))
 }
 
-/// Only the hashes of a block's transactions are stored, so the root source is asked for the rest.
-fn with_transactions(
-    root_source: &SourceClient,
-    hash: B256,
-    mut block: Map<String, Value>,
-) -> Result<Value, SourceError> {
-    #[derive(Deserialize)]
-    struct Body {
-        transactions: Vec<Value>,
-    }
-    let body: Body = root_source.call(BY_HASH, json!([hash, true]))?;
-    block.insert("transactions".into(), body.transactions.into());
-    Ok(block.into())
-}
-
-/// Whether the block of `header` has the transaction `hash`.
-pub(super) fn lists(header: &TrustedHeader, hash: B256) -> Result<bool, Error> {
-    let is_it = |listed: &Value| B256::deserialize(listed).is_ok_and(|listed| listed == hash);
-    Ok(transaction_hashes(&block_json(header)?).iter().any(is_it))
-}
-
-pub(super) fn transaction_count(header: &TrustedHeader) -> Result<usize, Error> {
-    Ok(transaction_hashes(&block_json(header)?).len())
+pub(super) fn outline(header: &TrustedHeader) -> Result<Outline, Error> {
+    let outline = serde_json::from_value(block_json(header)?.into());
+    Ok(outline.map_err(|_| SourceError::Malformed(BY_HASH))?)
 }
 
 fn transaction_hashes(block: &Map<String, Value>) -> &[Value] {

@@ -9,7 +9,7 @@ use std::iter;
 use alloy_primitives::{U64, U256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use super::answer::Answer;
 use super::blocks::header_json;
@@ -21,6 +21,9 @@ use crate::source_client::SourceError;
 /// What go-ethereum allows in one `eth_feeHistory`.
 const MAX_BLOCKS: usize = 1_024;
 const MAX_PERCENTILES: usize = 100;
+
+/// Some clients work out the share of gas used in single precision.
+const RATIO_ROUNDING: f64 = 1e-6;
 
 /// A field that the root source left out or gave as null, as for a chain without EIP-1559, counts as
 /// zero.
@@ -48,6 +51,36 @@ impl Fees {
     }
 }
 
+/// The parts of the source's `eth_feeHistory` that headers show too.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct History {
+    oldest_block: Option<U64>,
+    base_fee_per_gas: Option<Vec<U256>>,
+    gas_used_ratio: Option<Vec<f64>>,
+}
+
+/// The source's `answer`, unless it ends before the last of `blocks`, or differs from them. It may begin later.
+fn judge_history(answer: Value, blocks: &[Fees]) -> Result<Value, SourceError> {
+    let history = History::deserialize(&answer).ok().filter(|_| answer.is_object());
+    let history = history.ok_or(SourceError::Malformed("eth_feeHistory"))?;
+    let base_fees = history.base_fee_per_gas.unwrap_or_default();
+    let ratios = history.gas_used_ratio.unwrap_or_default();
+    let ours = &blocks[blocks.partition_point(|it| Some(it.number) < history.oldest_block)..];
+    let count = ratios.len().max(base_fees.len().saturating_sub(1));
+    let is_same_range = history.oldest_block.is_none_or(|oldest| {
+        ours.first().is_some_and(|first| first.number == oldest) && count == ours.len()
+    });
+    let has_same_fees = iter::zip(ours, base_fees)
+        .all(|(it, fee)| it.base_fee_per_gas.is_none_or(|own| own == fee));
+    let has_same_gas = iter::zip(ours, ratios)
+        .all(|(it, ratio)| (it.gas_used_ratio() - ratio).abs() < RATIO_ROUNDING);
+    if !(is_same_range && has_same_fees && has_same_gas) {
+        return Err(SourceError::OtherBranch(blocks.last().map_or(0, |it| it.number.to())));
+    }
+    Ok(answer)
+}
+
 pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
     let base_fee = Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee();
     suggest("eth_gasPrice", source, base_fee)
@@ -57,15 +90,24 @@ pub(super) fn tip(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Er
     suggest("eth_maxPriorityFeePerGas", source, U256::ZERO)
 }
 
-/// The root source's answer to `method`, or `fee` if there is no source.
-fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Result<Answer, Error> {
+/// The root source's answer to `method`, or the `least` fee of the newest block if there is no source.
+fn suggest(method: &'static str, source: &dyn StateSource, least: U256) -> Result<Answer, Error> {
+    let (head, _) = source.open(BlockId::Latest)?;
     let Some(root_source) = source.root_source() else {
-        if source.open(BlockId::Latest)?.0.is_from_root_source() {
+        if head.is_from_root_source() {
             return Err(Error::UnknownFees);
         }
-        return Ok(json!(fee).into());
+        return Ok(json!(least).into());
     };
-    Ok(Answer::passed_on(move || Ok(json!(root_source.call::<U256>(method, json!([]))?))))
+    let chain = root_source.through(&head);
+    // A base fee falls by at most an eighth in a block, and the source may be a few blocks ahead of us.
+    let judge = move |fee: U256| {
+        if fee < least / U256::from(2) {
+            return Err(SourceError::OtherBranch(head.number));
+        }
+        Ok(json!(fee))
+    };
+    Ok(Answer::passed_on(move || chain.ask(method, json!([]), judge)))
 }
 
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
@@ -85,10 +127,10 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
             return Ok(saved.into());
         }
         if let Some(root_source) = source.root_source() {
-            let root_source = root_source.through(&header);
+            let chain = root_source.through(&header);
             let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
             let ask = move || {
-                Ok(root_source.call::<Map<String, Value>>("eth_feeHistory", params)?.into())
+                chain.ask("eth_feeHistory", params, |answer| judge_history(answer, &blocks))
             };
             return Ok(Answer::passed_on(ask));
         }

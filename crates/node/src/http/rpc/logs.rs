@@ -1,23 +1,17 @@
-//! Logs, which only the root source has.
-//!
-//! They are taken only from a source whose chain goes through our newest block, and only up to that block.
-//! A source that lags would give too few, and not say so.
+//! `eth_getLogs`, and the blocks whose logs a subscriber is owed. Only the root source has logs.
 
-use alloy_primitives::{Address, B256, U64};
+use alloy_primitives::{Address, B256};
 use larkspur_chain::TrustedHeader;
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use serde_json::{Map, Value, json};
+use serde::Deserialize;
+use serde_json::json;
 
-use super::answer::{Answer, Question};
+use super::answer::{Answer, Question, to_json};
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
-use super::tags::Link;
 use crate::http::listener::AnswerSize;
-use crate::source_client::{SourceClient, SourceError};
-
-const GET_LOGS: &str = "eth_getLogs";
+pub(super) use crate::source_client::{Filter, Log};
+use crate::source_client::{SourceChain, SourceClient, SourceError, UNKNOWN_BLOCK};
 
 /// The widest range of blocks, as at most providers. The source goes on working after we have given up.
 const MAX_BLOCKS: u64 = 10_000;
@@ -60,12 +54,6 @@ impl<T> OneOrMore<T> {
     }
 }
 
-/// Which logs are wanted. An empty list allows anything.
-pub(super) struct Filter {
-    addresses: Vec<Address>,
-    topics: Vec<Vec<B256>>,
-}
-
 impl Query {
     fn take(params: &mut Params) -> Result<Option<Self>, Error> {
         params.object_within("the filter", MAX_FILTER_BYTES)
@@ -102,44 +90,34 @@ impl Filter {
     pub(super) fn bytes(&self) -> usize {
         self.terms() * size_of::<B256>()
     }
-
-    pub(super) fn allows(&self, log: &Log) -> bool {
-        let allows =
-            |(choices, topic): (&Vec<B256>, _)| choices.is_empty() || choices.contains(topic);
-        (self.addresses.is_empty() || self.addresses.contains(&log.address))
-            && self.topics.len() <= log.topics.len()
-            && self.topics.iter().zip(&log.topics).all(allows)
-    }
 }
 
 pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     let query = Query::take(params)?.ok_or(Error::Params("the filter is missing".into()))?;
     let filter = query.filter()?;
-    let topics = Vec::from_iter(filter.topics.iter().map(|it| (!it.is_empty()).then_some(it)));
-    let mut passed = json!({ "address": filter.addresses, "topics": topics });
     let (head, _) = source.open(BlockId::Latest)?;
-    if let Some(hash) = query.block_hash {
-        if query.from_block.or(query.to_block).is_some() {
-            return Err(Error::Params("a filter has either blockHash or a range".into()));
-        }
-        passed["blockHash"] = json!(hash);
-    } else {
-        let number = |block: Option<BlockId>| {
-            number_of(params.tags.resolve(block.unwrap_or(BlockId::Latest)), &head, source)
-        };
-        let first = number(query.from_block)?;
-        let last = number(query.to_block)?;
-        if last.checked_sub(first).is_none_or(|more| more >= MAX_BLOCKS) {
-            return Err(Error::Params(format!(
-                "invalid block range: it must have 1 to {MAX_BLOCKS} blocks"
-            )));
-        }
-        passed["fromBlock"] = json!(U64::from(first));
-        passed["toBlock"] = json!(U64::from(last));
+    if query.block_hash.is_some() && query.from_block.or(query.to_block).is_some() {
+        return Err(Error::Params("a filter has either blockHash or a range".into()));
+    }
+    let number = |block: Option<BlockId>| {
+        number_of(params.tags.resolve(block.unwrap_or(BlockId::Latest)), &head, source)
+    };
+    let first = number(query.from_block)?;
+    let last = number(query.to_block)?;
+    if last.checked_sub(first).is_none_or(|more| more >= MAX_BLOCKS) {
+        return Err(Error::Params(format!(
+            "invalid block range: it must have 1 to {MAX_BLOCKS} blocks"
+        )));
     }
     match source.root_source() {
         Some(root_source) => {
-            let ask = move || list(&root_source.through(&head), GET_LOGS, json!([passed]));
+            let chain = root_source.through(&head);
+            let ask = move || {
+                Ok(to_json(&match query.block_hash {
+                    Some(hash) => in_block(&chain, hash, &filter)?,
+                    None => chain.logs_in_range(first..=last, &filter)?,
+                }))
+            };
             Ok(Answer::PassedOn(Question::new(AnswerSize::Large, ask)))
         }
         None if head.is_from_root_source() => Err(Error::NoTransactions(head.number)),
@@ -147,6 +125,18 @@ pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answe
             source.open(query.block_hash.map_or(BlockId::Latest, BlockId::Hash))?;
             Ok(json!([]).into())
         }
+    }
+}
+
+/// A source also gives the logs of blocks that the chain has left, and of those after ours.
+fn in_block(chain: &SourceChain, hash: B256, filter: &Filter) -> Result<Vec<Log>, SourceError> {
+    match chain.source.outline(hash)? {
+        Some(block)
+            if block.number() <= chain.head.number && chain.has(block.number(), hash)? =>
+        {
+            chain.logs_in_block(&block, filter)
+        }
+        _ => Err(UNKNOWN_BLOCK),
     }
 }
 
@@ -160,37 +150,18 @@ fn number_of(block: BlockId, head: &TrustedHeader, source: &dyn StateSource) -> 
     }
 }
 
-/// A list of the source's that may be long, as the text that it came in.
-pub(super) fn list(
-    root_source: &SourceClient,
-    method: &'static str,
-    params: Value,
-) -> Result<String, Error> {
-    let json: Box<str> = root_source.call::<Box<RawValue>>(method, params)?.into();
-    if !json.starts_with('[') {
-        return Err(SourceError::Malformed(method).into());
-    }
-    Ok(json.into())
-}
-
-#[derive(Clone, Deserialize, Serialize)]
-pub(super) struct Log {
-    address: Address,
-    topics: Vec<B256>,
-    #[serde(default)]
-    removed: bool,
-    #[serde(flatten)]
-    rest: Map<String, Value>,
-}
-
-impl Log {
-    pub(super) fn removed(self, removed: bool) -> Self {
-        Self { removed, ..self }
-    }
-}
-
+/// All logs of a block, on whichever branch it is.
 pub(super) fn of_block(root_source: &SourceClient, hash: B256) -> Result<Vec<Log>, Error> {
-    Ok(root_source.call(GET_LOGS, json!([{ "blockHash": hash }]))?)
+    let block = root_source.outline(hash)?.ok_or(UNKNOWN_BLOCK)?;
+    Ok(root_source.logs_of(&block)?)
+}
+
+/// As much of a block as places it in the chain.
+#[derive(Clone, Copy)]
+struct Link {
+    number: u64,
+    hash: B256,
+    parent_hash: B256,
 }
 
 /// A block that the chain gains or loses.
@@ -205,18 +176,15 @@ pub(super) fn steps(
     from: &TrustedHeader,
     to: &TrustedHeader,
 ) -> Result<Vec<Step>, Error> {
-    let link = |it: &TrustedHeader| Link {
-        number: U64::from(it.number),
-        hash: it.hash(),
-        parent_hash: it.parent,
-    };
+    let link =
+        |it: &TrustedHeader| Link { number: it.number, hash: it.hash(), parent_hash: it.parent };
     let mut old = link(from);
     let mut new = link(to);
     let mut steps = Vec::new();
     while old.hash != new.hash {
         let is_removed = old.number >= new.number;
         let (higher, lower) = if is_removed { (&mut old, new) } else { (&mut new, old) };
-        let lacks = SourceError::Lacks(higher.number.to::<u64>().saturating_sub(1));
+        let lacks = SourceError::Lacks(higher.number.saturating_sub(1));
         if steps.len() == MAX_STEPS {
             return Err(lacks.into());
         }
@@ -224,10 +192,8 @@ pub(super) fn steps(
         *higher = if higher.parent_hash == lower.hash {
             lower
         } else {
-            let params = json!([higher.parent_hash, false]);
-            root_source
-                .call_unchecked::<Option<Link>>("eth_getBlockByHash", params)?
-                .ok_or(lacks)?
+            let parent = root_source.outline(higher.parent_hash)?.ok_or(lacks)?;
+            Link { number: parent.number(), hash: parent.hash, parent_hash: parent.parent_hash }
         };
     }
     steps.reverse();

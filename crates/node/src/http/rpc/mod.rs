@@ -21,6 +21,7 @@ mod reads;
 mod recent;
 mod request;
 mod source;
+mod spelling;
 mod subscriptions;
 mod tags;
 mod transactions;
@@ -47,6 +48,7 @@ use self::methods::Methods;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
 use self::request::refusal;
+use self::source::NodeState;
 pub(super) use self::source::StateSource;
 use self::subscriptions::News;
 use self::workers::{Kind, Workers};
@@ -80,7 +82,7 @@ pub(super) struct Rpc {
 impl Rpc {
     /// All the methods of a node.
     pub(super) fn of_node(site: Arc<Site>, metrics: RpcMetrics) -> Self {
-        Self::new(site.clone(), Some(&site), metrics)
+        Self::new(Arc::new(NodeState::of(&site)), Some(&site), metrics)
     }
 
     /// The methods of a pinned state, which has no node behind it.

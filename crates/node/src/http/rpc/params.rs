@@ -11,6 +11,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, from_str};
 
 use super::error::Error;
+use super::spelling::respelled;
 use super::tags::Tags;
 
 /// What go-ethereum allows in one `eth_getProof` or `eth_getStorageValues`.
@@ -157,7 +158,7 @@ impl<'a> Params<'a> {
             return Err(Error::Params(format!("{name} has over {MAX_OBJECT_VALUES} values")));
         }
         // The complaint may quote a value.
-        from_str(json.get())
+        from_str(&respelled(json.get()))
             .map_err(|why| Error::Params(format!("{name}: {:.200}", why.to_string())))
     }
 

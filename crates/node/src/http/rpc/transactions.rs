@@ -6,6 +6,8 @@
 
 use alloy_primitives::{Address, B256, U64};
 use jsonrpsee_types::error::METHOD_NOT_FOUND_CODE;
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::answer::{Answer, Question, to_json};
@@ -14,7 +16,13 @@ use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::http::listener::AnswerSize;
-use crate::source_client::{SourceClient, SourceError};
+use crate::source_client::{
+    LogFields, Outline, SourceChain, SourceClient, SourceError, ensure_are_all,
+};
+
+/// The codes that say that a call was not carried out: it was malformed, rejected, or over a limit. Any
+/// other may be a timeout, or a proxy's word for a backend that failed after it had taken the transaction.
+const NOT_SENT_CODES: [i64; 4] = [-32700, -32602, -32003, -32005];
 
 /// Room for the six blobs that a transaction may have, with their proofs.
 const MAX_TRANSACTION_BYTES: usize = 1 << 20;
@@ -32,10 +40,14 @@ fn pool(source: &dyn StateSource) -> Option<SourceClient> {
 pub(super) fn pending_nonce(source: &dyn StateSource, sender: Address, latest: U64) -> Answer {
     let Some(root_source) = pool(source) else { return json!(latest).into() };
     Answer::passed_on(move || {
-        match root_source.call("eth_getTransactionCount", json!([sender, "pending"])) {
+        root_source.check_chain()?;
+        let pending =
+            root_source.call_unchecked("eth_getTransactionCount", json!([sender, "pending"]));
+        root_source.check_chain()?;
+        match pending {
             Ok(pending) => Ok(json!(latest.max(pending))),
             // A source that gives only headers has no pool.
-            Err(SourceError::Refused(_, Some(code)))
+            Err(SourceError::NoMethod(_, Some(code)))
                 if code == i64::from(METHOD_NOT_FOUND_CODE) =>
             {
                 Ok(json!(latest))
@@ -57,7 +69,12 @@ pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answ
         root_source.check_chain()?;
         match root_source.call_unchecked::<B256>("eth_sendRawTransaction", json!([transaction])) {
             Ok(hash) => Ok(to_json(&hash)),
-            Err(refusal @ (SourceError::Refused(..) | SourceError::Objects { .. })) => {
+            Err(refusal @ (SourceError::NoMethod(..) | SourceError::Objects { .. })) => {
+                Err(refusal.into())
+            }
+            Err(refusal @ SourceError::Refused(_, Some(code)))
+                if NOT_SENT_CODES.contains(&code) =>
+            {
                 Err(refusal.into())
             }
             Err(failure) => Err(Error::MaybeSent(failure)),
@@ -68,12 +85,12 @@ pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answ
 
 pub(super) fn count(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     Ok(match blocks::find(source, params.block()?)? {
-        Found::Held(header) => json!(U64::from(blocks::transaction_count(&header)?)).into(),
+        Found::Held(header) => {
+            json!(U64::from(blocks::outline(&header)?.transactions.len())).into()
+        }
         Found::Nowhere(null) => null,
         Found::AtSource(block) => Answer::passed_on(move || {
-            Ok(json!(
-                block.fetch(false)?["transactions"].as_array().map(|all| U64::from(all.len()))
-            ))
+            Ok(json!(block.outline()?.map(|it| U64::from(it.transactions.len()))))
         }),
     })
 }
@@ -82,18 +99,51 @@ pub(super) fn block_receipts(
     source: &dyn StateSource,
     params: &mut Params,
 ) -> Result<Answer, Error> {
-    ask_of_block(source, params.block()?, json!([]), AnswerSize::Large, |root_source, hash| {
-        super::logs::list(root_source, "eth_getBlockReceipts", json!([hash]))
+    ask_of_block(source, params.block()?, json!([]), AnswerSize::Large, receipts_of)
+}
+
+/// A list that may be long, as the text that it came in.
+fn receipts_of(chain: &SourceChain, block: &Outline) -> Result<String, SourceError> {
+    const METHOD: &str = "eth_getBlockReceipts";
+    #[derive(Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Receipt {
+        transaction_hash: B256,
+        block_hash: B256,
+        #[serde(default)]
+        logs: Vec<LogFields>,
+    }
+    chain.ask(METHOD, json!([block.hash]), |json: Box<RawValue>| {
+        let receipts: Option<Vec<Receipt>> =
+            serde_json::from_str(json.get()).map_err(|_| SourceError::Malformed(METHOD))?;
+        let receipts = receipts.ok_or(SourceError::Lacks(block.number()))?;
+        if receipts.iter().any(|it| it.block_hash != block.hash) {
+            return Err(SourceError::OtherBranch(block.number()));
+        }
+        // Some chains add a receipt for what the block itself did.
+        let hashes = Vec::from_iter(receipts.iter().map(|it| it.transaction_hash));
+        if !hashes.starts_with(&block.transactions) {
+            return Err(SourceError::Incomplete(block.number()));
+        }
+        ensure_are_all(receipts.iter().flat_map(|it| &it.logs), block)?;
+        Ok(Box::<str>::from(json).into())
     })
 }
 
 pub(super) fn by_index(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     let block = params.block()?;
     let index: U64 = params.plain("the index must be a number in hex")?;
-    ask_of_block(source, block, Value::Null, AnswerSize::Small, move |root_source, hash| {
-        let found: Option<Map<String, Value>> =
-            root_source.call("eth_getTransactionByBlockHashAndIndex", json!([hash, index]))?;
-        Ok(to_json(&found))
+    ask_of_block(source, block, Value::Null, AnswerSize::Small, move |chain, block| {
+        let Some(hash) = block.transactions.get(index.saturating_to::<usize>()) else {
+            return Ok("null".into());
+        };
+        let params = json!([block.hash, index]);
+        chain.ask("eth_getTransactionByBlockHashAndIndex", params, |found: Value| {
+            if !blocks::is_transaction(&found, *hash, block) {
+                return Err(SourceError::Incomplete(block.number()));
+            }
+            Ok(to_json(&found))
+        })
     })
 }
 
@@ -104,21 +154,24 @@ fn ask_of_block(
     block: BlockId,
     if_empty: Value,
     size: AnswerSize,
-    ask: impl FnOnce(&SourceClient, &Value) -> Result<String, Error> + Send + 'static,
+    ask: impl FnOnce(&SourceChain, &Outline) -> Result<String, SourceError> + Send + 'static,
 ) -> Result<Answer, Error> {
     Ok(match blocks::find(source, block)? {
         Found::Nowhere(null) => null,
-        Found::Held(header) if blocks::transaction_count(&header)? == 0 => if_empty.into(),
         Found::Held(header) => {
+            let outline = blocks::outline(&header)?;
+            if outline.transactions.is_empty() {
+                return Ok(if_empty.into());
+            }
             let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
             Answer::PassedOn(Question::new(size, move || {
-                ask(&root_source.through(&header), &json!(header.hash()))
+                Ok(ask(&root_source.through(&header), &outline)?)
             }))
         }
         Found::AtSource(block) => {
-            Answer::PassedOn(Question::new(size, move || match block.fetch(false)? {
-                Value::Null => Ok("null".into()),
-                found => ask(&block.root_source, &found["hash"]),
+            Answer::PassedOn(Question::new(size, move || match block.outline()? {
+                Some(outline) => Ok(ask(&block.chain, &outline)?),
+                None => Ok("null".into()),
             }))
         }
     })
@@ -138,20 +191,38 @@ fn look_up(
     params: &mut Params,
 ) -> Result<Answer, Error> {
     let hash = params.hash()?;
+    // A node that is not synced has nothing to judge the source by, or was started without its source.
+    let (header, _) = source.open(BlockId::Latest)?;
     if let Some(root_source) = source.root_source() {
-        let ask = move || {
-            let found: Option<Map<String, Value>> = root_source.call(method, json!([hash]))?;
-            Ok(found.into())
-        };
+        let chain = root_source.through(&header);
+        let ask =
+            move || chain.ask(method, json!([hash]), |found| judge_found(&chain, hash, found));
         return Ok(Answer::passed_on(ask));
     }
-    // A node that is not synced may be one of an Ethereum chain that was started without its source.
-    let (header, _) = source.open(BlockId::Latest)?;
-    if blocks::lists(&header, hash)? {
+    if blocks::outline(&header)?.transactions.contains(&hash) {
         return Err(Error::NoTransactions(header.number));
     }
     if header.is_from_root_source() {
         return Err(Error::UnknownTransaction);
     }
     Ok(Value::Null.into())
+}
+
+/// What the source has `found` of transaction `hash`, if that is in one of our blocks, or none of them lists it.
+fn judge_found(
+    chain: &SourceChain,
+    hash: B256,
+    found: Option<Map<String, Value>>,
+) -> Result<Value, SourceError> {
+    let found = Value::from(found);
+    match (U64::deserialize(&found["blockNumber"]), B256::deserialize(&found["blockHash"])) {
+        (Ok(number), Ok(_)) if !chain.is_near(number.to()) => {}
+        (Ok(number), Ok(block)) => chain.ensure_has(number.to(), block)?,
+        (number, _) => {
+            let number = number.ok().map(|it| it.to::<u64>());
+            chain
+                .ensure_none(|it| it.transactions.contains(&hash) && Some(it.number()) != number)?;
+        }
+    }
+    Ok(found)
 }

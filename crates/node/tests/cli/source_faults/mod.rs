@@ -1,5 +1,7 @@
 //! A root source that is slow, refuses, skips blocks or is on another chain.
 
+mod backends;
+mod forks;
 mod forwarding;
 mod heads;
 mod late_heads;

@@ -15,12 +15,12 @@ use serde_json::{Value, json};
 
 pub(crate) use self::pool::is_evm_thread;
 pub(super) use self::pool::threads;
-use self::rules::ForkSchedule;
 use self::state::HeldState;
 use super::blocks::ethereum_header;
 use super::error::Error;
 use super::hot::Hot;
 use super::params::Params;
+use crate::Forks;
 
 /// How long a call may run, all the runs of an estimate together. It is go-ethereum's default.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,14 +30,14 @@ type Block = Arc<(Header, Rules)>;
 
 pub(super) struct Evm {
     hot: Arc<Hot>,
-    forks: ForkSchedule,
+    forks: Forks,
     /// Reading a block's JSON and finding its rules takes longer than most calls do, and nearly all are at one block.
     last_block: Mutex<Option<(B256, Block)>>,
 }
 
 impl Evm {
     pub(super) fn new(hot: Arc<Hot>) -> Self {
-        Self { hot, forks: ForkSchedule::default(), last_block: Mutex::default() }
+        Self { forks: hot.source.forks(), hot, last_block: Mutex::default() }
     }
 
     pub(super) fn call(&self, params: &mut Params) -> Result<Value, Error> {
@@ -85,7 +85,7 @@ impl Evm {
             return Ok(block.clone());
         }
         let header = ethereum_header(trusted)?;
-        let rules = self.forks.rules(&*self.hot.source, trusted, &header, time)?;
+        let rules = rules::at(&self.forks, &*self.hot.source, trusted, &header, time)?;
         let block = Arc::new((header, rules));
         if time.is_none() {
             *self.last_block.lock() = Some((trusted.hash(), block.clone()));

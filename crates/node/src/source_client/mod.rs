@@ -1,0 +1,270 @@
+//! Calls to the root source.
+//!
+//! It may be many machines, so each answer is judged by its own content: see [`SourceClient::ask`].
+//!
+//! Its URL may hold a key, which its refusals may quote in any form. So no error here repeats a
+//! word of what the source sent, nor any part of the URL. Only [`OBJECTIONS`] are told, in our own copy.
+
+mod chain;
+mod forks;
+mod logs;
+mod outline;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{B256, U64};
+use larkspur_chain::TrustedHeader;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+pub(crate) use self::chain::SourceChain;
+pub use self::forks::Forks;
+pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
+pub(crate) use self::outline::Outline;
+use self::outline::{Outlines, outlines};
+use crate::{CallError, RpcClient};
+
+/// How often a call is made whose answer is a late backend's. A load balancer gives the next to another.
+const ATTEMPTS: usize = 3;
+
+/// The codes with which nodes and providers say that they lack a method, and the words of those that use another.
+const NO_METHOD_CODES: [i64; 3] = [-32601, -32600, -32004];
+const NO_METHOD_WORDS: [&str; 7] = [
+    "no such",
+    "not found",
+    "does not exist",
+    "not supported",
+    "unsupported",
+    "not allowed",
+    "not whitelisted",
+];
+
+/// go-ethereum's refusal of the logs of a block that it lacks.
+pub(crate) const UNKNOWN_BLOCK: SourceError =
+    SourceError::Objects { code: -32000, words: "unknown block" };
+
+/// The refusals of a transaction or of a search for logs that clients know by their words, and act on.
+const OBJECTIONS: [&str; 26] = [
+    "already known",
+    "nonce too low",
+    "nonce too high",
+    "replacement transaction underpriced",
+    "transaction underpriced",
+    "gas price below minimum",
+    "insufficient funds",
+    "intrinsic gas too low",
+    "floor data gas",
+    "exceeds block gas limit",
+    "gas limit too high",
+    "max fee per gas less than block base fee",
+    "max priority fee per gas higher than max fee per gas",
+    "exceeds the configured cap",
+    "only replay-protected",
+    "invalid sender",
+    "transaction type not supported",
+    "oversized data",
+    "max initcode size exceeded",
+    "txpool is full",
+    "typed transaction too short",
+    "rlp:",
+    "unknown block",
+    "block range",
+    "query returned more than",
+    "pruned history",
+];
+
+/// The methods whose refusals are searched for those.
+const MAY_BE_OBJECTED_TO: [&str; 2] = ["eth_sendRawTransaction", "eth_getLogs"];
+
+/// Why the source gave nothing. Each message continues a sentence whose subject is the source.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SourceError {
+    #[error("does not answer: {0}")]
+    Unreachable(String),
+    #[error("refuses {0}{code}", code = .1.map(|it| format!(" with error {it}")).unwrap_or_default())]
+    Refused(&'static str, Option<i64>),
+    #[error("does not offer {0}{code}", code = .1.map(|it| format!(": error {it}")).unwrap_or_default())]
+    NoMethod(&'static str, Option<i64>),
+    #[error("objects: {words}")]
+    Objects { code: i32, words: &'static str },
+    #[error("answers {0} in an unexpected way")]
+    Malformed(&'static str),
+    #[error("answers {0} with more than a node passes on")]
+    TooLarge(&'static str),
+    #[error("does not have block {0}")]
+    Lacks(u64),
+    #[error("does not have this block {0} on its chain: it is behind, or on another branch")]
+    OtherBranch(u64),
+    #[error("leaves out what block {0} is known to have: it is behind, or has pruned that")]
+    Incomplete(u64),
+    #[error("has yet to give all headers that lead to block {0}: ask again")]
+    SlowToLink(u64),
+    #[error("has fallen behind: its head is block {now}, and was block {before}")]
+    Behind { now: u64, before: u64 },
+    #[error("is on chain {theirs}, and the network file is for chain {ours}")]
+    OtherChain { theirs: u64, ours: u64 },
+}
+
+impl SourceError {
+    /// Whether a backend that is not late may answer otherwise.
+    fn may_be_late(&self) -> bool {
+        matches!(
+            self,
+            Self::Lacks(_)
+                | Self::OtherBranch(_)
+                | Self::Incomplete(_)
+                | Self::Objects { words: "unknown block" | "block range", .. }
+        )
+    }
+}
+
+/// The headers that we have without asking the source.
+pub(crate) trait OwnHeaders: Send + Sync {
+    fn header(&self, hash: B256) -> Option<TrustedHeader>;
+
+    /// See [`Backend::hash_at`](crate::Backend::hash_at).
+    fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        head.hash_at(number)
+    }
+}
+
+impl OwnHeaders for Option<TrustedHeader> {
+    fn header(&self, hash: B256) -> Option<TrustedHeader> {
+        self.clone().filter(|header| header.hash() == hash)
+    }
+}
+
+/// The numbers and hashes of the highest blocks that the source has called so.
+#[derive(Default)]
+pub(crate) struct HighestTags {
+    pub safe: Mutex<Option<(u64, B256)>>,
+    pub finalized: Mutex<Option<(u64, B256)>>,
+}
+
+/// A blocking client of the root source. Clones share their connections, and what they have learnt.
+#[derive(Clone)]
+pub(crate) struct SourceClient {
+    client: RpcClient,
+    /// The chain that the source must be on.
+    pub chain_id: u64,
+    own: Arc<dyn OwnHeaders>,
+    outlines: Arc<Outlines>,
+    pub tags: Arc<HighestTags>,
+}
+
+impl SourceClient {
+    pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnHeaders + 'static) -> Self {
+        let outlines = Arc::new(outlines());
+        Self { client, chain_id, own: Arc::new(own), outlines, tags: Arc::default() }
+    }
+
+    /// Our chain up to `head`, against which the source's answers are then judged.
+    pub(crate) fn through(self, head: &TrustedHeader) -> SourceChain {
+        SourceChain { source: self, head: head.clone() }
+    }
+
+    /// What `judge` makes of the result of `method`. It compares that with our headers.
+    pub(crate) fn ask<T: DeserializeOwned, U>(
+        &self,
+        method: &'static str,
+        params: Value,
+        judge: impl Fn(T) -> Result<U, SourceError>,
+    ) -> Result<U, SourceError> {
+        let ask = || self.call_unchecked(method, params.clone()).and_then(&judge);
+        for _ in 1..ATTEMPTS {
+            match ask() {
+                Err(failure) if failure.may_be_late() => {}
+                answer => return answer,
+            }
+        }
+        ask()
+    }
+
+    /// The block with this hash, on whichever branch it is, unless neither we nor the source know it.
+    pub(crate) fn outline(&self, hash: B256) -> Result<Option<Arc<Outline>>, SourceError> {
+        if let Some(known) = self.known_outline(hash) {
+            return Ok(Some(known));
+        }
+        let judge =
+            |block: Option<Outline>| block.filter(|it| it.hash == hash).ok_or(UNKNOWN_BLOCK);
+        match self.ask("eth_getBlockByHash", json!([hash, false]), judge) {
+            Ok(block) => Ok(Some(self.keep(block))),
+            Err(SourceError::Objects { .. }) => Ok(None),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    fn known_outline(&self, hash: B256) -> Option<Arc<Outline>> {
+        self.outlines.get(&hash).or_else(|| {
+            let header = self.own.header(hash)?;
+            Some(self.keep(serde_json::from_slice(header.source_json()?).ok()?))
+        })
+    }
+
+    fn keep(&self, block: Outline) -> Arc<Outline> {
+        let block = Arc::new(block);
+        self.outlines.insert(block.hash, block.clone());
+        block
+    }
+
+    /// The result of `method`, from whichever chain the source is on.
+    pub(crate) fn call_unchecked<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, SourceError> {
+        self.client.call(method, params).map_err(|error| match error {
+            CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
+            CallError::Refused { method, code, message } => refusal(method, code, &message),
+            CallError::Malformed(method, _) => SourceError::Malformed(method),
+            CallError::TooLarge(method) => SourceError::TooLarge(method),
+        })
+    }
+
+    /// This is asked anew each time, because what stands behind a URL can change without a failed
+    /// call.
+    pub(crate) fn check_chain(&self) -> Result<(), SourceError> {
+        self.ensure_is_our_chain(self.call_unchecked("eth_chainId", json!([]))?)
+    }
+
+    fn ensure_is_our_chain(&self, theirs: U64) -> Result<(), SourceError> {
+        let theirs = theirs.to();
+        if theirs != self.chain_id {
+            return Err(SourceError::OtherChain { theirs, ours: self.chain_id });
+        }
+        Ok(())
+    }
+
+    /// The least that our clock was ahead of the source's at its last reply.
+    pub(crate) fn clock_lead(&self) -> Duration {
+        self.client.clock_lead()
+    }
+
+    fn describe(&self, error: &ureq::Error) -> String {
+        use ureq::Error::{ConnectionFailed, HostNotFound, Io, Rustls, StatusCode, Timeout, Tls};
+        match error {
+            StatusCode(_) | Timeout(_) | HostNotFound | ConnectionFailed => error.to_string(),
+            // A complaint about a certificate names the host.
+            Io(_) | Tls(_) | Rustls(_) => error.to_string().replace(self.client.host(), "its host"),
+            _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
+        }
+    }
+}
+
+fn refusal(method: &'static str, code: Option<i64>, message: &str) -> SourceError {
+    let message = message.to_lowercase();
+    if MAY_BE_OBJECTED_TO.contains(&method)
+        && let Some(words) = OBJECTIONS.into_iter().find(|words| message.contains(words))
+        && let Some(code) = code.and_then(|code| code.try_into().ok())
+    {
+        return SourceError::Objects { code, words };
+    }
+    if code.is_some_and(|code| NO_METHOD_CODES.contains(&code))
+        || (message.contains("method") && NO_METHOD_WORDS.iter().any(|it| message.contains(it)))
+    {
+        return SourceError::NoMethod(method, code);
+    }
+    SourceError::Refused(method, code)
+}

@@ -1,0 +1,328 @@
+//! Every method that the source feeds, behind a load balancer that gives some calls to a bad backend.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use alloy_primitives::{Address, B256, Bloom, U64};
+use serde_json::{Value, json};
+use tungstenite::Message;
+
+use super::Sourced;
+use crate::harness::Running;
+use crate::source::block;
+use crate::websockets::{call, connect, next_text};
+
+/// The names of a backend's blocks, by number. Each has one transaction, with one log.
+type Branch = &'static [u8];
+const OURS: Branch = &[0xa0, 0xa1, 0xa2, 0xb3, 0xb4, 0xb5];
+const ABANDONED: Branch = &[0xa0, 0xa1, 0xa2, 0xa3, 0xa4, 0xa5, 0xa6];
+
+#[derive(Clone, Copy, Debug)]
+enum Backend {
+    On(Branch),
+    /// It has our headers, and is still making all the rest.
+    Empty,
+    Refusing(i64),
+}
+
+const BAD_BACKENDS: [Backend; 6] = [
+    Backend::On(OURS.split_at(5).0),
+    Backend::On(OURS.split_at(3).0),
+    Backend::On(ABANDONED),
+    Backend::Empty,
+    Backend::Refusing(-32603),
+    Backend::Refusing(-32005),
+];
+
+fn hash(name: u8) -> B256 {
+    B256::repeat_byte(name)
+}
+
+fn transaction(name: u8) -> B256 {
+    B256::with_last_byte(name)
+}
+
+fn placed(name: u8, mut fields: Value) -> Value {
+    fields["blockHash"] = json!(hash(name));
+    fields["blockNumber"] = json!(U64::from(name & 0xf));
+    fields
+}
+
+fn log(name: u8) -> Value {
+    placed(name, json!({ "address": Address::repeat_byte(name), "topics": [], "removed": false }))
+}
+
+fn whole_transaction(name: u8) -> Value {
+    placed(name, json!({ "hash": transaction(name) }))
+}
+
+fn receipt(name: u8) -> Value {
+    placed(name, json!({ "transactionHash": transaction(name), "logs": [log(name)] }))
+}
+
+fn header(name: u8, root: B256) -> Value {
+    let mut header = block((name, if name == 0xb3 { 0xa2 } else { name - 1 }, root));
+    let mut bloom = Bloom::ZERO;
+    bloom.accrue_raw_log(Address::repeat_byte(name), &[]);
+    header["logsBloom"] = json!(bloom);
+    header["transactions"] = json!([transaction(name)]);
+    header["baseFeePerGas"] = json!(U64::from(name));
+    header
+}
+
+impl Backend {
+    fn reply(self, method: &str, params: &Value, headers: &[Value]) -> Value {
+        let result = match (self, method) {
+            (Self::Refusing(code), _) => return json!({ "error": { "code": code } }),
+            (Self::On(branch), _) => result(branch, method, params, headers),
+            (Self::Empty, "eth_getLogs" | "eth_getBlockReceipts") => json!([]),
+            (Self::Empty, "eth_feeHistory") => json!({ "oldestBlock": "0x0" }),
+            (Self::Empty, _) if method.contains("Transaction") || params[1] == true => Value::Null,
+            (Self::Empty, _) => result(OURS, method, params, headers),
+        };
+        json!({ "result": result })
+    }
+}
+
+/// What a client says that has only `branch`. It cuts a range short at its head.
+fn result(branch: Branch, method: &str, params: &Value, headers: &[Value]) -> Value {
+    let number = |json: &Value| serde_json::from_value::<U64>(json.clone()).unwrap().to::<usize>();
+    let named = |wanted: &Value| {
+        branch.iter().copied().find(|&name| {
+            [json!(hash(name)), json!(transaction(name)), json!(U64::from(name & 0xf))]
+                .contains(wanted)
+                || (wanted == "finalized" && name == branch[branch.len() - 2])
+        })
+    };
+    let range = |first, last: usize| branch.iter().copied().take(last + 1).skip(first);
+    let first = &params[0];
+    match method {
+        "eth_chainId" => json!("0x7"),
+        "eth_getBlockByHash" | "eth_getBlockByNumber" => json!(named(first).map(|name| {
+            let mut block =
+                headers.iter().find(|it| it["hash"] == json!(hash(name))).unwrap().clone();
+            if params[1] == true {
+                block["transactions"] = json!([whole_transaction(name)]);
+            }
+            block
+        })),
+        "eth_getBlockTransactionCountByHash" => json!(named(first).map(|_| "0x1")),
+        "eth_getBlockReceipts" => json!(named(first).map(|name| [receipt(name)])),
+        "eth_getTransactionReceipt" => json!(named(first).map(receipt)),
+        "eth_getTransactionByHash" | "eth_getTransactionByBlockHashAndIndex" => {
+            json!(named(first).map(whole_transaction))
+        }
+        "eth_getLogs" => {
+            let names = match first.get("blockHash") {
+                Some(hash) => Vec::from_iter(named(hash)),
+                None => range(number(&first["fromBlock"]), number(&first["toBlock"])).collect(),
+            };
+            let wanted = first["address"].as_array().filter(|it| !it.is_empty());
+            let is_wanted = |log: &Value| wanted.is_none_or(|it| it.contains(&log["address"]));
+            names.into_iter().map(log).filter(is_wanted).collect()
+        }
+        "eth_feeHistory" => {
+            let last = number(&params[1]);
+            let oldest = last + 1 - number(first);
+            let fees = Vec::from_iter(range(oldest, last).chain([1]).map(U64::from));
+            json!({ "oldestBlock": U64::from(oldest), "baseFeePerGas": fees })
+        }
+        _ => Value::Null,
+    }
+}
+
+/// A node that has left A3, has skipped B3, and holds B4 and B5; and the headers of both branches.
+fn after_a_reorganisation() -> (Sourced, Vec<Value>) {
+    let it = Sourced::start();
+    let headers = Vec::from_iter(
+        ABANDONED
+            .iter()
+            .chain(&OURS[3..])
+            .map(|&name| header(name, if name == 0xb3 { B256::repeat_byte(1) } else { it.root })),
+    );
+    let [_, _, a2, a3, .., b3, b4, b5] = &headers[..] else { unreachable!() };
+    it.reach_block(a2.clone());
+    it.reach_block(a3.clone());
+    it.source.blocks.lock().insert(0, b3.clone());
+    it.reach_block(b4.clone());
+    it.reach_block(b5.clone());
+    (it, headers)
+}
+
+/// Has `pick` choose the backend for each method. Polls for the head go to a sound one.
+fn balance(
+    it: &Sourced,
+    headers: &[Value],
+    pick: impl Fn(&str) -> Backend + Send + Sync + 'static,
+) {
+    let headers = headers.to_vec();
+    it.source.set_fault(move |method, params| {
+        let kind = if params[0] == "finalized" { "finalized" } else { method };
+        (params[0] != "latest").then(|| pick(kind).reply(method, params, &headers))
+    });
+}
+
+fn calls() -> Vec<(&'static str, Value)> {
+    let mut calls = vec![
+        ("eth_getBlockByNumber", json!(["finalized", false])),
+        ("eth_feeHistory", json!(["0x1", "0x5", []])),
+        ("eth_getLogs", json!([{ "fromBlock": "0x2", "toBlock": "0x5" }])),
+    ];
+    for name in [0xa2, 0xb3, 0xb4, 0xb5, 0xa3, 0xa4, 0xa6] {
+        let address = [Address::repeat_byte(name)];
+        calls.extend([
+            ("eth_getBlockByHash", json!([hash(name), true])),
+            ("eth_getBlockTransactionCountByHash", json!([hash(name)])),
+            ("eth_getTransactionByBlockHashAndIndex", json!([hash(name), "0x0"])),
+            ("eth_getTransactionByHash", json!([transaction(name)])),
+            ("eth_getTransactionReceipt", json!([transaction(name)])),
+            ("eth_getLogs", json!([{ "fromBlock": "0x2", "toBlock": "0x5", "address": address }])),
+        ]);
+        if OURS.contains(&name) {
+            let number = U64::from(name & 0xf);
+            calls.extend([
+                ("eth_getBlockByNumber", json!([number, false])),
+                ("eth_getBlockReceipts", json!([number])),
+                ("eth_getLogs", json!([{ "blockHash": hash(name) }])),
+                ("eth_getLogs", json!([{ "fromBlock": number, "toBlock": number }])),
+            ]);
+        }
+    }
+    calls
+}
+
+fn assert_is_never_wrong(server: &Running, it: &Sourced, headers: &[Value]) {
+    let sound = Backend::On(OURS);
+    balance(it, headers, move |_| sound);
+    for (method, params) in calls() {
+        let answer = server.call(method, params.clone());
+        let right = result(OURS, method, &params, headers);
+        assert_eq!(answer.get("result"), Some(&right), "{method} {params}: {answer}");
+    }
+    let mut kinds =
+        Vec::from_iter(calls().into_iter().map(|(method, _)| method).chain(["finalized", ""]));
+    kinds.sort_unstable();
+    kinds.dedup();
+    let mut wrong = Vec::new();
+    for bad in BAD_BACKENDS {
+        for &kind in &kinds {
+            balance(it, headers, move |asked| if asked.starts_with(kind) { bad } else { sound });
+            for (method, params) in calls() {
+                let right = result(OURS, method, &params, headers);
+                if server.call(method, params.clone()).get("result").is_some_and(|it| *it != right)
+                {
+                    wrong.push(format!("{method} {params}, with {kind:?} to {bad:x?}"));
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{} wrong answers:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+fn each_answer_of_a_node_is_right_or_an_error_whichever_backend_gives_it() {
+    let (it, headers) = after_a_reorganisation();
+    assert_is_never_wrong(&it.node, &it, &headers);
+}
+
+#[test]
+fn each_answer_of_a_pinned_backup_is_right_or_an_error_whichever_backend_gives_it() {
+    let (it, headers) = after_a_reorganisation();
+    it.place.output("backup --datadir data --to backup");
+    let flags = format!("--root {} --http 127.0.0.1:0 --root-source {}", it.root, it.source.url);
+    assert_is_never_wrong(&it.place.pin(&format!("pin backup {flags}")), &it, &headers);
+}
+
+#[test]
+fn the_logs_of_an_abandoned_block_are_refused_though_the_source_has_them() {
+    let (it, headers) = after_a_reorganisation();
+    balance(&it, &headers, |method| {
+        Backend::On(if method == "eth_getBlockByNumber" { OURS } else { ABANDONED })
+    });
+    let answer = it.node.call("eth_getLogs", json!([{ "blockHash": hash(0xa3) }]));
+    assert_eq!(answer["error"]["message"], "unknown block", "{answer}");
+}
+
+#[test]
+fn a_subscriber_gets_the_logs_that_the_source_left_out_at_first() {
+    let it = Sourced::start();
+    let a2 = header(0xa2, it.root);
+    let searches = AtomicUsize::new(0);
+    it.source.set_fault(move |method, _| {
+        let logs = || if searches.fetch_add(1, SeqCst) == 0 { vec![] } else { vec![log(0xa2)] };
+        (method == "eth_getLogs").then(|| json!({ "result": logs() }))
+    });
+    let mut socket = connect(&it.node);
+    socket.get_ref().set_read_timeout(Some(crate::harness::PATIENCE)).unwrap();
+    socket.send(Message::text(call("eth_subscribe", json!(["logs"])).to_string())).unwrap();
+    next_text(&mut socket).unwrap();
+    it.reach_block(a2);
+    let news: Value = serde_json::from_str(&next_text(&mut socket).unwrap()).unwrap();
+    assert_eq!(news["params"]["result"], log(0xa2));
+}
+
+#[test]
+fn a_filters_fields_are_read_in_any_case_of_letters() {
+    let (it, headers) = after_a_reorganisation();
+    balance(&it, &headers, |_| Backend::On(OURS));
+    for filter in
+        [json!({ "blockhash": hash(0xa2) }), json!({ "FromBlock": "0x2", "TOBLOCK": "0x2" })]
+    {
+        assert_eq!(it.node.call("eth_getLogs", json!([filter]))["result"], json!([log(0xa2)]));
+    }
+}
+
+#[test]
+fn a_safe_block_above_the_newest_is_not_given() {
+    let it = Sourced::start();
+    it.source.add(&Vec::from_iter((0xa2..=0xa5).map(|name| (name, name - 1, hash(1)))));
+    it.node.wait_until("A5", |status| status["head"] == 5 && status["state"] == "synced");
+    let answer = it.node.call("eth_getBlockByNumber", json!(["safe"]));
+    assert_eq!(answer["error"]["code"], -32001, "{answer}");
+}
+
+#[test]
+fn a_gas_price_far_below_our_base_fee_is_not_passed_on() {
+    let (it, _) = after_a_reorganisation();
+    it.source.reply_to("eth_gasPrice", json!({ "result": "0x7" }));
+    assert_eq!(it.node.call("eth_gasPrice", json!([]))["error"]["code"], -32603);
+}
+
+#[test]
+fn a_transaction_is_called_refused_only_if_the_source_surely_did_not_take_it() {
+    let it = Sourced::start();
+    for (code, message, told) in [
+        (-32002, "request timed out", -32020),
+        (-32000, "upstream connection lost", -32020),
+        (-32000, "nonce too low", -32000),
+        (-32005, "over the quota", -32603),
+    ] {
+        it.source.reply_to(
+            "eth_sendRawTransaction",
+            json!({ "error": { "code": code, "message": message } }),
+        );
+        let answer = it.node.call("eth_sendRawTransaction", json!(["0x02c0"]));
+        assert_eq!(answer["error"]["code"], told, "{answer}");
+    }
+}
+
+/// Null names no block, so only the headers that a node has can contradict it.
+#[test]
+fn known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers() {
+    let mut it = Sourced::start();
+    it.node.stop();
+    let blocks = (0x10..0x40).map(|name| {
+        let mut block = header(name, it.root);
+        block["number"] = json!(U64::from(name));
+        block
+    });
+    *it.source.blocks.lock() = blocks.collect();
+    std::fs::remove_dir_all(it.place.path("data")).unwrap();
+    crate::common::genesis(&it.place.path("data/state"));
+    it.node = Sourced::run(&it.place, &it.source);
+    it.node.wait_for_block(0x3f);
+    let is_denied = |name: &u8| {
+        let answer = it.node.call("eth_getTransactionReceipt", json!([transaction(*name)]));
+        answer.get("result") == Some(&Value::Null)
+    };
+    assert_eq!((0x10..0x40).rfind(is_denied), Some(0x3f - 16));
+}

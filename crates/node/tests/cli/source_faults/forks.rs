@@ -1,0 +1,77 @@
+//! The rules of a call, while the source fails or refuses to describe its forks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use alloy_primitives::{B256, U256};
+use larkspur_evm::Header;
+use larkspur_sync::Now;
+use serde_json::{Value, json};
+
+use super::Sourced;
+use crate::RUN;
+
+/// With this excess, blob gas costs e^3 wei at the source's settings, and 1 wei at Osaka's first.
+const FRACTION: u64 = 100_000;
+
+fn node_with_a_chosen_fork(config_reply: Value) -> Sourced {
+    let mut it = Sourced::start();
+    it.node.stop();
+    it.source.reply_to("eth_config", config_reply);
+    let flags = format!("--root-source {} --fresh-intervals 1000 --evm-fork osaka", it.source.url);
+    it.node = it.place.start(&format!("{RUN} {flags}"));
+    reach(&it, 0xa2);
+    it
+}
+
+/// Each block is dated 100 s after its parent.
+fn reach(it: &Sourced, name: u8) {
+    let number = u64::from(name & 0xf);
+    let mut block = json!(Header {
+        number,
+        parent_hash: B256::repeat_byte(name - 1),
+        state_root: it.root,
+        timestamp: Now::unix_ms() / 1_000 + 100 * number,
+        gas_limit: 1_000_000,
+        excess_blob_gas: Some(3 * FRACTION),
+        ..Header::default()
+    });
+    block["hash"] = json!(B256::repeat_byte(name));
+    it.reach_block(block);
+}
+
+fn blob_fee(it: &Sourced) -> Value {
+    it.node.call("eth_call", json!([{ "data": "0x4a5f5260205ff3" }]))
+}
+
+#[test]
+fn the_price_of_blob_gas_is_never_guessed_and_once_known_outlasts_the_source() {
+    let failure = json!({ "error": { "code": -32603 } });
+    let it = node_with_a_chosen_fork(failure.clone());
+    assert_eq!(blob_fee(&it)["error"]["code"], -32603);
+
+    let asked = Arc::<AtomicUsize>::default();
+    let count = asked.clone();
+    let blobs = json!({ "baseFeeUpdateFraction": FRACTION });
+    let config = json!({ "result": { "current": { "activationTime": 0, "blobSchedule": blobs, "precompiles": {} } } });
+    it.source.set_fault(move |method, _| {
+        let reply = || if count.fetch_add(1, SeqCst) == 0 { &config } else { &failure };
+        (method == "eth_config").then(|| reply().clone())
+    });
+    for (answers, name) in [0xa3, 0xa4].into_iter().enumerate() {
+        reach(&it, name);
+        it.node.wait_until("the question", |_| asked.load(SeqCst) > answers);
+    }
+    assert_eq!(blob_fee(&it)["result"], json!(B256::from(U256::from(20))));
+}
+
+#[test]
+fn a_refusal_is_read_under_http_400_too() {
+    let refusal =
+        |code, message| json!({ "status": 400, "error": { "code": code, "message": message } });
+    let it = node_with_a_chosen_fork(refusal(-32600, "unsupported"));
+    assert_eq!(blob_fee(&it)["result"], json!(B256::with_last_byte(1)));
+    it.source.reply_to("eth_sendRawTransaction", refusal(-32000, "nonce too low"));
+    let answer = it.node.call("eth_sendRawTransaction", json!(["0x02c0"]));
+    assert_eq!(answer["error"]["message"], "nonce too low", "{answer}");
+}
