@@ -21,6 +21,7 @@ mod reads;
 mod recent;
 mod request;
 mod source;
+mod spelling;
 mod subscriptions;
 mod tags;
 mod transactions;
@@ -48,6 +49,7 @@ use self::methods::Methods;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
 use self::request::refusal;
+use self::source::NodeState;
 pub(super) use self::source::StateSource;
 use self::subscriptions::News;
 use self::workers::{Kind, Workers};
@@ -82,7 +84,7 @@ impl Rpc {
     /// All the methods of a node.
     pub(super) fn of_node(site: Arc<Site>, streams: &Arc<Streams>, metrics: RpcMetrics) -> Self {
         site.node.note_heads_in(streams.log.clone());
-        Self::new(site.clone(), Some(&site), streams, metrics)
+        Self::new(Arc::new(NodeState::of(&site)), Some(&site), streams, metrics)
     }
 
     /// The methods of a pinned state, which has no node behind it.
