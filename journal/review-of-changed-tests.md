@@ -128,3 +128,30 @@ So a power loss at the end of a pause can seem to break promise 3. One of 600 ra
 
 The outside check judged six answers of `debug_accountRange` wrong. Its ageing story deleted each code from its own truth, to save memory, and ranges with code were new. Played alone, the story failed three times of three.
 It now keeps small codes, and makes large ones again from a seed. A second reader worked out that exactly six of the recorded ranges had such a code, and found the check as strict, with the same sizes and faults.
+
+## Eased tests that were put back after 0.2.0
+
+An audit, by a model that wrote none of them, listed the tests that had been eased since 0.1.0.
+
+| test | now | result |
+|---|---|---|
+| Promise 3 in the simulator | A block also counts once honest peers have sent all of its chunks. | No loss was found. |
+| The search for a gang | It had up to twelve rounds. Now nine seeds have 80 tries each, and three must succeed. | Eight do. |
+| Copies over a site's link | Under 1.5, and not 2. | Passes. |
+| `few_fellows.rs` | The two earlier workloads run too. | Both pass. |
+| Nodes that all heal at once | All must be back in a minute. | They are. |
+| Eight joiners whose server dies | The chain wipes storage again. | Passes. |
+| Seeds 110129542, 510007326 and 510007338 | Plain tests. | Each passes in 12 of 12 draws. The last two failed in 0.2.0 and were never traced, so their cause may remain. |
+
+`make outside` prints its seed and takes `-seed`, though real time still decides who draws which number. `scripts/test` prints and takes `PROPTEST_RNG_SEED`.
+
+These still fail. No fix was tried.
+
+| case | failures |
+|---|---|
+| Four far joiners whose server dies, with wipes, in seeds 1 to 40 | 2 and 19 at 700 ms, and 19 at 400 ms |
+| The size limit with pages of 4,000 bytes, in 12 draws of each seed | 2000105081364: 9; 403803610: 8; 510000582: 2; 403799912 and 620006464: 1; 403806786: none. The worst is 12% over when it is caught. |
+| 620007290, a follower three roots behind | 2 of 12 draws |
+| 1000000001074, two heals through one thin link | 10 of 10 draws |
+
+**A wrong guess:** 2000105081364 was thought fixed, since its own draw passes.

@@ -5,11 +5,12 @@ package main
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 const (

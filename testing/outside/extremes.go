@@ -4,7 +4,6 @@ package main
 // large enough for a join to write past the page cache, and for one block to rewrite more than fits in memory.
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -15,6 +14,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/trie"
 	"golang.org/x/sys/unix"
+
+	"larkspur/outside/rand"
 )
 
 const (
@@ -111,7 +112,7 @@ func applyExtremes() {
 		}},
 		{"the largest code", func(d *draft) {
 			code := make([]byte, mostBlockBytes-200)
-			rand.Read(code)
+			rand.NewChaCha8(hash(noise(32))).Read(code)
 			d.write(paths[1], code, nil)
 		}},
 		{"the most codes, which no account names", func(d *draft) {

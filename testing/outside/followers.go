@@ -5,9 +5,10 @@ package main
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"os"
 	"slices"
+
+	"larkspur/outside/rand"
 )
 
 const sectorBytes = 4096

@@ -3,10 +3,11 @@ package main
 // Nodes that say `synced` while a heal writes over their root, and one that rolls a download forward.
 
 import (
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 // followRootSource has a node that heals to every root.

@@ -3,9 +3,10 @@ package main
 // A chain with a root every 400 ms and thousands of changes in each, and a follower whose own machine is the limit.
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 // growHeavily changes about 6,000 slots of 300 contracts. Half of those are inserts and deletions.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +16,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/p2p/rlpx"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"larkspur/outside/rand"
 )
 
 // Message ids when eth/71 and snap are shared.

@@ -3,8 +3,9 @@ package main
 // What a crash, an absence and a heal of any size may cost, in networks that are made so that it can be counted exactly.
 
 import (
-	"math/rand/v2"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 // loseNothingOld crashes joiners on a chain whose blocks only add accounts. Nothing shrinks their stores, so `crash`

@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/signal"
@@ -24,6 +23,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"larkspur/outside/rand"
 )
 
 var (
@@ -34,6 +35,7 @@ var (
 	only     = flag.String("only", "", "play only the stories whose names match this regular expression")
 	patience = flag.Duration("patience", 90*time.Second, "after how long a wait counts as a hang")
 	strict   = flag.Bool("strict", false, "let the known issues fail the check too")
+	seed     = flag.Uint64("seed", uint64(time.Now().UnixNano()), "the seed of all random choices")
 	keep     = flag.Bool("keep", false, "keep the record and the logs even if all is well")
 
 	work     string // the folder of this run
@@ -45,6 +47,8 @@ var (
 
 func main() {
 	flag.Parse()
+	rand.Seed(*seed)
+	fmt.Println("Playing with -seed", *seed)
 	*program = must(filepath.Abs(*program))
 	work = must(os.MkdirTemp("", "larkspur-outside-"))
 	recorder = json.NewEncoder(must(os.Create(recordPath())))

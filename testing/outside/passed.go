@@ -4,13 +4,14 @@ package main
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"larkspur/outside/rand"
 )
 
 type signedHeader struct {

@@ -7,11 +7,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/trie"
+
+	"larkspur/outside/rand"
 )
 
 // A crowd is many contracts that are alike, and have one page each. Together they are more than a third of `--memory`.

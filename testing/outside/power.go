@@ -4,9 +4,10 @@ package main
 // through a join.
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 // crashAtRandom is mostly a power cut. A kill leaves unsynced writes in the page cache, which the

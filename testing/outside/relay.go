@@ -7,13 +7,14 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"larkspur/outside/rand"
 )
 
 // A link is all that lies between one joiner and the network.

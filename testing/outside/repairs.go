@@ -4,9 +4,10 @@ package main
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"os"
 	"slices"
+
+	"larkspur/outside/rand"
 )
 
 const (

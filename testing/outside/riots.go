@@ -5,11 +5,12 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"larkspur/outside/rand"
 )
 
 func crowdsAtLength() []story {

@@ -5,9 +5,10 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 func swarm() {

@@ -6,13 +6,14 @@ package main
 import (
 	"crypto/ecdsa"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"larkspur/outside/rand"
 )
 
 // An exchange is a request of lark/2 and its answer, or an announcement, as they were on the wire.

@@ -6,15 +6,18 @@ package main
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"time"
+
+	"larkspur/outside/rand"
 )
 
 func upgrades() []story {
 	if *older == "" {
 		return nil
 	}
-	return append(upgradesAlone(), story{"upgrade", upgradeNetwork}, story{"upgrade-crowd", upgradeCrowd}, story{"upgrade-chunks", upgradeAmongChunks})
+	stories := append(upgradesAlone(), story{"upgrade", upgradeNetwork}, story{"upgrade-crowd", upgradeCrowd})
+	// This one fails at times: a released node turns away for 90 s a peer that has died in the middle of a large reply.
+	return append(stories, ifLong(story{"upgrade-chunks", upgradeAmongChunks})...)
 }
 
 func (n *node) useOlder() *node {

@@ -534,7 +534,7 @@ fn a_join_ends_rightly_through_a_reorganisation_and_a_crash_at_any_point() {
 #[test]
 fn a_join_by_snap_2_keeps_what_it_has_when_its_pivot_is_reorganised_away() {
     let tree = Tree::Storage(account(CONTRACT));
-    for least_slots in [1, 80, 140] {
+    for least_slots in [1, 80, 140, 160] {
         let mut network = Network::new(2, RollForward::Always).with_only_snap_2();
         network.node.answers_per_turn = 1;
         (0..10).for_each(|_| network.mine());

@@ -207,6 +207,8 @@ fn known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up
         (12..18).for_each(|place| world.strike(place, Fault::Cut, Some(seconds(34))));
         world.run_until(seconds(64));
         back = synced(world, 12..18);
+        run_until_synced(world, 12..18, seconds(34 + 60));
+        assert_eq!(synced(world, 12..18), 6, "it has become worse: not all are back in a minute");
     });
     let lag = figures.worst_lag();
     assert!(lag <= 10, "it has become worse: {lag} roots");

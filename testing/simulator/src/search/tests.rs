@@ -44,19 +44,29 @@ fn a_join_that_reaches_the_limit_is_over_its_allowance() {
     assert!(!replay(&kept_strategies(flags)).unwrap());
 }
 
-#[test]
-fn the_search_finds_a_harmful_gang_unaided_and_its_printed_form_replays_exactly() {
+/// Whether so many `tries` find a gang that doubles a follower's time. The worst one's printed form must replay exactly.
+fn finds_a_harmful_gang(seed: u64, tries: usize) -> bool {
     let (mut courses, _) = kept_strategies("--course follow").courses.select().unwrap();
-    let (arenas, rng) = ([CourseSearch::new(courses.remove(0))], &mut SeededRng::seed_from_u64(0));
+    let arenas = [CourseSearch::new(courses.remove(0))];
     let [arena] = &arenas;
-    let search_on = |_| {
-        (0..40).for_each(|_| arena.try_one(&arenas, Instant::now(), rng).unwrap());
-        arena.finish(Instant::now()).unwrap().remove(0)
-    };
-    // Each try builds on the times of the earlier ones, so any change in the node's timing leads the search elsewhere.
-    let best = (0..12).map(search_on).find(|best| best.mean() > arena.course.baseline() * 2);
-    let best = best.expect("a harmful gang is found");
-
+    let mut rng = SeededRng::seed_from_u64(seed);
+    for _ in 0..tries {
+        arena.try_one(&arenas, Instant::now(), &mut rng).unwrap();
+    }
+    let best = arena.finish(Instant::now()).unwrap().remove(0);
     let printed = best.strategy.to_string().parse().unwrap();
     assert_eq!(measure(&arena.course, &printed, REPORT_SEEDS, false).unwrap().times, best.times);
+    println!("seed {seed}: {:?}, and {:?} with no gang", best.mean(), arena.course.baseline());
+    best.mean() > arena.course.baseline() * 2
+}
+
+/// Each try builds on the times of the earlier ones, so any change in the node's timing leads a search elsewhere.
+#[test]
+fn a_third_of_all_searches_find_a_harmful_gang_unaided_and_its_printed_form_replays_exactly() {
+    let found = std::thread::scope(|scope| {
+        let searches =
+            Vec::from_iter((0..9).map(|seed| scope.spawn(move || finds_a_harmful_gang(seed, 80))));
+        Vec::from_iter(searches.into_iter().map(|search| search.join().unwrap()))
+    });
+    assert!(found.iter().filter(|is_found| **is_found).count() >= 3, "{found:?}");
 }

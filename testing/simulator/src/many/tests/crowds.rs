@@ -42,7 +42,7 @@ fn joiners_that_get_no_slot_at_the_server_join_through_those_that_do() {
     let mut plan = crowd(1, fellow());
     plan.machines[0].max_peers = 3;
     let copies = copies_from_server(&run(plan, finish));
-    assert!(copies < 2.0, "{copies} copies");
+    assert!(copies < 1.5, "{copies} copies");
 }
 
 #[test]
@@ -156,11 +156,11 @@ fn at_most_two_copies_of_each_block_enter_a_site_even_if_the_one_that_fetches_th
 }
 
 #[test]
-fn under_two_copies_of_a_tiny_state_cross_the_link_of_a_site_of_eight() {
+fn under_one_and_a_half_copies_of_a_tiny_state_cross_the_link_of_a_site_of_eight() {
     let member = Machine { site: Some(0), access: Access::default(), ..fellow() };
     let mut plan = crowd(1, member);
     plan.machines[0] = peer(100_000);
     plan.sites = vec![Access { uplink: Some(125_000), downlink: Some(125_000) }];
     let copies = copies_from_server(&run(plan, finish));
-    assert!(copies < 2.0, "{copies} copies");
+    assert!(copies < 1.5, "{copies} copies");
 }

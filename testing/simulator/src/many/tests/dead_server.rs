@@ -69,9 +69,7 @@ pub(super) fn plan(seed: u64) -> Plan {
     let (retained_roots, changes) = [(8, 2), (8, 20), (16, 2), (16, 20)][seed as usize % 4];
     let fellow = joiner(joiner_kbit, Duration::from_millis(seed * 700 % 8_000));
     let machines = [vec![peer(server_kbit)], vec![fellow; JOINERS.len()]].concat();
-    // A tree that is wiped after the crowd's pivot would still be needed there.
-    let chain = spec::Chain { wipes_per_root: 0.0, ..chain(1, retained_roots, changes) };
-    Plan::new(seed, state(30_000), chain, machines)
+    Plan::new(seed, state(30_000), chain(1, retained_roots, changes), machines)
 }
 
 #[test]

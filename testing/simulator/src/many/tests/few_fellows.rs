@@ -18,14 +18,14 @@ fn quick_servers(count: usize) -> Vec<Machine> {
 
 /// Compares the slowest of the `joiners` with one that joins alone.
 fn assert_fellows_cost_little(joiners: &[Machine], servers: &[Machine], changes_per_root: u32) {
-    assert_they_cost_little_on(&chain(1, 128, changes_per_root), joiners, servers);
+    let chain = spec::Chain { hot_skew: 0.3, ..chain(1, 128, changes_per_root) };
+    assert_they_cost_little_on(&chain, joiners, servers);
 }
 
 fn assert_they_cost_little_on(chain: &spec::Chain, joiners: &[Machine], servers: &[Machine]) {
     let [alone, together] = [&joiners[..1], joiners].map(|joiners| {
-        let chain = spec::Chain { hot_skew: 0.3, ..chain.clone() };
         let mut time = Duration::MAX;
-        run(Plan::new(1, state(100_000), chain, [joiners, servers].concat()), |world| {
+        run(Plan::new(1, state(100_000), chain.clone(), [joiners, servers].concat()), |world| {
             run_until_synced(world, 0..joiners.len(), seconds(90));
             time = world.now();
         });
@@ -48,7 +48,8 @@ fn joiners_do_not_fill_each_others_thin_uplinks_while_their_servers_are_idle() {
 
 #[test]
 fn joiners_do_not_wait_for_each_other_in_a_window_that_is_too_short_to_trade_in() {
-    let chain = spec::Chain { root_interval: Duration::from_millis(400), ..chain(1, 4, 10) };
+    let chain =
+        spec::Chain { root_interval: Duration::from_millis(400), hot_skew: 0.3, ..chain(1, 4, 10) };
     let joiners = vec![fellow(DOWNLINK, RollForward::Always); 5];
     assert_they_cost_little_on(&chain, &joiners, &vec![peer(20_000); 6]);
 }
@@ -57,4 +58,17 @@ fn joiners_do_not_wait_for_each_other_in_a_window_that_is_too_short_to_trade_in(
 fn joiners_without_blocks_do_not_heal_at_every_pivot_for_each_others_sake() {
     let joiners = vec![fellow(DOWNLINK, RollForward::Never); 3];
     assert_fellows_cost_little(&joiners, &quick_servers(3), 300);
+}
+
+#[test]
+fn two_joiners_without_blocks_lose_little_to_one_slow_server_among_seven() {
+    let servers = [quick_servers(6), vec![peer(200)]].concat();
+    let joiners = vec![fellow(DOWNLINK, RollForward::Never); 2];
+    assert_they_cost_little_on(&chain(1, 128, 10), &joiners, &servers);
+}
+
+#[test]
+fn two_joiners_without_blocks_lose_little_to_each_others_thin_uplinks() {
+    let joiners = vec![fellow(DOWNLINK / 10, RollForward::Never); 2];
+    assert_they_cost_little_on(&chain(1, 128, 10), &joiners, &quick_servers(6));
 }
