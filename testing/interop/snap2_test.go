@@ -117,9 +117,7 @@ func TestAStockGethGetsItsWholeStateFromUsAndRollsItForwardByOurLists(tt *testin
 	tellUntil(func(hasHead bool) bool { return hasHead })
 
 	t.check(newcomer.Audit(head.Root))
-	if newcomer.Eth.Downloader().Progress().SyncedAccessLists == 0 {
-		t.Fatal("geth has applied no list")
-	}
+	t.equal("the number of lists that geth applied", newcomer.Eth.Downloader().Progress().SyncedAccessLists, newcomer.Pivot()-firstPivot)
 }
 
 func TestAJoinFromPeersWithOnlySnap2OutlastsTheReorganisationOfItsPivot(tt *testing.T) {
@@ -140,7 +138,7 @@ func TestAJoinFromPeersWithOnlySnap2OutlastsTheReorganisationOfItsPivot(tt *test
 	t.sameAnswers(node, chain, head)
 
 	undisturbed := t.await(t.startNode(t.followerOf(chain, chain.URL())), larkspur.SyncedAt(head.Root)).VerifiedBytes
-	if status := t.await(node, larkspur.Open); status.HealBytes == 0 || status.VerifiedBytes > undisturbed+gateBytes*3/4 {
+	if status := t.await(node, larkspur.Open); status.HealBytes == 0 || status.VerifiedBytes > undisturbed+gateBytes/2 {
 		t.Fatalf("it received %d bytes and healed %d, where a join takes %d", status.VerifiedBytes, status.HealBytes, undisturbed)
 	}
 	t.followsByLists(chain, 2, node)

@@ -258,6 +258,7 @@ func outliveServer() {
 		}
 	}
 	p.server.measure("joiners without a root when their server died", int64(unfinished))
+	p.server.expect("crowd", unfinished > 0, "a joiner is still without a root when its server has sent every key")
 	sleep(2000) // or what lies in the joiners' sockets would be lost
 	p.server.kill()
 	allGoOn(c, p.joiners, "crowd", "its server died")
