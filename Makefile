@@ -11,7 +11,7 @@ CLIENTS := testing/interop/clients
 BUILD_COMMIT ?= $(shell git describe --always --dirty --abbrev=10 --exclude '*' 2>/dev/null || echo unknown)
 export BUILD_COMMIT := $(BUILD_COMMIT)
 
-.PHONY: build build-tests demo test test-quick test-tutorial test-ops package test-package image test-image interop outside bench-geth bench-follow bench-reads lint doc reference fuzz setup setup-go setup-js
+.PHONY: build build-tests demo test test-quick test-tutorial test-ops package test-package image test-image interop outside build-releases outside-upgrades bench-geth bench-follow bench-reads lint doc reference fuzz setup setup-go setup-js
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -82,6 +82,14 @@ OWN_MOUNTS = $(shell unshare --mount true 2>/dev/null && echo unshare --mount)
 outside: build setup-go
 	@scripts/need e2fsprogs mount
 	cd testing/outside && ! gofmt -l . | grep . && go vet . && $(OWN_MOUNTS) go run . $(OUTSIDE)
+
+## outside-upgrades: the same for networks in which each release is replaced by this program
+outside-upgrades: build build-releases setup-go
+	@scripts/need e2fsprogs mount
+	$(OWN_MOUNTS) scripts/upgrades play $(OUTSIDE)
+
+build-releases: setup
+	scripts/upgrades build
 
 ## bench: the joins of docs/results/speed.md, three times each; cases and flags go in BENCH
 bench: build
