@@ -85,7 +85,7 @@ fn a_crowd_finishes_if_its_server_dies_as_soon_as_each_leaf_has_reached_one_join
 }
 
 /// How many of four joiners finish, if the state has seven large trees that change in most blocks.
-fn far_joiners_that_finish(seed: u64, round_trip: Duration) -> usize {
+fn far_joiners_that_finish(seed: u64, round_trip: Duration, wipes_per_root: f64) -> usize {
     let access = Access { uplink: Some(1_000_000), downlink: Some(100_000) };
     let giants = vec![5_000, 4_000, 3_000, 3_000, 2_000, 2_000, 2_000];
     let state = spec::State {
@@ -96,7 +96,7 @@ fn far_joiners_that_finish(seed: u64, round_trip: Duration) -> usize {
         codes: 10,
         ..state(0)
     };
-    let chain = spec::Chain { hot_skew: 0.0, wipes_per_root: 0.0, ..chain(1, 12, 20) };
+    let chain = spec::Chain { hot_skew: 0.0, wipes_per_root, ..chain(1, 12, 20) };
     let fellow = Machine { access, round_trip, ..joiner(0, round_trip) };
     let machines = [vec![Machine { round_trip, ..peer(1_600) }], vec![fellow; 4]].concat();
     let mut count = 0;
@@ -113,16 +113,32 @@ fn far_joiners_that_finish(seed: u64, round_trip: Duration) -> usize {
 #[test]
 fn a_crowd_that_keeps_losing_its_passes_finishes_without_its_server_too() {
     for seed in 1..4 {
-        assert_eq!(far_joiners_that_finish(seed, Duration::from_millis(700)), 4, "seed {seed}");
+        assert_eq!(
+            far_joiners_that_finish(seed, Duration::from_millis(700), 0.0),
+            4,
+            "seed {seed}"
+        );
     }
 }
 
-/// This is the one seed of sixty that sticks. A change in the node's timing may make it another.
+/// About one run in thirty sticks, and any change in the node's timing makes it another.
 #[test]
 #[should_panic = "the crowd has every leaf, and does not finish"]
 fn known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from() {
-    let [usual, rare] =
-        [31, 32].map(|seed| far_joiners_that_finish(seed, Duration::from_millis(400)));
-    assert_eq!(usual, 4, "it has become worse");
-    assert_eq!(rare, 4, "the crowd has every leaf, and does not finish");
+    let mut stuck = 0;
+    for (round_trip_ms, wipes_per_root) in [(700, 0.1), (400, 0.1), (400, 0.0)] {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let finish = move |seed| far_joiners_that_finish(seed, round_trip, wipes_per_root);
+        let counts = std::thread::scope(|scope| {
+            let runs = Vec::from_iter((1..=40).map(|seed| scope.spawn(move || finish(seed))));
+            Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
+        });
+        let unfinished = counts.iter().filter(|count| **count < 4).count();
+        assert!(
+            unfinished <= 4,
+            "it is worse at {round_trip:?}, {wipes_per_root} wipes: {counts:?}"
+        );
+        stuck += unfinished;
+    }
+    assert_eq!(stuck, 0, "the crowd has every leaf, and does not finish");
 }
