@@ -98,15 +98,22 @@ struct Passed {
     tally: Tally,
 }
 
+/// Runs a simulation so that what a store spreads over the cores runs on one thread, and in one order.
+fn on_one_thread<T: Send>(run: impl FnOnce() -> T + Send) -> T {
+    let pool = ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    // A caller from another pool would take on that one's jobs while it waited in `install`, and such a job
+    // may need a lock that the caller holds.
+    let ended = std::thread::scope(|scope| scope.spawn(|| pool.install(run)).join());
+    ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 /// Runs one setup. A panic anywhere is a failure like any other.
 fn simulate(setup: Setup, tracing: bool) -> Result<Passed, String> {
     let run = || {
         let mut world = World::new(setup, tracing);
         world.run().map_err(|violation| format!("at {:.3?}: {violation}", world.now()))
     };
-    // What a store spreads over the cores then runs on one thread, and in one order.
-    let pool = ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    catch_unwind(AssertUnwindSafe(|| pool.install(run))).unwrap_or_else(|panic| {
+    catch_unwind(AssertUnwindSafe(|| on_one_thread(run))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         Err(format!("it panicked: {}", text.or(panic.downcast_ref().copied()).unwrap_or_default()))
     })

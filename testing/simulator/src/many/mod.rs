@@ -24,7 +24,6 @@ use std::time::Duration;
 use larkspur_simfs::SimFs;
 use larkspur_state::{Genesis, Model, Validators};
 use larkspur_sync::Report;
-use rayon::ThreadPoolBuilder;
 
 use self::bad_peers::{BadEvent, BadPeers};
 use self::env::Env;
@@ -65,9 +64,7 @@ pub fn simulate(
     script: impl FnOnce(&mut World) + Send,
 ) -> larkspur_store::Result<Figures> {
     assert!(plan.machines.len() <= MAX_MACHINES, "the plan has too many machines");
-    // What a store spreads over the cores then runs on one thread, and in one order.
-    let pool = ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    pool.install(|| {
+    crate::on_one_thread(|| {
         let mut world = World::new(plan)?;
         world.run_until(Duration::ZERO);
         world.env.figures.on_started();

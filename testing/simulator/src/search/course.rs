@@ -194,6 +194,15 @@ impl Course {
         seed: u64,
         tracing: bool,
     ) -> Result<Duration, Violation> {
+        crate::on_one_thread(|| self.run(strategy, seed, tracing))
+    }
+
+    fn run(
+        &self,
+        strategy: Option<&Strategy>,
+        seed: u64,
+        tracing: bool,
+    ) -> Result<Duration, Violation> {
         let chain = self.chain.get_or_init(|| self.record());
         let mut setup = self.setup(chain.first_bytes, strategy, seed);
         if matches!(self.goal, Goal::Follow { .. }) {
