@@ -220,11 +220,8 @@ impl Contents {
     pub(super) fn needed_files(&self) -> BTreeSet<u32> {
         let declared = self.ending.floor.declared.as_ref().map_or(0, |header| header.number);
         let checked = self.waiting.iter().chain([&declared]).filter_map(|it| self.checked.get(it));
-        checked.filter_map(Entry::file).chain(self.unchecked_files()).collect()
-    }
-
-    pub(super) fn unchecked_files(&self) -> impl Iterator<Item = u32> {
-        self.ending.unchecked.iter().filter_map(|it| self.unchecked.get(it)?.file())
+        let unchecked = self.ending.unchecked.iter().filter_map(|it| self.unchecked.get(it));
+        checked.chain(unchecked).filter_map(Entry::file).collect()
     }
 
     pub(super) fn forget_file(&mut self, number: u32) {

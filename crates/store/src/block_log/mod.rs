@@ -334,8 +334,8 @@ impl State {
         let encoded = alloy_rlp::encode(&ending);
         let mut leaving = self.files_to_drop(new_bytes + self.files.most_growth_bytes(&encoded));
         if kind == Kind::Checked && blocks.is_empty() {
-            // A validator may have been told that these are kept, and a floor takes next to no room.
-            leaving.retain(|number| self.contents.unchecked_files().all(|it| it != *number));
+            // A floor takes next to no room, and the files that have only floors go anyway.
+            leaving = &leaving - &self.contents.needed_files();
         }
         let is_missing =
             |saved: &&SavedBlock| file_of(saved).is_none_or(|it| leaving.contains(&it));

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, SignedHeader, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
-use larkspur_store::{Applied, Error, Options, Result, SavedBlock, Store, Submitted};
+use larkspur_store::{
+    Applied, ChainNotes, Error, Highest, Options, Result, SavedBlock, Store, Submitted,
+};
 use larkspur_trie::EMPTY_ROOT;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
@@ -132,6 +134,22 @@ fn a_block_that_waits_outlasts_later_ones_and_is_not_written_again_when_it_is_ap
     chain.confirm(&mut store, 30).unwrap();
     assert!(disk.block_log_files().contains(&first_file));
     assert_eq!(copies(&disk, &waiting[0]), 1);
+}
+
+#[test]
+fn blocks_that_wait_and_fill_the_log_outlast_any_number_of_notes() {
+    let chain = Chain::new(10);
+    let (disk, store) = chain.store_at(0);
+    let waiting = chain.blocks(2..=10);
+    store.reader().save_blocks(&waiting).unwrap();
+    for number in 11..2_000 {
+        let highest = Highest { header: Header { number, ..Header::default() }, is_refused: false };
+        let notes = ChainNotes { highest: Some(highest), ..ChainNotes::default() };
+        store.reader().save_chain_notes(notes).unwrap();
+        assert!(disk.block_log_files().len() <= 2);
+    }
+    let store = without_unsynced(&disk).open_store(options()).unwrap();
+    assert!(store.reader().waiting_blocks().unwrap() == waiting);
 }
 
 /// Asserts that the store on `disk` has confirmed block `told` or a later one, has the blocks from `first`
