@@ -27,7 +27,7 @@ impl Chain {
             self.resumed_blocks.push(NextBlock::after(tip));
         }
         self.known.standing.opened_at = [
-            resume.held.tip.as_ref().map(|tip| tip.number),
+            resume.held.tip.as_ref().filter(|tip| !tip.is_signed()).map(|tip| tip.number),
             resume.held.position.progress().next_block.map(|next| next.number),
         ];
         self.known.standing.base = None;

@@ -26,7 +26,8 @@ pub(super) struct Standing {
     pub unheard: Vec<TrustedHeader>,
     /// The highest number that the root source has named since the node started.
     pub source_reached: u64,
-    /// The numbers of the store's tip, and of its next block to roll forward with, when it was opened.
+    /// The numbers of the store's tip, unless validators signed that, and of its next block to roll forward with,
+    /// when it was opened.
     pub opened_at: [Option<u64>; 2],
     /// The network's, which says how many of the base's ancestors can be fresh.
     pub root_interval: Duration,
