@@ -99,7 +99,9 @@ impl Fetcher {
     pub(crate) fn want(&mut self, numbers: Range<u64>, chain: &Chain) {
         let next = numbers.start;
         let oldest = chain.headers().oldest_number();
-        self.blocks.trim(oldest, next, self.max_bytes);
+        // A peer's block log may yet bring the blocks that are missing before those.
+        let after_base = chain.base().map_or(u64::MAX, |base| base.number.saturating_add(1));
+        self.blocks.trim(oldest.min(after_base), next, self.max_bytes);
         self.wanted = next..next;
         self.lacking.clear();
         let Some(newest) = chain.headers().newest() else { return };

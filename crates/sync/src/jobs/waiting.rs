@@ -4,12 +4,11 @@
 //! long as peers withhold the earlier one. It is verified data like any other, so a checkpoint saves
 //! it. Most blocks are applied long before that is due, and are never saved.
 //!
-//! If the earlier one leaves the window, the node turns to later blocks. But a validator can still bring
-//! it, so those that wait for it stay saved, as far as there is room. So do those that were replayed over
-//! a heal which can still be rolled back.
+//! If the earlier one leaves the window, the node turns to later blocks. But a validator or a peer's block
+//! log can still bring it, so those that wait for it stay saved, as far as there is room. So do those that were
+//! replayed over a heal which can still be rolled back.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
@@ -22,15 +21,15 @@ use crate::held::Held;
 #[derive(Debug)]
 pub(crate) struct WaitingBlocks {
     blocks: Blocks,
-    /// When each block of the window arrived that is not saved. One that is not needed now may be again,
+    /// When each block arrived that is not saved. One that is not needed now may be again,
     /// since a heal can end before its pivot, or be rolled back.
     unsaved: BTreeMap<u64, Duration>,
     /// The number of the last block that is saved, if any is.
     last_saved: Option<u64>,
     /// The first block that the node would fetch if it crashed now.
     next: u64,
-    /// The numbers of those that were fetched to be applied to the tip, and are still in the window.
-    for_tip: Range<u64>,
+    /// The first of those that can be applied to the tip, or to the base under it.
+    first_for_tip: u64,
     /// The room for saved blocks.
     max_bytes: usize,
 }
@@ -40,16 +39,14 @@ impl WaitingBlocks {
     /// last opening, and have waited long enough.
     pub(crate) fn new(blocks: Blocks, saved: &[SavedBlock], max_bytes: usize) -> Self {
         let unsaved = blocks.all_from(0).into_iter();
-        let mut waiting = Self {
+        Self {
             unsaved: unsaved.map(|it| (it.signed.header.number, Duration::ZERO)).collect(),
             last_saved: saved.last().map(|it| it.signed.header.number),
             next: 0,
-            for_tip: 0..0,
+            first_for_tip: 0,
             max_bytes,
             blocks,
-        };
-        waiting.for_tip.end = waiting.end();
-        waiting
+        }
     }
 
     pub(crate) fn on_block(&mut self, number: u64, now: Duration) {
@@ -63,28 +60,20 @@ impl WaitingBlocks {
     /// after a crash, even one that the follower has given up.
     pub(crate) fn review(&mut self, held: &Held, oldest: u64, next_to_roll: u64) {
         let after = |header: &TrustedHeader| header.number.saturating_add(1);
-        self.next = next_to_roll;
-        match held.tip.as_ref().map(after) {
-            Some(after_tip) if after_tip >= oldest => {
-                let base = held.position.base().filter(|_| held.position.has_base());
-                self.next = after_tip;
-                self.for_tip = base.map_or(after_tip, after).max(oldest)..self.end();
-            }
-            Some(_) => self.for_tip.start = oldest,
-            None => self.for_tip = 0..0,
-        }
-        self.unsaved = self.unsaved.split_off(&oldest.min(self.next));
+        let after_tip = held.tip.as_ref().map(after);
+        let base = held.position.base().filter(|_| held.position.has_base());
+        self.next = after_tip.filter(|number| *number >= oldest).unwrap_or(next_to_roll);
+        self.first_for_tip = after_tip.map_or(u64::MAX, |number| base.map_or(number, after));
+        self.unsaved = self.unsaved.split_off(&oldest.min(self.first_needed()));
     }
 
-    /// Whether the node might fetch block `number` if it crashed now.
+    /// The first block that the node might fetch if it crashed now.
+    fn first_needed(&self) -> u64 {
+        self.next.min(self.first_for_tip)
+    }
+
     fn is_needed(&self, number: u64) -> bool {
-        number >= self.next || self.for_tip.contains(&number)
-    }
-
-    /// The number after the last block that is saved or is to be.
-    fn end(&self) -> u64 {
-        let last = self.unsaved.keys().next_back().copied().max(self.last_saved);
-        last.map_or(0, |last| last.saturating_add(1))
+        number >= self.first_needed()
     }
 
     /// Since when the saved blocks have been out of date, if they are.
@@ -101,10 +90,10 @@ impl WaitingBlocks {
     pub(crate) fn take(&mut self) -> Vec<SavedBlock> {
         let mut waiting = Vec::new();
         let mut bytes = 0;
-        for saved in self.blocks.all_from(self.next.min(self.for_tip.start)).into_iter().rev() {
+        for saved in self.blocks.all_from(self.first_needed()).into_iter().rev() {
             let number = saved.signed.header.number;
             let has_room = bytes + saved.block.len() <= self.max_bytes;
-            if number >= self.next || (self.for_tip.contains(&number) && has_room) {
+            if number >= self.next || has_room {
                 bytes += saved.block.len();
                 waiting.push(saved);
             }

@@ -241,7 +241,12 @@ fn a_block_stays_saved_when_the_one_that_it_waits_for_leaves_the_window() {
 
         (0..2).for_each(|_| chain.change_every(500));
         joiner.run_for(&chain, Duration::from_secs(2), |_| false);
-        assert!(!is_saved(&joiner, &chain), "it has left the window too");
+        assert!(is_saved(&joiner, &chain), "a peer's block log may still lead to it");
+
+        chain.window = 5..=132;
+        joiner.finish(&chain);
+        joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+        assert!(joiner.last_waiting_block().is_none(), "the node is past it");
     }
 }
 
