@@ -1,7 +1,7 @@
 # Memory and processor time are charged to addresses
 
 **Status: partly replaced.** The budgets stand. Reading a chatty peer slowly ("Junk that breaks no rule") gave way to
-[an allowance](tenure-and-waste.md#waste), past which the peer is dropped.
+[an allowance](tenure-and-waste.md#waste), past which the peer is dropped. Answers that cannot be cut now [wait for their memory](bugs/connections/large-answers-evict-each-other.md).
 
 **Problem.** One address, sending at 300 Mbit/s, took a synced node from 99 MiB to 5,957 MiB in 21 s. The node
 stopped following at once, and blamed its clock. Forged headers kept the engine's thread checking signatures,

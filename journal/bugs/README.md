@@ -264,6 +264,7 @@ Peer slots, dialling, and what a connection may cost.
 - [Six idle connections made a server throttle honest joiners](connections/idle-connections-throttle-joiners.md)
 - [A new node with few slots was slow to leave peers that lag far](connections/joiner-among-laggards.md)
 - [One connection that never sent its Status took all of `--download-rate`](connections/junk-before-the-status.md)
+- [Large answers evicted each other, and no join ended](connections/large-answers-evict-each-other.md)
 - [A useful peer that was lost waited for a swap](connections/lost-peer-waits-for-a-swap.md)
 - [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md)
 - [With `--listen [::]`, one host counted as any number of subnets](connections/one-host-many-subnets.md)

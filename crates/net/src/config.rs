@@ -38,7 +38,8 @@ pub struct Config {
     pub upload_rate: Option<u64>,
     /// The memory for all peers' messages: those that are arriving, those that hold a
     /// [`Permit`](crate::Permit), and those that wait to be sent. Beyond it, connections of the
-    /// subnet that holds the most are closed. It must exceed all the replies that are awaited at once.
+    /// subnet that holds the most are closed. Large answers wait for their turn at half of it, and it must exceed
+    /// all the other replies that are awaited at once.
     pub memory_bytes: usize,
     /// The largest message that a peer may send, unless one of our requests
     /// [allows](larkspur_wire::Request::max_accepted_bytes) a larger reply. Anything larger is a breach of

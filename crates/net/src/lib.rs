@@ -45,6 +45,6 @@ pub use discovery::{RecordList, record};
 pub use event::{Event, PeerInfo};
 pub use identity::{Contact, Enr, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};
-pub use limits::Permit;
+pub use limits::{Permit, Reservation};
 pub use network::NetworkHandle;
 pub use node_url::{Enode, NodeUrl, is_host_name};

@@ -20,6 +20,7 @@ use crate::event::{Event, PeerInfo};
 use crate::helpers::Helpers;
 use crate::hub::Hub;
 use crate::identity::Contact;
+use crate::limits::{Direction, Reservation};
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::waking::Waking;
@@ -41,6 +42,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct NetworkHandle {
     hub: Arc<Hub>,
     discovery: Discovery,
+    runtime: runtime::Handle,
     threads: Arc<Threads>,
     waking: Arc<Waking>,
 }
@@ -81,7 +83,7 @@ impl NetworkHandle {
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
         tokio::spawn(hub.uplink.clone().run());
-        Ok(Self { hub, discovery, threads, waking })
+        Ok(Self { hub, discovery, runtime: handle.clone(), threads, waking })
     }
 
     /// Closes every socket, and returns when the threads have ended. No event follows.
@@ -99,9 +101,30 @@ impl NetworkHandle {
         }
     }
 
+    /// Puts an answer of `bytes` that [cannot be cut](Request::may_have_large_answer) in line for its memory, unless it
+    /// is too small to need that. Until the reservation is granted the answer must not be kept. `waker` is woken then,
+    /// on one of the network's threads.
+    pub fn reserve(
+        &self,
+        peer: PeerId,
+        service: Service,
+        bytes: usize,
+        waker: &Waker,
+    ) -> Option<Reservation> {
+        let handle = self.hub.handle(peer).filter(|_| bytes > self.hub.max_answer_bytes())?;
+        let reservation = handle.budget.reserve(Direction::Out, service, bytes);
+        let granted = reservation.granted();
+        let waker = waker.clone();
+        self.runtime.spawn(async move {
+            granted.await;
+            waker.wake();
+        });
+        Some(reservation)
+    }
+
     /// [Sends](Self::send) `answer` to the `request` that came under `id` and in `encoding`. A server
     /// should answer so, or new blocks do not go before state, and a peer that asks for very small codes is read
-    /// as slowly as a flood.
+    /// as slowly as a flood. A `reservation` must have been granted.
     pub fn answer(
         &self,
         peer: PeerId,
@@ -109,6 +132,7 @@ impl NetworkHandle {
         encoding: Encoding,
         request: &Request,
         answer: Answer,
+        reservation: Option<Reservation>,
     ) {
         let Some(handle) = self.hub.handle(peer) else { return };
         if request.is_for_leaves_by_hash() {
@@ -120,7 +144,7 @@ impl NetworkHandle {
             handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
             class = self.hub.uplink.queue().classify(peer, response);
         }
-        handle.send_answer(class, answer.into_outgoing(id, encoding));
+        handle.send_answer(class, answer.into_outgoing(id, encoding), reservation);
     }
 
     /// The bytes queued for `peer` that its socket has not taken yet.
@@ -147,7 +171,7 @@ impl NetworkHandle {
     /// How large an answer to `peer` should be at most. It shrinks as messages fill the memory, and on a
     /// slow uplink.
     pub fn max_answer_bytes(&self, peer: PeerId) -> u64 {
-        let by_memory = self.hub.budgets.max_answer_bytes(self.hub.config.max_peers) as u64;
+        let by_memory = self.hub.max_answer_bytes() as u64;
         by_memory.min(self.hub.uplink.queue().max_reply_bytes(peer))
     }
 
@@ -159,6 +183,11 @@ impl NetworkHandle {
     /// The bytes read from `peer` so far, with those of a message that is still arriving.
     pub fn received(&self, peer: PeerId) -> u64 {
         self.hub.handle(peer).map_or(0, |handle| handle.traffic.received())
+    }
+
+    /// Whether we have stopped reading from `peer`, as while its large reply waits for memory.
+    pub fn is_paused(&self, peer: PeerId) -> bool {
+        self.hub.handle(peer).is_some_and(|handle| handle.traffic.is_paused())
     }
 
     /// Says how good a peer has been, which decides whether it keeps its slot. A liar is

@@ -238,6 +238,15 @@ impl Request {
         }
     }
 
+    /// Whether its answer in `encoding` may have an item of megabytes, which cannot be cut to fit.
+    pub fn may_have_large_answer(&self, encoding: Encoding) -> bool {
+        match self {
+            Self::GetByteCodes { hashes, .. } => hashes.len() == 1 || encoding == Encoding::Snap,
+            Self::GetBlocks { .. } | Self::GetAccessLists { .. } => true,
+            _ => false,
+        }
+    }
+
     /// Lowers the soft limit on the reply to `most`, if it is higher. A request for one code
     /// or one block keeps its limit, which says how large that may be.
     pub fn limit(&mut self, most: u64) {

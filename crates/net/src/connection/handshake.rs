@@ -182,7 +182,7 @@ impl<'a> Handshake<'a> {
     }
 
     async fn read_hello(&mut self, remote: PublicKey) -> Result<Hello, ConnectionError> {
-        let (frame, _memory) = self.reader.frame().await?;
+        let (frame, _memory, _) = self.reader.frame().await?;
         let theirs = Hello::decode(&frame.payload)?;
         if frame.id != HELLO || theirs.key != remote {
             return Err(Breach::Unexpected.into());
@@ -252,7 +252,7 @@ impl<'a> Handshake<'a> {
             if handle.traffic.received() > MAX_BYTES {
                 return Err(ConnectionError::Overdrawn);
             }
-            let (frame, memory) = self.reader.frame().await?;
+            let (frame, memory, _) = self.reader.frame().await?;
             handle.budget.charge_message(MessageKind::Gossip, memory.bytes());
             let id = frame.id;
             let Some(raw) = layout.raw(frame)? else { continue };

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::Hub;
+use crate::limits::Direction;
 use crate::rlpx::PING;
 
 pub(super) const TICK: Duration = Duration::from_secs(1);
@@ -22,12 +23,14 @@ const MIN_TIMEOUT_TICKS: u32 = 10;
 /// Even a connection that has been slow before is given up after this, as other clients do.
 const MAX_TIMEOUT_TICKS: u32 = 30;
 
-/// Pings when needed, and returns when the peer is given up.
+/// Pings when needed, tells the budget how the connection moves, and returns when the peer is given up.
 pub(super) async fn until_silent(hub: &Hub, handle: &ConnectionHandle) {
     let mut keepalive = Keepalive::default();
     let mut ticks = hub.ticks(TICK);
     loop {
         ticks.tick().await;
+        handle.budget.on_second(Direction::In, handle.traffic.received());
+        handle.budget.on_second(Direction::Out, handle.traffic.sent());
         match keepalive.tick(&handle.traffic) {
             Verdict::Fine => {}
             Verdict::Ping => handle.outbox.push_empty(PING),

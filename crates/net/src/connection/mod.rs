@@ -152,7 +152,7 @@ async fn read(
     let mut requests = RequestAllowance::new(hub.unearned_requests.meter(handle.budget.host()));
     let mut unasked = Unasked::default();
     loop {
-        let (frame, memory) = reader.frame().await?;
+        let (frame, memory, reservation) = reader.frame().await?;
         let payload_bytes = frame.payload.len();
         let bytes = memory.bytes();
         if frame.id == PING {
@@ -181,7 +181,7 @@ async fn read(
             (Some(raw), _) if raw.class() == Ok(Class::Eth) => answer_eth(&raw, handle)?,
             (Some(raw), _) => {
                 let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
-                hub.emit(Event::Message { peer, raw, permit });
+                hub.emit(Event::Message { peer, raw, permit: permit.keeping(reservation) });
             }
             (None, Some(payload)) => {
                 let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;

@@ -3,6 +3,7 @@
 //! A large frame is read straight into the buffer that is decrypted in place and handed on, so its
 //! bytes are copied once, by the kernel. That buffer is charged to the peer before it is allocated. For a
 //! frame that we did not ask for it grows as the bytes come, so that a head alone takes little memory.
+//! A large reply stays in the socket until memory has been reserved for all of it.
 
 use std::io;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::bind;
 use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{Charge, Meter, PeerBudget};
+use crate::limits::{Charge, Direction, Meter, PeerBudget, Reservation};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer, Unsealed,
 };
@@ -96,8 +97,10 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// The next message, and the charge for its memory. A Disconnect ends the connection.
-    pub(super) async fn frame(&mut self) -> Result<(Frame, Charge), ConnectionError> {
+    /// The next message, the charge for its memory, and its reservation if it is large. A Disconnect ends the connection.
+    pub(super) async fn frame(
+        &mut self,
+    ) -> Result<(Frame, Charge, Option<Reservation>), ConnectionError> {
         let budget = &self.budget;
         let traffic = self.traffic();
         traffic.pause_for(budget.pace()).await;
@@ -107,6 +110,7 @@ impl Reader {
 
         let mut body = Vec::new();
         let body_bytes = self.opener.wants();
+        let reservation = self.reserve(body_bytes).await;
         let mut memory = budget.charge_memory(0);
         while body.len() < body_bytes {
             let room = (2 * body.len()).max(FIRST_BUFFER_BYTES).max(budget.max_reply_bytes());
@@ -123,8 +127,20 @@ impl Reader {
         memory.grow_to(frame.payload.len());
         match frame.id {
             DISCONNECT => Err(ConnectionError::Left(DisconnectReason::decode(&frame.payload))),
-            _ => Ok((frame, memory)),
+            _ => Ok((frame, memory, reservation)),
         }
+    }
+
+    /// Waits for the turn of a frame of `bytes`, if it may be a large reply.
+    async fn reserve(&self, bytes: usize) -> Option<Reservation> {
+        let service = self.budget.large_reply()?;
+        if bytes <= self.source.hub.max_answer_bytes() {
+            return None;
+        }
+        let reservation = self.budget.reserve(Direction::In, service, bytes);
+        self.source.traffic.pause_for(reservation.granted()).await;
+        reservation.on_moving();
+        Some(reservation)
     }
 
     /// Reads until the other side closes. Closing with bytes unread would reset the connection, and

@@ -6,13 +6,13 @@ mod traffic;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use larkspur_queue::Class;
+use larkspur_queue::{Class, Service};
 use larkspur_wire::{Outgoing, Raw, Request};
 
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
 pub(crate) use self::traffic::Traffic;
 use crate::event::PeerInfo;
-use crate::limits::PeerBudget;
+use crate::limits::{PeerBudget, Reservation};
 use crate::rlpx::{Frame, Layout, Unsealed};
 
 pub(crate) struct ConnectionHandle {
@@ -44,19 +44,32 @@ impl ConnectionHandle {
     pub(crate) fn send(&self, raw: Raw) {
         let class = Class::of(&raw);
         if raw.class() == Ok(larkspur_wire::Class::Request) && self.layout.id(&raw).is_some() {
-            let request = Request::decode(&raw);
-            let allowed = request.map(|(_, encoding, it)| it.max_accepted_bytes(encoding));
-            self.budget.expect_reply(allowed.unwrap_or(0));
+            self.expect_reply(&raw);
         }
         let Some(frame) = self.frame(raw) else { return };
         self.outbox.push(class, frame);
     }
 
-    /// The same for an answer.
-    pub(crate) fn send_answer(&self, class: Class, answer: Outgoing) {
+    fn expect_reply(&self, raw: &Raw) {
+        let Ok((_, encoding, request)) = Request::decode(raw) else {
+            return self.budget.expect_reply(0);
+        };
+        self.budget.expect_reply(request.max_accepted_bytes(encoding));
+        if request.may_have_large_answer(encoding) {
+            self.budget.expect_large_reply(Service::of(raw));
+        }
+    }
+
+    /// Queues an answer, unless the peer does not speak its protocol. Its `reservation` lasts until it is written.
+    pub(crate) fn send_answer(
+        &self,
+        class: Class,
+        answer: Outgoing,
+        reservation: Option<Reservation>,
+    ) {
         let Outgoing { protocol, code, buffer, start } = answer;
         if let Some(id) = self.layout.id(&Raw { protocol, code, payload: Default::default() }) {
-            self.outbox.push(class, Unsealed::new(id, buffer, start));
+            self.outbox.push_reserved(class, Unsealed::new(id, buffer, start), reservation);
         }
     }
 

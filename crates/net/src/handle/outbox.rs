@@ -11,7 +11,7 @@ use larkspur_queue::{Class, Room, Unsent};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::limits::{Charge, PeerBudget};
+use crate::limits::{Charge, PeerBudget, Reservation};
 use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer, Unsealed};
 
 /// Several of the largest replies. A peer that lets more pile up is asking without reading.
@@ -23,10 +23,13 @@ const BATCH_BYTES: usize = 16 << 10;
 /// Makes the last bytes that a connection sends: normally a Disconnect.
 pub(crate) type FinalBytes = Box<dyn FnOnce(&mut Sealer) -> Vec<u8> + Send>;
 
+/// The memory that a message holds until it is written.
+pub(crate) type Held = (Charge, Option<Reservation>);
+
 /// What to write next.
 pub(crate) enum Next {
     /// The charges go back to [`Outbox::written`] once the socket has taken the frames.
-    Frames(Class, Vec<Unsealed>, Vec<Charge>),
+    Frames(Class, Vec<Unsealed>, Vec<Held>),
     Final(FinalBytes),
 }
 
@@ -40,7 +43,7 @@ pub(crate) struct Outbox {
 #[derive(Default)]
 struct State {
     /// By [`Class`].
-    queues: [VecDeque<(Unsealed, Charge)>; 3],
+    queues: [VecDeque<(Unsealed, Held)>; 3],
     /// What is charged for the queues, and for the batch that is being written.
     unsent: Unsent,
     /// All who were told that there is no room, each once. Blocks and state are served by different threads.
@@ -61,7 +64,18 @@ impl Outbox {
     }
 
     pub(super) fn push(&self, class: Class, frame: impl Into<Unsealed>) {
-        let frame = frame.into();
+        self.push_reserved(class, frame.into(), None);
+    }
+
+    pub(super) fn push_reserved(
+        &self,
+        class: Class,
+        frame: Unsealed,
+        reservation: Option<Reservation>,
+    ) {
+        if let Some(reservation) = &reservation {
+            reservation.on_moving();
+        }
         let mut state = self.state.lock();
         if state.unsent.queued() > MAX_QUEUED_BYTES {
             drop(state);
@@ -69,7 +83,7 @@ impl Outbox {
         } else if !state.closed {
             let charge = self.budget.charge_memory(frame.memory_bytes());
             state.unsent.queued_bytes[class as usize] += unsent_bytes(&frame, &charge);
-            state.queues[class as usize].push_back((frame, charge));
+            state.queues[class as usize].push_back((frame, (charge, reservation)));
             drop(state);
             self.filled.notify_one();
         }
@@ -129,7 +143,7 @@ impl Outbox {
     }
 
     /// Ends the charges of a batch that the socket has taken.
-    pub(crate) fn written(&self, charges: Vec<Charge>) {
+    pub(crate) fn written(&self, charges: Vec<Held>) {
         drop(charges);
         let mut state = self.state.lock();
         let was_block = matches!(state.unsent.writing.take(), Some((Class::Block, _)));
@@ -149,11 +163,11 @@ impl Outbox {
         let mut charges = Vec::new();
         let mut bytes = 0;
         while bytes < BATCH_BYTES
-            && let Some((frame, charge)) = state.queues[class as usize].pop_front()
+            && let Some((frame, (charge, reservation))) = state.queues[class as usize].pop_front()
         {
             bytes += unsent_bytes(&frame, &charge);
             frames.push(frame);
-            charges.push(charge);
+            charges.push((charge, reservation));
         }
         // A queue keeps the room of its longest moment, for which nobody would be charged.
         for queue in state.queues.iter_mut().filter(|queue| queue.is_empty()) {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_queue::Service;
 use larkspur_wire::Host;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cpu::{CpuBudget, REPAYMENT_INTERVAL};
 use super::memory::{Charge, MemoryBudget, PeerMemory};
+use super::transfers::{Direction, Reservation, Transfers};
 
 /// The price of a handshake: five curve operations, and a decision about slots.
 const HANDSHAKE_COST: Duration = Duration::from_millis(1);
@@ -44,6 +46,7 @@ const MAX_WAITING_GOSSIP: usize = 32;
 /// The budgets that all connections share.
 pub struct Budgets {
     memory: Arc<MemoryBudget>,
+    transfers: Arc<Transfers>,
     /// For handshakes and fines. It is apart so that neither slows the peers that are connected.
     handshakes: Mutex<CpuBudget>,
     messages: Mutex<CpuBudget>,
@@ -55,7 +58,9 @@ impl Budgets {
     pub fn new(memory_bytes: usize) -> Arc<Self> {
         let memory = MemoryBudget::new(memory_bytes);
         let (handshakes, messages) = Default::default();
-        Arc::new(Self { memory, handshakes, messages, started: Instant::now() })
+        // The other half is for the answers that are cut to fit.
+        let transfers = Transfers::new(memory_bytes / 2);
+        Arc::new(Self { memory, transfers, handshakes, messages, started: Instant::now() })
     }
 
     pub(crate) fn max_answer_bytes(&self, max_peers: usize) -> usize {
@@ -74,6 +79,7 @@ impl Budgets {
             memory: self.memory.open(host),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
             awaited: Mutex::default(),
+            speeds: Mutex::default(),
             recent_cost: Mutex::default(),
         })
     }
@@ -96,6 +102,16 @@ struct Awaited {
     count: usize,
     /// The most that any request has allowed since `count` was last zero.
     max_bytes: usize,
+    /// The service of the latest of those requests that may have a large answer.
+    large: Option<Service>,
+}
+
+/// What a connection has moved in one direction.
+#[derive(Default)]
+struct Speed {
+    total_bytes: u64,
+    /// The most in one second, since others were last evicted for it.
+    best_rate: u64,
 }
 
 /// One connection's part of the [`Budgets`].
@@ -105,6 +121,8 @@ pub struct PeerBudget {
     memory: Arc<PeerMemory>,
     window: Arc<Semaphore>,
     awaited: Mutex<Awaited>,
+    /// By [`Direction`].
+    speeds: Mutex<[Speed; 2]>,
     /// The processor time that this connection has cost since it was last [paced](Self::pace).
     recent_cost: Mutex<Duration>,
 }
@@ -132,8 +150,40 @@ impl PeerBudget {
     /// Notes a request whose reply may have up to `max_bytes`.
     pub fn expect_reply(&self, max_bytes: usize) {
         let mut awaited = self.awaited.lock();
-        *awaited =
-            Awaited { count: awaited.count + 1, max_bytes: awaited.max_bytes.max(max_bytes) };
+        awaited.count += 1;
+        awaited.max_bytes = awaited.max_bytes.max(max_bytes);
+    }
+
+    /// Notes that an [expected](Self::expect_reply) reply cannot be cut to fit.
+    pub(crate) fn expect_large_reply(&self, service: Service) {
+        self.awaited.lock().large = Some(service);
+    }
+
+    /// The service of such a reply, if one may be the next.
+    pub(crate) fn large_reply(&self) -> Option<Service> {
+        self.awaited.lock().large
+    }
+
+    /// Puts a large message of `bytes` in line for its memory.
+    pub(crate) fn reserve(
+        &self,
+        direction: Direction,
+        service: Service,
+        bytes: usize,
+    ) -> Reservation {
+        let line = (direction, service);
+        self.budgets.transfers.reserve(self.memory.clone(), self.host.subnet(), line, bytes)
+    }
+
+    /// Notes, once a second, how many bytes the connection has moved in all.
+    pub(crate) fn on_second(&self, direction: Direction, total_bytes: u64) {
+        let speed = &mut self.speeds.lock()[direction as usize];
+        let moved = total_bytes - std::mem::replace(&mut speed.total_bytes, total_bytes);
+        speed.best_rate = speed.best_rate.max(moved);
+        // Our link may have slowed since, so a rate is reason for one eviction only.
+        if self.budgets.transfers.on_second(&self.memory, direction, moved, speed.best_rate) {
+            speed.best_rate = 0;
+        }
     }
 
     /// How large the next reply may be. It is zero if none is awaited.
@@ -197,7 +247,7 @@ impl PeerBudget {
         let bytes = memory.bytes().clamp(least, WINDOW_BYTES) as u32;
         let window = self.window.clone().acquire_many_owned(bytes).await;
         let _window = window.expect("the window is never closed");
-        Permit { budget: self.clone(), kind, _memory: memory, _window }
+        Permit { budget: self.clone(), kind, _memory: memory, _window, _reservation: None }
     }
 
     fn charge_time(&self, cost: Duration) {
@@ -224,9 +274,20 @@ pub struct Permit {
     kind: MessageKind,
     _memory: Charge,
     _window: OwnedSemaphorePermit,
+    _reservation: Option<Reservation>,
 }
 
 impl Permit {
+    /// Keeps the `reservation` of a reply until that has been handled. Any other message loses it, since a
+    /// peer can make its own requests wait for ever.
+    pub(crate) fn keeping(self, reservation: Option<Reservation>) -> Self {
+        let reservation = reservation.filter(|_| self.kind == MessageKind::AwaitedReply);
+        if let Some(reservation) = &reservation {
+            reservation.on_arrived();
+        }
+        Self { _reservation: reservation, ..self }
+    }
+
     /// Ends the permit, and charges the sender's address for the time that its message `took` to
     /// handle, such as that of checking signatures. A reply that we asked for is free.
     pub fn handled(self, took: Duration) {

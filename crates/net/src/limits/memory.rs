@@ -1,8 +1,8 @@
 //! One limit on the memory of all messages: those that are arriving, those that wait for the
 //! network's owner, and those that wait to be sent.
 //!
-//! Nobody queues for room, or a few peers that never finish a message could hold up all the others.
-//! Instead a connection is evicted: the heaviest of the heaviest host of the heaviest subnet. Weight
+//! Only [large answers](super::transfers) queue for room, or a few peers that never finish a message could hold up all the others.
+//! Past the limit a connection is evicted: the heaviest of the heaviest host of the heaviest subnet. Weight
 //! is bytes multiplied by how long they have been held. An honest peer's bytes are few and soon
 //! gone, so it outweighs neither a flood nor many small hoards that are spread over many subnets.
 
@@ -132,6 +132,19 @@ impl PeerMemory {
         }
     }
 
+    /// Evicts this connection, whatever it weighs.
+    pub(super) fn evict(&self) {
+        let mut ledger = self.budget.ledger.lock();
+        if self.evicted.set(()).is_ok() {
+            ledger.evicted_bytes += ledger.entries[&self.id].bytes;
+        }
+    }
+
+    #[cfg(test)]
+    pub(super) fn is_evicted(&self) -> bool {
+        self.evicted.initialized()
+    }
+
     /// Returns once this connection has been evicted. It must then drop all that it holds.
     pub(super) async fn evicted(&self) {
         self.evicted.wait().await;
@@ -213,7 +226,7 @@ mod tests {
     }
 
     fn is_evicted(charge: &Charge) -> bool {
-        charge.peer.evicted.initialized()
+        charge.peer.is_evicted()
     }
 
     #[test]

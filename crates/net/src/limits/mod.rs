@@ -10,10 +10,13 @@ mod cap;
 mod cpu;
 mod memory;
 mod requests;
+mod transfers;
 mod unasked;
 
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
 pub(crate) use self::cap::{Cap, Meter};
 pub use self::memory::Charge;
 pub(crate) use self::requests::{CodeBonus, RequestAllowance, UNEARNED_RATE};
+pub(crate) use self::transfers::Direction;
+pub use self::transfers::Reservation;
 pub use self::unasked::Unasked;

@@ -70,6 +70,59 @@ fn peers_that_do_not_read_share_one_budget_and_do_not_cost_another_subnet_its_re
     assert!(honest.raw() == large);
 }
 
+/// A request for one code of any size.
+fn request_for_a_large_code() -> Raw {
+    Request::GetByteCodes { hashes: vec![B256::ZERO], bytes: 8 * MIB as u64 }
+        .encode(1, Encoding::Snap)
+}
+
+/// A server that has been asked for `code`, and has sent the head of its frame. The rest is returned.
+fn beginning_to_send(code: &Raw, subnet: u8, node: &Node) -> (Client, Vec<u8>) {
+    let (mut server, (peer, _)) = (Client::in_subnet(subnet, node), node.connected());
+    node.network.send(peer, request_for_a_large_code());
+    server.raw();
+    let (before, mut frame) = (node.network.received(peer), Vec::new());
+    server.sealer.seal(server.layout.id(code).unwrap(), &code.payload, &mut frame);
+    server.stream.write_all(&frame[..32]).unwrap();
+    until("the head has been read", || node.network.received(peer) == before + 32);
+    (server, frame.split_off(32))
+}
+
+#[test]
+fn more_large_replies_than_the_memory_holds_all_arrive() {
+    let node = Node::start(Config { memory_bytes: 8 * MIB, needs_peers: false, ..config() });
+    let code = reply(1, 2 * MIB);
+    let servers = Vec::from_iter((1..=8).map(|subnet| beginning_to_send(&code, subnet, &node)));
+    for (server, rest) in &servers {
+        let (mut stream, rest) = (server.stream.try_clone().unwrap(), rest.clone());
+        thread::spawn(move || stream.write_all(&rest));
+    }
+    for _ in &servers {
+        assert!(node.message().0 == code);
+    }
+}
+
+#[test]
+fn a_large_reply_that_only_trickles_makes_way_for_one_that_waits() {
+    let node = Node::start(Config { memory_bytes: 3 * MIB, needs_peers: false, ..config() });
+    let code = reply(1, 2 * MIB);
+    let (mut hoarder, hoard) = beginning_to_send(&code, 1, &node);
+    let hoarder_peer = node.network.peers()[0].0;
+    let before = node.network.received(hoarder_peer);
+    thread::spawn(move || {
+        hoard.chunks(10).try_for_each(|bytes| {
+            thread::sleep(Duration::from_millis(100));
+            hoarder.stream.write_all(bytes)
+        })
+    });
+    until("it has its memory", || node.network.received(hoarder_peer) > before);
+    let (mut honest, rest) = beginning_to_send(&code, 2, &node);
+    honest.stream.set_write_timeout(Some(PATIENCE)).unwrap();
+    honest.stream.write_all(&rest).unwrap();
+    assert_eq!(node.disconnected(), hoarder_peer);
+    assert!(node.message().0 == code);
+}
+
 #[test]
 fn a_large_message_is_let_in_only_while_a_reply_is_awaited() {
     let node = Node::start(Config { max_unrequested_bytes: MIB, ..config() });
@@ -229,7 +282,7 @@ fn requests_for_very_small_codes_are_not_taken_for_a_flood() {
     for id in 0..1000 {
         joiner.send_raw(&request.encode(id, Encoding::Snap));
         node.message();
-        node.network.answer(peer, id, Encoding::Snap, &request, response.clone().into());
+        node.network.answer(peer, id, Encoding::Snap, &request, response.clone().into(), None);
         joiner.raw();
         assert!(start.elapsed() < PATIENCE, "request {id} is the last that was read");
     }

@@ -8,7 +8,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation};
+use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation, Reservation};
 use larkspur_queue::{RequestTurn, Requests, Service};
 use larkspur_serve::{RequestLog, cost};
 use larkspur_wire::{Answer, Encoding, Host, Raw, Request, Response};
@@ -38,6 +38,9 @@ const ROOM_POLL: Duration = Duration::from_millis(20);
 /// Beside one busy thread it still gets a tenth.
 const NICENESS: i32 = 10;
 
+/// While so many of a peer's requests wait for memory, its others wait too. Each has cost a large read.
+const MAX_DEFERRED: usize = 4;
+
 /// The service of each thread.
 pub(super) fn threads() -> impl Iterator<Item = Service> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
@@ -49,9 +52,26 @@ pub(super) fn threads() -> impl Iterator<Item = Service> {
 struct Pending {
     /// A request's permit keeps it charged to its sender while it waits.
     queue: Mutex<Requests<(Raw, Permit)>>,
+    /// Locked after `queue`.
+    deferred: Mutex<Vec<(Asked, Reservation)>>,
     /// The thread that worked last is woken first. If they took turns, each would fault in
     /// megabytes of buffers.
     idle: Mutex<Vec<Thread>>,
+}
+
+/// A request that has been read, and limited.
+struct Asked {
+    peer: PeerId,
+    id: u64,
+    encoding: Encoding,
+    request: Request,
+    _permit: Permit,
+}
+
+enum Work {
+    New(RequestTurn, Raw, Permit),
+    /// Its large answer has waited for memory, and now has it.
+    Deferred(Asked, Reservation),
 }
 
 /// There is a new request, or a peer has room for its next answer.
@@ -89,6 +109,7 @@ impl Server {
             pending: [Service::Blocks, Service::State].map(|service| {
                 Arc::new(Pending {
                     queue: Mutex::new(Requests::new(service)),
+                    deferred: Mutex::default(),
                     idle: Mutex::default(),
                 })
             }),
@@ -109,6 +130,7 @@ impl Server {
         self.askers.lock().remove(&peer);
         for pending in &self.pending {
             pending.queue.lock().remove(peer);
+            pending.deferred.lock().retain(|(asked, _)| asked.peer != peer);
         }
     }
 
@@ -144,25 +166,61 @@ impl Server {
             rustix::process::nice(NICENESS).ok();
         }
         let pending = &self.pending[service as usize];
-        while let Some((turn, (raw, _permit))) = self.next(service, net) {
-            let peer = turn.peer();
-            let mut charge = 0;
-            match Request::decode(&raw) {
-                Ok((id, encoding, mut request)) => {
-                    request.limit(net.max_answer_bytes(peer));
-                    if request.is_for_leaves_by_hash() {
-                        request.limit(net.max_piece_bytes(peer));
-                    }
-                    let began = Instant::now();
-                    let answer = self.answer(peer, &request, encoding);
-                    charge = cost(&request, &answer, began.elapsed());
-                    self.record(peer, &request, &answer);
-                    net.answer(peer, id, encoding, &request, answer);
+        while let Some(work) = self.next(service, net) {
+            match work {
+                Work::New(turn, raw, permit) => {
+                    let asked = self.read(turn.peer(), &raw, permit, net);
+                    let charge = asked.map_or(0, |asked| self.serve(asked, service, net));
+                    pending.queue.lock().charge(turn, charge);
                 }
-                Err(_) => net.report_peer(peer, Reputation::Liar),
+                Work::Deferred(asked, reservation) => {
+                    let answer = self.answer(asked.peer, &asked.request, asked.encoding);
+                    self.send(&asked, answer, Some(reservation), net);
+                }
             }
-            pending.queue.lock().charge(turn, charge);
         }
+    }
+
+    /// Decodes a request, and lowers its limit to what there is room for.
+    fn read(&self, peer: PeerId, raw: &Raw, permit: Permit, net: &NetworkHandle) -> Option<Asked> {
+        let Ok((id, encoding, mut request)) = Request::decode(raw) else {
+            net.report_peer(peer, Reputation::Liar);
+            return None;
+        };
+        request.limit(net.max_answer_bytes(peer));
+        if request.is_for_leaves_by_hash() {
+            request.limit(net.max_piece_bytes(peer));
+        }
+        Some(Asked { peer, id, encoding, request, _permit: permit })
+    }
+
+    /// Answers a request, and returns what that cost. The size of an answer is known only once it is made.
+    /// So a large one that finds no memory is dropped, and made again in its turn.
+    fn serve(&self, asked: Asked, service: Service, net: &NetworkHandle) -> u64 {
+        let pending = &self.pending[service as usize];
+        let began = Instant::now();
+        let answer = self.answer(asked.peer, &asked.request, asked.encoding);
+        let charge = cost(&asked.request, &answer, began.elapsed());
+        let mut reservation = None;
+        if asked.request.may_have_large_answer(asked.encoding) {
+            reservation = net.reserve(asked.peer, service, answer.bytes(), &pending.clone().into());
+        }
+        match reservation {
+            Some(it) if !it.is_granted() => pending.deferred.lock().push((asked, it)),
+            _ => self.send(&asked, answer, reservation, net),
+        }
+        charge
+    }
+
+    fn send(
+        &self,
+        asked: &Asked,
+        answer: Answer,
+        reservation: Option<Reservation>,
+        net: &NetworkHandle,
+    ) {
+        self.record(asked.peer, &asked.request, &answer);
+        net.answer(asked.peer, asked.id, asked.encoding, &asked.request, answer, reservation);
     }
 
     /// A large code goes only to a request that has room for it. But other clients never make room,
@@ -184,7 +242,7 @@ impl Server {
     }
 
     /// Waits for a request whose answer has room, and meanwhile says `Busy` to those that have waited too long.
-    fn next(&self, service: Service, net: &NetworkHandle) -> Option<(RequestTurn, (Raw, Permit))> {
+    fn next(&self, service: Service, net: &NetworkHandle) -> Option<Work> {
         let pending = &self.pending[service as usize];
         let waker = Waker::from(pending.clone());
         let this = thread::current();
@@ -202,11 +260,19 @@ impl Server {
                     net.send(peer, Raw::busy(id));
                 }
             }
-            if let Some(next) =
-                queue.pop(|peer, allows_busy| net.has_room(peer, service, allows_busy, &waker))
-            {
-                return Some(next);
+            let mut deferred = pending.deferred.lock();
+            if let Some(at) = deferred.iter().position(|(_, it)| it.is_granted()) {
+                let (asked, reservation) = deferred.remove(at);
+                return Some(Work::Deferred(asked, reservation));
             }
+            let has_room = |peer, allows_busy| {
+                deferred.iter().filter(|(asked, _)| asked.peer == peer).count() < MAX_DEFERRED
+                    && net.has_room(peer, service, allows_busy, &waker)
+            };
+            if let Some((turn, (raw, permit))) = queue.pop(has_room) {
+                return Some(Work::New(turn, raw, permit));
+            }
+            drop(deferred);
             let timeout = queue.poll_timeout();
             pending.idle.lock().push(this.clone());
             drop(queue);

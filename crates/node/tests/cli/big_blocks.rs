@@ -1,10 +1,15 @@
 //! The largest block takes every path: RPC, the store, lark/1, and for its code snap/1.
 
+use std::sync::mpsc;
+
 use alloy_primitives::{Bytes, keccak256};
-use larkspur_chain::{Block, MAX_BLOCK_BYTES};
+use larkspur_chain::{Block, MAX_BLOCK_BYTES, Network};
+use larkspur_net::{Config, Event, NetworkHandle, random_key};
+use larkspur_wire::{Encoding, Request};
 use serde_json::{Value, json};
 
 use crate::RUN;
+use crate::harness::PATIENCE;
 use crate::validating::{KEPT, SUBMIT, make_block, network};
 
 #[test]
@@ -48,4 +53,43 @@ fn the_largest_block_and_its_code_reach_a_follower_and_a_joiner_with_the_least_m
     ["follower", "joiner"]
         .iter()
         .for_each(|name| drop(place.output(&format!("verify --datadir {name}"))));
+}
+
+#[test]
+fn a_server_with_the_least_memory_sends_a_large_code_to_many_joiners_and_evicts_none() {
+    let (place, first) = network();
+    first.stop();
+    let server = place.start(&format!("{RUN} --memory 256MiB --serving-rate 200Mbit"));
+    server.wait_for("no_peers");
+    let code = Bytes::from_iter((0..8_000_000).map(|at| (at % 251) as u8));
+    make_block(&place, &json!([{ "address": KEPT, "code": code }]), "--key a.key --key b.key");
+    place.output(SUBMIT);
+    server.wait_for_block(1);
+
+    let file = std::fs::read_to_string(place.path("network.toml")).unwrap();
+    let id = Network::parse(&file).unwrap().id;
+    let joiners = Vec::from_iter((0..12).map(|_| {
+        let config = Config::new(random_key(), id, "127.0.0.1:0".parse().unwrap());
+        let (sender, events) = mpsc::channel();
+        let net = NetworkHandle::start(config, move |event| drop(sender.send(event))).unwrap();
+        net.dial(server.enode().parse().unwrap());
+        let Ok(Event::Connected { peer, .. }) = events.recv_timeout(PATIENCE) else {
+            panic!("it did not connect");
+        };
+        (net, peer, events)
+    }));
+    let request =
+        Request::GetByteCodes { hashes: vec![keccak256(&code)], bytes: MAX_BLOCK_BYTES as u64 };
+    for (net, peer, _) in &joiners {
+        net.send(*peer, request.encode(1, Encoding::Snap));
+    }
+    for (_, server, events) in &joiners {
+        loop {
+            match events.recv_timeout(PATIENCE).unwrap() {
+                Event::Message { raw, .. } if raw.payload.len() > code.len() => break,
+                Event::Disconnected { peer } => assert_ne!(peer, *server, "it was dropped"),
+                _ => {}
+            }
+        }
+    }
 }

@@ -1,0 +1,347 @@
+//! Large answers take their memory before they begin, and wait for their turn if there is none.
+//!
+//! A code, a block or an access list cannot be cut to fit. If more of them began than the memory holds, each would
+//! evict another and none would end. There is a line for each direction and service, and the first of a line never
+//! waits for another line. So blocks do not wait for state, and two nodes cannot wait for each other.
+//!
+//! A transfer that has begun is left alone, unless it keeps others waiting and its whole line hardly moves.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use larkspur_queue::Service;
+use larkspur_wire::Subnet;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::memory::PeerMemory;
+
+/// A transfer's rate is that of so many seconds, which outlasts a few lost packets in a row.
+const JUDGED_SECONDS: usize = 5;
+
+/// A line hardly moves below this many bytes a second, at which the largest code takes ten minutes.
+const MIN_RATE: u64 = 14_000;
+
+/// It also hardly moves if one peer that waits has been this many times as fast as all of the line together.
+/// Our own link is then not what slows it.
+const OUTRUN_FACTOR: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    In,
+    Out,
+}
+
+pub(super) type Line = (Direction, Service);
+
+/// All large transfers of a node.
+pub(super) struct Transfers(Mutex<Table>);
+
+struct Table {
+    limit_bytes: usize,
+    /// In order of arrival.
+    transfers: BTreeMap<u64, Transfer>,
+    next_id: u64,
+}
+
+struct Transfer {
+    peer: Arc<PeerMemory>,
+    subnet: Subnet,
+    line: Line,
+    bytes: usize,
+    /// The lowest round goes first. A subnet has one transfer in each.
+    round: u64,
+    stage: Stage,
+    granted: watch::Sender<bool>,
+}
+
+enum Stage {
+    /// It has no memory yet. Its connection has at best moved so many bytes a second.
+    Waiting { best_rate: u64 },
+    /// It has its memory, and waits for us to make it, handle it or drop it.
+    WithUs,
+    /// It is on the link, with what its connection has moved in each of the last seconds.
+    Moving(VecDeque<u64>),
+}
+
+impl Transfer {
+    fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting { .. })
+    }
+
+    /// Its bytes a second, if it has been on the link for long enough to tell.
+    fn rate(&self) -> Option<u64> {
+        let Stage::Moving(seconds) = &self.stage else { return None };
+        (seconds.len() == JUDGED_SECONDS)
+            .then(|| seconds.iter().sum::<u64>() / JUDGED_SECONDS as u64)
+    }
+}
+
+impl Transfers {
+    /// Those that are not the first of their line begin only while all stay within `limit_bytes`.
+    pub(super) fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Table { limit_bytes, transfers: BTreeMap::new(), next_id: 0 })))
+    }
+
+    /// Puts a transfer of `bytes` in its `line`.
+    pub(super) fn reserve(
+        self: &Arc<Self>,
+        peer: Arc<PeerMemory>,
+        subnet: Subnet,
+        line: Line,
+        bytes: usize,
+    ) -> Reservation {
+        let mut table = self.0.lock();
+        let id = table.next_id;
+        table.next_id += 1;
+        let present = table.waiting(line).map(|(_, it)| it.round).min();
+        let of_subnet = table.waiting(line).filter(|(_, it)| it.subnet == subnet);
+        let round = of_subnet.map(|(_, it)| it.round).max().or(present).unwrap_or(0) + 1;
+        let (sender, granted) = watch::channel(false);
+        let stage = Stage::Waiting { best_rate: 0 };
+        let transfer = Transfer { peer, subnet, line, bytes, round, stage, granted: sender };
+        table.transfers.insert(id, transfer);
+        table.grant();
+        Reservation { transfers: self.clone(), id, granted }
+    }
+
+    /// Notes a second in which `peer` has `moved` so many bytes. Returns whether others were evicted for it,
+    /// on the strength of its `best_rate`.
+    pub(super) fn on_second(
+        &self,
+        peer: &Arc<PeerMemory>,
+        direction: Direction,
+        moved: u64,
+        best_rate: u64,
+    ) -> bool {
+        let mut table = self.0.lock();
+        let mut waiting = Vec::new();
+        for (id, transfer) in &mut table.transfers {
+            if transfer.line.0 != direction || !Arc::ptr_eq(&transfer.peer, peer) {
+                continue;
+            }
+            match &mut transfer.stage {
+                Stage::Waiting { best_rate: noted } => {
+                    *noted = best_rate;
+                    waiting.push(*id);
+                }
+                Stage::WithUs => {}
+                Stage::Moving(seconds) => {
+                    seconds.push_front(moved);
+                    seconds.truncate(JUDGED_SECONDS);
+                }
+            }
+        }
+        waiting.into_iter().any(|id| table.evict_hoarders_for(id, best_rate))
+    }
+}
+
+impl Table {
+    fn waiting(&self, line: Line) -> impl Iterator<Item = (&u64, &Transfer)> {
+        self.transfers.iter().filter(move |(_, it)| it.line == line && it.is_waiting())
+    }
+
+    fn holders(&self, line: Line) -> impl Iterator<Item = (&u64, &Transfer)> {
+        self.transfers.iter().filter(move |(_, it)| it.line == line && !it.is_waiting())
+    }
+
+    fn free_bytes(&self) -> usize {
+        let held = self.transfers.values().filter(|it| !it.is_waiting()).map(|it| it.bytes).sum();
+        self.limit_bytes.saturating_sub(held)
+    }
+
+    /// Gives memory to all whose turn has come.
+    fn grant(&mut self) {
+        for service in [Service::Blocks, Service::State] {
+            for direction in [Direction::In, Direction::Out] {
+                while let Some(id) = self.next_to_begin((direction, service)) {
+                    let transfer = self.transfer(id);
+                    transfer.stage = Stage::WithUs;
+                    transfer.granted.send_replace(true);
+                }
+            }
+        }
+    }
+
+    /// The first of `line`, if it has room. A connection moves one message at a time, so its second is passed over.
+    fn next_to_begin(&self, line: Line) -> Option<u64> {
+        let busy = Vec::from_iter(self.holders(line).map(|(_, it)| Arc::as_ptr(&it.peer)));
+        let ready = self.waiting(line).filter(|(_, it)| !busy.contains(&Arc::as_ptr(&it.peer)));
+        let (id, first) = ready.min_by_key(|(_, it)| it.round)?;
+        (busy.is_empty() || first.bytes <= self.free_bytes()).then_some(*id)
+    }
+
+    /// If the line of `id` hardly moves, and nobody in it has been faster than `best_rate`, evicts the slowest
+    /// to make room for `id`, and puts that first. Returns whether it did.
+    fn evict_hoarders_for(&mut self, id: u64, best_rate: u64) -> bool {
+        let Transfer { line, bytes, .. } = self.transfers[&id];
+        let is_faster = |(_, it): (_, &Transfer)| matches!(it.stage, Stage::Waiting { best_rate: its } if needed_rate(its) > needed_rate(best_rate));
+        let rates = self.holders(line).map(|(id, it)| Some((it.rate()?, *id)));
+        let Some(mut rates) = rates.collect::<Option<Vec<_>>>() else { return false };
+        let line_rate: u64 = rates.iter().map(|(rate, _)| rate).sum();
+        if line_rate >= needed_rate(best_rate) || self.waiting(line).any(is_faster) {
+            return false;
+        }
+        if needed_rate(best_rate) > MIN_RATE {
+            self.transfer(id).round = 0;
+        }
+        rates.sort_unstable();
+        let mut free_bytes = self.free_bytes();
+        for (_, slowest) in rates {
+            let hoard = self.transfer(slowest);
+            hoard.peer.evict();
+            hoard.stage = Stage::WithUs;
+            free_bytes += hoard.bytes;
+            if free_bytes >= bytes {
+                break;
+            }
+        }
+        true
+    }
+
+    fn transfer(&mut self, id: u64) -> &mut Transfer {
+        self.transfers.get_mut(&id).expect("a transfer is listed as long as its reservation lives")
+    }
+}
+
+/// The rate below which a line hardly moves, for a peer with `best_rate` that waits in it.
+fn needed_rate(best_rate: u64) -> u64 {
+    MIN_RATE.max(best_rate / OUTRUN_FACTOR)
+}
+
+/// A large message's place in its line, and then its memory. It lasts until it is dropped.
+pub struct Reservation {
+    transfers: Arc<Transfers>,
+    id: u64,
+    granted: watch::Receiver<bool>,
+}
+
+impl Reservation {
+    /// Whether the message may begin.
+    pub fn is_granted(&self) -> bool {
+        *self.granted.borrow()
+    }
+
+    /// Returns once the message may begin, or the reservation has been dropped.
+    pub(crate) fn granted(&self) -> impl Future<Output = ()> + use<> {
+        let mut granted = self.granted.clone();
+        async move { drop(granted.wait_for(|is_granted| *is_granted).await) }
+    }
+
+    /// Notes that it is now up to the peer how long the message takes.
+    pub(crate) fn on_moving(&self) {
+        self.transfers.0.lock().transfer(self.id).stage = Stage::Moving(VecDeque::new());
+    }
+
+    /// Notes that the message has been handed to the network's owner.
+    pub(super) fn on_arrived(&self) {
+        self.transfers.0.lock().transfer(self.id).stage = Stage::WithUs;
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut table = self.transfers.0.lock();
+        table.transfers.remove(&self.id);
+        table.grant();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::Host;
+
+    use super::super::memory::MemoryBudget;
+    use super::*;
+
+    const MB: usize = 1_000_000;
+    const STATE: Line = (Direction::Out, Service::State);
+
+    struct Peer {
+        memory: Arc<PeerMemory>,
+        reservation: Reservation,
+    }
+
+    /// A new connection with a transfer of 8 MB, which begins if it may.
+    fn ask(transfers: &Arc<Transfers>, subnet: u8, line: Line) -> Peer {
+        let host = Host::of([10, 0, subnet, 1].into());
+        let memory = MemoryBudget::new(usize::MAX).open(host);
+        let reservation = transfers.reserve(memory.clone(), host.subnet(), line, 8 * MB);
+        if reservation.is_granted() {
+            reservation.on_moving();
+        }
+        Peer { memory, reservation }
+    }
+
+    /// Which of two transfers at `rates` are evicted in a minute, while a peer with `best_rate` waits.
+    fn evicted(rates: [u64; 2], best_rate: Option<u64>) -> [bool; 2] {
+        let transfers = Transfers::new(20 * MB);
+        let holders = [1, 2].map(|subnet| ask(&transfers, subnet, STATE));
+        let waiter = best_rate.map(|rate| (ask(&transfers, 3, STATE), rate));
+        for _ in 0..60 {
+            for (holder, rate) in holders.iter().zip(rates) {
+                transfers.on_second(&holder.memory, Direction::Out, rate, rate);
+            }
+            if let Some((waiter, rate)) = &waiter {
+                transfers.on_second(&waiter.memory, Direction::Out, 0, *rate);
+            }
+        }
+        holders.map(|holder| holder.memory.is_evicted())
+    }
+
+    #[test]
+    fn transfers_that_share_a_thin_link_or_keep_nobody_waiting_are_left_alone() {
+        assert_eq!(evicted([10_000, 10_000], Some(100_000)), [false, false]);
+        assert_eq!(evicted([0, 250_000], Some(250_000)), [false, false]);
+        assert_eq!(evicted([0, 0], None), [false, false]);
+    }
+
+    #[test]
+    fn the_slowest_makes_way_if_its_line_trickles_or_is_far_slower_than_a_peer_that_waits() {
+        assert_eq!(evicted([100, 0], Some(0)), [false, true]);
+        assert_eq!(evicted([20_000, 30_000], Some(1_000_000)), [true, false]);
+    }
+
+    #[test]
+    fn a_reply_that_waits_for_us_costs_its_peer_nothing() {
+        let transfers = Transfers::new(10 * MB);
+        let line = (Direction::In, Service::State);
+        let peers = [1, 2].map(|subnet| ask(&transfers, subnet, line));
+        peers[0].reservation.on_arrived();
+        for peer in peers.iter().cycle().take(100) {
+            assert!(!transfers.on_second(&peer.memory, Direction::In, 0, 0));
+        }
+    }
+
+    #[test]
+    fn state_that_is_being_sent_holds_up_neither_a_block_nor_a_reply() {
+        let transfers = Transfers::new(20 * MB);
+        let state = [1, 2, 3].map(|subnet| ask(&transfers, subnet, STATE));
+        assert!(!state[2].reservation.is_granted());
+        for line in [(Direction::Out, Service::Blocks), (Direction::In, Service::State)] {
+            assert!(ask(&transfers, 4, line).reservation.is_granted());
+        }
+    }
+
+    #[test]
+    fn subnets_take_turns() {
+        let transfers = Transfers::new(10 * MB);
+        let mut crowd = VecDeque::from_iter((0..50).map(|_| ask(&transfers, 1, STATE)));
+        let other = ask(&transfers, 2, STATE);
+        for _ in 0..3 {
+            assert!(crowd.pop_front().unwrap().reservation.is_granted());
+        }
+        assert!(other.reservation.is_granted());
+    }
+
+    #[test]
+    fn a_connection_has_memory_for_one_answer_at_a_time() {
+        let transfers = Transfers::new(100 * MB);
+        let Peer { memory, reservation: first } = ask(&transfers, 1, STATE);
+        let subnet = Host::of([10, 0, 1, 1].into()).subnet();
+        let second = transfers.reserve(memory, subnet, STATE, MB);
+        assert!(!second.is_granted() && ask(&transfers, 1, STATE).reservation.is_granted());
+        drop(first);
+        assert!(second.is_granted());
+    }
+}
