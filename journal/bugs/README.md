@@ -268,6 +268,7 @@ Peer slots, dialling, and what a connection may cost.
 - [A useful peer that was lost waited for a swap](connections/lost-peer-waits-for-a-swap.md)
 - [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md)
 - [With `--listen [::]`, one host counted as any number of subnets](connections/one-host-many-subnets.md)
+- [One host could take every file descriptor](connections/one-host-takes-every-descriptor.md)
 - [A follower with few slots swapped out its only useful peer](connections/only-useful-peer-swapped.md)
 - [A node with two slots dropped the prompt peer in the moment that it had found it](connections/prompt-peer-dropped-at-once.md)
 - [One burst of dials could make a joiner wait for hours](connections/queue-outlasts-a-burst.md)

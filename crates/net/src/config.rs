@@ -23,6 +23,8 @@ pub struct Config {
     pub map_port: bool,
     /// How many peers we keep at most. Static peers are kept even beyond it.
     pub max_peers: usize,
+    /// The file descriptors for all sockets to other nodes. See [`SocketLimits`](crate::SocketLimits).
+    pub descriptors: usize,
     /// The nodes from which discovery starts, each a [`NodeUrl`](crate::NodeUrl).
     pub bootnodes: Vec<String>,
     /// The peers that we always want, in the same form.
@@ -73,6 +75,7 @@ impl Config {
             advertise: None,
             map_port: false,
             max_peers: 50,
+            descriptors: usize::MAX,
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
             known_peers: Vec::new(),

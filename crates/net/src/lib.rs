@@ -21,6 +21,7 @@ mod census;
 mod close_reasons;
 mod config;
 mod connection;
+mod descriptors;
 mod dialler;
 mod discovery;
 pub mod discv5;
@@ -41,6 +42,7 @@ mod waking;
 
 pub use close_reasons::CloseReason;
 pub use config::{Config, Error};
+pub use descriptors::SocketLimits;
 pub use discovery::{RecordList, record};
 pub use event::{Event, PeerInfo};
 pub use identity::{Contact, Enr, NodeId, node_id, random_key};

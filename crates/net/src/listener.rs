@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use larkspur_wire::Host;
 use tokio::net::TcpListener;
-use tokio::task::AbortHandle;
+use tokio::task::JoinHandle;
 use tracing::warn;
 
 use crate::census::{Census, MAX_ADDRESSES};
 use crate::connection;
 use crate::handle::Traffic;
-use crate::hub::{Hub, MAX_SPARE_SOCKETS};
+use crate::hub::Hub;
 
 /// Accepting fails when descriptors run out, and would fail again at once.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -35,10 +35,13 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
                 recent.push(host);
                 handshakes.retain(|handshake| !handshake.task.is_finished());
                 let accept = connection::accept(hub.clone(), stream, from, traffic.clone());
-                let task = tokio::spawn(accept).abort_handle();
+                let task = tokio::spawn(accept);
                 handshakes.push(Handshake { host, traffic, task });
-                if handshakes.len() > MAX_SPARE_SOCKETS {
-                    handshakes.remove(first_to_drop(&handshakes, &recent.census)).task.abort();
+                if handshakes.len() > hub.sockets.handshakes {
+                    let dropped = handshakes.remove(first_to_drop(&handshakes, &recent.census));
+                    dropped.task.abort();
+                    // It keeps its descriptor until its task has run.
+                    dropped.task.await.ok();
                 }
             }
             Err(error) => {
@@ -52,7 +55,7 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
 struct Handshake {
     host: Host,
     traffic: Arc<Traffic>,
-    task: AbortHandle,
+    task: JoinHandle<()>,
 }
 
 impl Handshake {

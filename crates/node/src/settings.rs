@@ -153,7 +153,8 @@ fn default_memory_bytes(limit_bytes: Option<u64>) -> u64 {
 impl Settings {
     /// `--max-peers`, as far as there are descriptors for them.
     pub(crate) fn peer_slots(&self) -> usize {
-        Descriptors::of_process().peers.min(self.max_peers.into())
+        let descriptors = Descriptors::of_process().peers;
+        larkspur_net::SocketLimits::new(descriptors, self.max_peers.into(), self.peers.len()).slots
     }
 
     /// Logs where the machine or the container is too small.

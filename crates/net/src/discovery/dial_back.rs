@@ -28,10 +28,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// holds for a minute, so a near asker could otherwise take a core and all our ports.
 const MIN_DURATION: Duration = Duration::from_millis(250);
 
-/// Attempts that run at once.
-const MAX_ATTEMPTS: usize = 16;
-
-/// Once so many run, a subnet has one at a time. Neighbours that start together also ask together, and
+/// Once so many attempts run, a subnet has one at a time. Neighbours that start together also ask together, and
 /// would otherwise shut each other out at every try.
 const FEW_ATTEMPTS: usize = 4;
 
@@ -62,14 +59,15 @@ pub(super) fn decode_response(body: &[u8]) -> Option<Outcome> {
 /// Answers the requests of others.
 pub(super) struct Responder {
     listen: SocketAddr,
+    max_attempts: usize,
     attempts: JoinSet<(Asker, Outcome)>,
     /// The asker's, for each attempt.
     subnets: Vec<Subnet>,
 }
 
 impl Responder {
-    pub(super) fn new(listen: SocketAddr) -> Self {
-        Self { listen, attempts: JoinSet::new(), subnets: Vec::new() }
+    pub(super) fn new(listen: SocketAddr, max_attempts: usize) -> Self {
+        Self { listen, max_attempts, attempts: JoinSet::new(), subnets: Vec::new() }
     }
 
     /// Says whether it will try. If not, the request is still to be answered.
@@ -77,8 +75,8 @@ impl Responder {
         let sender = asker.remote.addr.ip();
         let Some((contact, udp_port)) = parse(asker, body) else { return false };
         let subnet = Subnet::of(sender);
-        let limit = if self.subnets.contains(&subnet) { FEW_ATTEMPTS } else { MAX_ATTEMPTS };
-        if self.attempts.len() >= limit {
+        let limit = if self.subnets.contains(&subnet) { FEW_ATTEMPTS } else { usize::MAX };
+        if self.attempts.len() >= limit.min(self.max_attempts) {
             return false;
         }
         self.subnets.push(subnet);

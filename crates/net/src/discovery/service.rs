@@ -91,7 +91,7 @@ impl Service {
             protocol: Protocol::new(hub.config.key, record.clone()),
             crawl: Crawl::new(record.node_id(), order, bootnodes.ids()),
             published: Arc::new(Mutex::new(local.snapshot().clone())),
-            responder: Responder::new(hub.config.listen),
+            responder: Responder::new(hub.config.listen, hub.sockets.dial_backs),
             schedule: Schedule::new(Duration::ZERO),
             first_dials: FirstDials::default(),
             lost: Lost::default(),

@@ -22,6 +22,7 @@ use super::pools::{Demand, Pool};
 use super::slots::{Newcomer, PeerSlots};
 use super::table::Table;
 use crate::census::{Census, Share};
+use crate::descriptors::SocketLimits;
 use crate::identity::Contact;
 use crate::order::FIRST_FEW;
 
@@ -32,12 +33,12 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// make them slower.
 const FELLOW_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Enough for a joiner to dial all its peers at once. It bounds the sockets that dials hold.
-const MAX_DIALS: usize = 64;
+/// Enough for a joiner to dial all its peers at once.
+const MIN_BURST: usize = 64;
 
-/// This many more are for static peers, and for the first of each subnet, so that
+/// One in this many of the sockets for dials is kept for the first node of each subnet, so that
 /// records of nodes that never answer cannot make those wait.
-const RESERVED_DIALS: usize = 16;
+const RESERVED_DIVISOR: usize = 5;
 
 /// While we need peers, one dial in this many goes to the node that has waited longest among those that have failed
 /// us or been passed over. Otherwise new strangers, or a gang that is all the first few, could get every dial.
@@ -75,24 +76,28 @@ pub(super) struct Round<'a> {
     pub(super) starving: bool,
 }
 
-#[derive(Default)]
 pub(super) struct DialScheduler {
+    /// How many sockets dials may hold. A static peer has its own.
+    pub(super) max_dials: usize,
     dials: u64,
     /// When all dials so far would have been made, at one in each [`DIAL_INTERVAL`].
     paid_until: Duration,
 }
 
 impl DialScheduler {
+    pub(super) fn new() -> Self {
+        Self { max_dials: SocketLimits::AMPLE.dials, dials: 0, paid_until: Duration::ZERO }
+    }
+
     /// The nodes to dial now.
     pub(super) fn choose(&mut self, mut round: Round) -> Vec<Contact> {
-        let under_way = round.reserve_for_dials_under_way();
+        let mut under_way = round.reserve_for_dials_under_way();
         let mut candidates = round.candidates(self.may_dial(&round));
         let mut chosen = Vec::new();
         self.promote_longest_waiting(&round, &mut candidates);
-        while under_way + chosen.len() < MAX_DIALS + RESERVED_DIALS
-            && let Some(Candidate { contact, newcomer, turn, .. }) = candidates.pop()
-        {
-            let has_socket = under_way + chosen.len() < MAX_DIALS || turn.subnet == 0;
+        while let Some(Candidate { contact, newcomer, turn, .. }) = candidates.pop() {
+            let reserved = if turn.subnet == 0 { 0 } else { self.max_dials / RESERVED_DIVISOR };
+            let has_socket = under_way + reserved < self.max_dials;
             let is_static = newcomer.node.is_static();
             if (is_static || (has_socket && self.may_dial(&round)))
                 && let Some(room) = round.slots.room(newcomer)
@@ -100,6 +105,7 @@ impl DialScheduler {
                 round.slots.reserve(newcomer.host, room);
                 chosen.push(contact);
                 if !is_static {
+                    under_way += 1;
                     self.paid_until = self.paid_until.max(round.now) + DIAL_INTERVAL;
                     self.dials += 1;
                     self.promote_longest_waiting(&round, &mut candidates);
@@ -112,7 +118,7 @@ impl DialScheduler {
     /// A joiner's burst fills its slots at once even if half of its dials fail.
     fn may_dial(&self, Round { now, demand, .. }: &Round) -> bool {
         let servers = demand.size(Pool::Servers).most;
-        let burst = if demand.has_synced { servers } else { MAX_DIALS.max(2 * servers) };
+        let burst = if demand.has_synced { servers } else { MIN_BURST.max(2 * servers) };
         self.paid_until < *now + DIAL_INTERVAL * burst as u32
     }
 
@@ -243,13 +249,13 @@ impl<'a> Round<'a> {
         subnets.into_iter().map(|(subnet, times)| (subnet, since(times))).collect()
     }
 
-    /// Reserves a slot for each dial that should succeed soon, and returns the number of all dials. A slow
-    /// one keeps no slot from other candidates.
+    /// Reserves a slot for each dial that should succeed soon, and returns the number of all but those to static peers.
+    /// A slow one keeps no slot from other candidates.
     fn reserve_for_dials_under_way(&mut self) -> usize {
         let mut under_way = 0;
         for (_, node) in self.table.nodes() {
             let Some(since) = node.dialling_since() else { continue };
-            under_way += 1;
+            under_way += usize::from(!node.is_static());
             let patience = if node.holds_state() { FEW_ROUND_TRIPS } else { FELLOW_PATIENCE };
             if self.now < since + patience
                 && node.connection().is_none()

@@ -123,10 +123,15 @@ impl PeerManager {
             baseline,
             head: (0, 0),
             callers: Callers::default(),
-            scheduler: DialScheduler::default(),
+            scheduler: DialScheduler::new(),
             joining_at: Duration::ZERO,
             actions: Vec::new(),
         }
+    }
+
+    /// Sets how many dials may be under way, apart from those to static peers.
+    pub(crate) fn set_max_dials(&mut self, dials: usize) {
+        self.scheduler.max_dials = dials;
     }
 
     /// Sets the addresses at which others see us. Nodes in the same subnets are near.

@@ -10,6 +10,7 @@ use larkspur_wire::Baseline;
 use secp256k1::SecretKey;
 
 use super::eth_status;
+use crate::machine::Descriptors;
 use crate::settings::MIN_MEMORY_BYTES;
 use crate::supervisor::Folder;
 use crate::{DataDir, Settings, http};
@@ -132,6 +133,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
     let speaks_eth = network.eth.is_some() || settings.root_source.is_some();
     larkspur_net::Config {
         max_peers: settings.peer_slots(),
+        descriptors: Descriptors::of_process().peers,
         map_port: settings.map_port,
         bootnodes: network.bootnodes.clone(),
         static_peers: [&network.static_peers[..], &settings.peers].concat(),
