@@ -23,6 +23,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Nodes that all heal at once are slow to come back](../one-rule-for-healing.md#copies-of-a-heals-requests) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
+| [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | None: it takes a real kernel and a thin link. |
 
 ## Blocks
@@ -254,6 +255,7 @@ The limits on disk and memory, and a full disk.
 Peer slots, dialling, and what a connection may cost.
 
 - [An honest peer in a crash loop was banned](connections/banned-for-greetings.md)
+- [A peer that was killed in a large reply could not dial again for 90 s](connections/dead-peer-cannot-return.md)
 - [Connections that had closed left a debt under a cap](connections/debt-of-closed-connections.md)
 - [Empty connections from 130 subnets kept a joiner out of an idle server](connections/empty-connections.md)
 - [A node with no free slot never got a peer that took over a second to answer its dial](connections/far-peer-loses-every-swap.md)

@@ -1,6 +1,6 @@
 # A peer could send unfinished messages without ever being charged
 
-Fixed.
+Fixed. A few [broken replies](dead-peer-cannot-return.md) are now forgiven.
 
 ## How it showed
 

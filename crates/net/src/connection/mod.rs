@@ -120,7 +120,8 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
 
 /// Charges for the `bytes` of a message that the `end` of a connection has cut short. Whoever dials us can
 /// stop just before the end of one, and dial again. A peer that we dialled is spared, since we set the pace
-/// of that, and an honest server may crash during a reply. So is one that owed a reply and did not hang up.
+/// of that, and an honest server may crash during a reply. So is one that owed a reply, unless its subnet
+/// keeps hanging up.
 fn charge_unfinished(
     hub: &Hub,
     peer: PeerId,
@@ -128,12 +129,15 @@ fn charge_unfinished(
     end: &ConnectionError,
     bytes: usize,
 ) {
-    let was_replying =
-        handle.budget.max_reply_bytes() > 0 && !matches!(end, ConnectionError::Socket(_));
-    if !handle.info.inbound || was_replying {
+    let was_replying = handle.budget.max_reply_bytes() > 0;
+    let has_hung_up = matches!(end, ConnectionError::Socket(_));
+    if bytes == 0 || !handle.info.inbound || (was_replying && !has_hung_up) {
         return;
     }
     hub.note(|manager, now| {
+        if was_replying && manager.forgives_broken_reply(now, handle.budget.host()) {
+            return;
+        }
         if manager.reputation(peer).is_some() {
             manager.on_unasked(now, peer, bytes).ok();
         } else {

@@ -25,8 +25,15 @@ const GREETING_BYTES: usize = 1 << 10;
 /// So many of the largest greetings are forgiven in a second, and ten seconds' worth at once.
 const FREE_GREETINGS: usize = 8;
 
+/// So many replies that a subnet breaks off are taken for crashes, and then one for each interval. That is how long one
+/// that is charged makes its host wait, so hanging up on purpose gains little.
+const FREE_BROKEN_REPLIES: u32 = 4;
+const BROKEN_REPLY_INTERVAL: Duration = Duration::from_secs(90);
+
 #[derive(Default)]
 pub(super) struct Bans {
+    /// When the broken replies that each subnet has been forgiven are forgotten.
+    broken_replies: BTreeMap<Subnet, Duration>,
     records: BTreeMap<Host, Record>,
     /// The greetings that have been forgiven, of all addresses together.
     greetings: Allowance,
@@ -83,6 +90,19 @@ impl Bans {
         }
         self.greetings.spend(owed_bytes as usize, baseline, now);
         true
+    }
+
+    /// Whether `subnet` is let off a reply that it has broken off. We asked for those bytes, and any node can be killed.
+    pub(super) fn forgives_broken_reply(&mut self, now: Duration, subnet: Subnet) -> bool {
+        self.broken_replies.retain(|_, forgotten_at| now < *forgotten_at);
+        let before = self.broken_replies.get(&subnet).copied().unwrap_or(now);
+        let forgotten_at = before + BROKEN_REPLY_INTERVAL;
+        let latest = now + FREE_BROKEN_REPLIES * BROKEN_REPLY_INTERVAL;
+        if self.broken_replies.len() >= MAX_ADDRESSES {
+            return false;
+        }
+        self.broken_replies.insert(subnet, forgotten_at.min(latest + BROKEN_REPLY_INTERVAL));
+        forgotten_at <= latest
     }
 
     /// Takes over the debt of a connection that has ended, so that a new one gains nothing. The host

@@ -291,6 +291,11 @@ impl PeerManager {
         }
     }
 
+    /// Whether `host`, which has hung up in the middle of a reply, is taken to have crashed.
+    pub(crate) fn forgives_broken_reply(&mut self, now: Duration, host: Host) -> bool {
+        self.bans.forgives_broken_reply(now, host.subnet())
+    }
+
     /// Notes that `peer` has a use for its slot.
     pub fn on_request(&mut self, now: Duration, peer: PeerId) {
         if let Some(connection) = self.table.connection_mut(peer) {

@@ -204,6 +204,18 @@ fn hanging_up_just_before_the_end_of_a_message_costs_the_next_handshake_too() {
 }
 
 #[test]
+fn a_caller_that_dies_in_a_large_reply_may_dial_again_at_once_but_not_for_ever() {
+    let (node, _useful) = node_with_allowance(config());
+    for _ in 0..5 {
+        let (mut server, rest) = beginning_to_send(&reply(1, MIB), 2, &node);
+        server.stream.write_all(&rest[..MIB / 2]).unwrap();
+        server.stream.shutdown(Shutdown::Write).unwrap();
+        node.disconnected();
+    }
+    assert!(gets_no_handshake(2, &node));
+}
+
+#[test]
 fn leaving_a_message_unfinished_and_dialling_again_under_the_same_key_costs_the_next_handshake() {
     let ((node, _useful), key) = (node_with_allowance(config()), random_key());
     let connect =

@@ -1,7 +1,9 @@
 //! What a peer may send unasked, and what becomes of one that sends more.
 
+use std::time::Duration;
+
 use larkspur_wire::Reputation::{Unknown, Useful};
-use larkspur_wire::{Baseline, PeerId};
+use larkspur_wire::{Baseline, Host, PeerId};
 
 use super::world::{STEP, World, contact};
 
@@ -115,4 +117,37 @@ fn a_flood_in_the_shape_of_greetings_gains_only_a_few_a_second() {
     }
     // In these 100 s each address may send 84 kB, and 880 greetings are free.
     assert!(sent < 2 * 85_000 + 880 * 1024, "{sent}");
+}
+
+#[test]
+fn a_subnet_that_keeps_breaking_off_replies_is_forgiven_only_the_first_few_until_it_stops() {
+    let mut world = world();
+    let mut breaks_off = |host: u8, after_seconds| {
+        world.now += Duration::from_secs(after_seconds);
+        world.manager.forgives_broken_reply(world.now, Host::of([10, 0, 0, host].into()))
+    };
+    assert_eq!((0..200).filter(|host| breaks_off(*host, 10)).count(), 4);
+    assert!(breaks_off(0, 180));
+}
+
+/// All addresses share the greetings that are forgiven, so a flood can use them up.
+#[test]
+fn known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait() {
+    let mut world = world();
+    let mut greet = |key, address| {
+        world.now += STEP / 25;
+        let Ok(peer) = world.arrive(key, address, true) else { return false };
+        send(&mut world, peer, 1000);
+        world.manager.closed(world.now, peer);
+        true
+    };
+    let starts = Vec::from_iter((0..100).map(|round| {
+        for subnet in (0..24).map(|n| 10 + (24 * round + n) % 240) {
+            greet(2, subnet << 8);
+        }
+        greet(1, 1 << 8)
+    }));
+    let first_refusal = starts.iter().position(|is_admitted| !is_admitted);
+    assert!(first_refusal.expect("it is fixed: the peer never waited") >= 30);
+    assert!(starts.windows(12).all(|three_seconds| three_seconds.contains(&true)));
 }
