@@ -23,6 +23,8 @@ pub struct Config {
     pub map_port: bool,
     /// How many peers we keep at most. Static peers are kept even beyond it.
     pub max_peers: usize,
+    /// The file descriptors for all sockets to other nodes. See [`SocketLimits`](crate::SocketLimits).
+    pub descriptors: usize,
     /// The nodes from which discovery starts, each a [`NodeUrl`](crate::NodeUrl).
     pub bootnodes: Vec<String>,
     /// The peers that we always want, in the same form.
@@ -38,7 +40,8 @@ pub struct Config {
     pub upload_rate: Option<u64>,
     /// The memory for all peers' messages: those that are arriving, those that hold a
     /// [`Permit`](crate::Permit), and those that wait to be sent. Beyond it, connections of the
-    /// subnet that holds the most are closed. It must exceed all the replies that are awaited at once.
+    /// subnet that holds the most are closed. Large answers wait for their turn at half of it, and it must exceed
+    /// all the other replies that are awaited at once.
     pub memory_bytes: usize,
     /// The largest message that a peer may send, unless one of our requests
     /// [allows](larkspur_wire::Request::max_accepted_bytes) a larger reply. Anything larger is a breach of
@@ -72,6 +75,7 @@ impl Config {
             advertise: None,
             map_port: false,
             max_peers: 50,
+            descriptors: usize::MAX,
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
             known_peers: Vec::new(),

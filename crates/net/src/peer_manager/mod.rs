@@ -123,10 +123,15 @@ impl PeerManager {
             baseline,
             head: (0, 0),
             callers: Callers::default(),
-            scheduler: DialScheduler::default(),
+            scheduler: DialScheduler::new(),
             joining_at: Duration::ZERO,
             actions: Vec::new(),
         }
+    }
+
+    /// Sets how many dials may be under way, apart from those to static peers.
+    pub(crate) fn set_max_dials(&mut self, dials: usize) {
+        self.scheduler.max_dials = dials;
     }
 
     /// Sets the addresses at which others see us. Nodes in the same subnets are near.
@@ -284,6 +289,11 @@ impl PeerManager {
         if let Some(baseline) = self.baseline() {
             self.bans.on_closed(now, host, bytes as f64, baseline);
         }
+    }
+
+    /// Whether `host`, which has hung up in the middle of a reply, is taken to have crashed.
+    pub(crate) fn forgives_broken_reply(&mut self, now: Duration, host: Host) -> bool {
+        self.bans.forgives_broken_reply(now, host.subnet())
     }
 
     /// Notes that `peer` has a use for its slot.
