@@ -41,7 +41,7 @@ Seventy odd requests were put to both nodes, at Osaka and Amsterdam. Three answe
 | An inner call that wrote at 64 MiB ended the whole call for want of memory. In geth it alone is out of gas. | revm tests its limit on memory before the gas. |
 | At Amsterdam an access list was made for a call that no transaction has the gas for. | The cap of 2^24 was lifted there as at Osaka. |
 
-These differences were left:
+These differences were left. Those that gave a wrong result have [since been closed](bugs/ethereum/calls-differ-from-geth.md).
 
 - We refuse a `type` that is no number, `data` that differs from `input`, an account's override that is `null` or has an unknown field, an estimate under a `gasLimit` of 0, and an access list for a tip without a fee cap.
 - geth refuses `withdrawals` and `beaconRoot` in a block override, which we ignore, and an access list with fees of zero or with both `gasPrice` and authorizations.

@@ -10,6 +10,7 @@ use crate::{Call, Error, Failure, Fork, State};
 impl<S: State> Call<S> {
     /// The call's access list, and the gas that it uses with that. A call that fails has one too.
     pub fn access_list(mut self) -> Result<AccessListResult, Error<S::Error>> {
+        self.keep_precompiles()?;
         self.transaction.tx_type = self.transaction.tx_type.max(TransactionType::Eip2930 as u8);
         // Osaka refuses a transaction with more gas than its cap. Amsterdam keeps the excess for new state.
         if self.fork == Fork::Osaka {

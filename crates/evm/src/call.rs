@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use alloy_consensus::Header;
+use alloy_eips::eip7594::MAX_BLOBS_PER_TX_FUSAKA;
 use alloy_evm::eth::{EthEvmBuilder, EthEvmContext};
 use alloy_evm::overrides::apply_block_overrides;
 use alloy_evm::precompiles::PrecompilesMap;
@@ -12,13 +13,14 @@ use alloy_rpc_types_eth::state::{AccountOverride, StateOverride};
 use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 use revm::Inspector;
 use revm::context::result::{ExecutionResult, ResultGas};
-use revm::context::{BlockEnv, CfgEnv, TxEnv};
+use revm::context::{BlockEnv, CfgEnv, JournalTr, TxEnv};
 use revm::database::{AccountState, CacheDB};
 use revm::inspector::NoOpInspector;
 
-use crate::database::{Database, bytecode};
+use crate::database::Database;
+use crate::payments::WrappingPayments;
 use crate::watchdog::{MAX_MEMORY_BYTES, Watchdog};
-use crate::{Error, Failure, Fork, Rules, State, transaction};
+use crate::{Code, Error, Failure, Fork, Rules, State, transaction};
 
 /// The most gas that a call gets: go-ethereum's default.
 pub const GAS_CAP: u64 = 200_000_000;
@@ -63,7 +65,7 @@ impl<S: State> Call<S> {
         deadline: Instant,
     ) -> Result<Self, Error<S::Error>> {
         let mut call = Self {
-            cache: CacheDB::new(Database::new(state, header.number, deadline)),
+            cache: CacheDB::new(Database::new(state, header.number, rules.fork, deadline)),
             stated_gas: request.transaction.gas,
             transaction: transaction::from_request(request.transaction, chain_id)?,
             env: EvmEnv::new(settings(chain_id, rules.fork), block(header, rules)),
@@ -77,6 +79,7 @@ impl<S: State> Call<S> {
         if call.transaction.kind.is_create() {
             call.transaction.nonce = call.cache.load_account(call.transaction.caller)?.info.nonce;
         }
+        ensure_can_be_honoured(&request.block)?;
         let block = &mut call.env.block_env;
         apply_block_overrides(request.block, &mut call.cache, block);
         // A call that offers no fee pays none, and sees a block that asks for none.
@@ -113,8 +116,10 @@ impl<S: State> Call<S> {
         let watchdog = Watchdog::new(self.cache.db.deadline);
         let mut evm = EthEvmBuilder::new(&mut self.cache, self.env.clone())
             .precompiles(precompiles)
-            .activate_inspector((watchdog, inspector))
+            .activate_inspector((watchdog, (WrappingPayments::default(), inspector)))
             .build();
+        // The fork's own addresses are the warm ones, whatever is overridden.
+        evm.ctx_mut().journaled_state.warm_precompiles(self.fork.precompiles().addresses_set());
         Ok(match evm.transact_raw(self.transaction.clone())?.result {
             ExecutionResult::Success { gas, output, .. } => {
                 Run { gas, output: Ok(output.into_data()) }
@@ -124,6 +129,14 @@ impl<S: State> Call<S> {
             }
             ExecutionResult::Halt { gas, reason, .. } => Run { gas, output: Err(reason.into()) },
         })
+    }
+
+    /// Only `eth_call` lets an override change the precompiles.
+    pub(crate) fn keep_precompiles(&mut self) -> Result<(), Failure> {
+        if self.moves.drain(..).any(|(_, to)| to.is_some()) {
+            return Err(Failure::Params("only eth_call takes movePrecompileToAddress".into()));
+        }
+        Ok(())
     }
 
     fn precompiles(&self) -> PrecompilesMap {
@@ -147,6 +160,10 @@ impl<S: State> Call<S> {
             let complaint = format!("account {address} has both 'state' and 'stateDiff'");
             return Err(Failure::Params(complaint).into());
         }
+        let sets_slots = new.state.is_some() || new.state_diff.iter().any(|it| !it.is_empty());
+        if !sets_slots && new.nonce.is_none() && new.balance.is_none() && new.code.is_none() {
+            return Ok(());
+        }
         let account = self.cache.load_account(address)?;
         if new.state.is_some() || account.account_state == AccountState::NotExisting {
             account.account_state = AccountState::StorageCleared;
@@ -155,7 +172,7 @@ impl<S: State> Call<S> {
         account.info.balance = new.balance.unwrap_or(account.info.balance);
         if let Some(code) = new.code {
             account.info.code_hash = keccak256(&code);
-            account.info.code = Some(bytecode(code));
+            account.info.code = Some(Code::from(code).at(self.fork));
         }
         for (slot, value) in new.state.or(new.state_diff).unwrap_or_default() {
             account.storage.insert(slot.into(), value.into());
@@ -171,7 +188,28 @@ fn settings(chain_id: u64, fork: Fork) -> CfgEnv {
     settings.disable_eip3607 = true;
     settings.disable_block_gas_limit = true;
     settings.memory_limit = MAX_MEMORY_BYTES;
+    if fork >= Fork::Osaka {
+        settings.max_blobs_per_tx = Some(MAX_BLOBS_PER_TX_FUSAKA);
+    }
     settings
+}
+
+/// alloy-evm would pass over these fields, and round these numbers down.
+fn ensure_can_be_honoured(block: &BlockOverrides) -> Result<(), Failure> {
+    if block.beacon_root.is_some() || block.withdrawals.is_some() {
+        let complaint = "the block overrides beaconRoot and withdrawals are not supported";
+        return Err(Failure::Params(complaint.into()));
+    }
+    for (name, value, bits) in [
+        ("number", block.number, 64),
+        ("baseFeePerGas", block.base_fee, 64),
+        ("blobBaseFee", block.blob_base_fee, 128),
+    ] {
+        if value.is_some_and(|value| value.bit_len() > bits) {
+            return Err(Failure::Params(format!("the block override {name} has over {bits} bits")));
+        }
+    }
+    Ok(())
 }
 
 fn block(header: &Header, rules: Rules) -> BlockEnv {

@@ -11,7 +11,7 @@ use larkspur_trie::Account;
 use revm::DatabaseRef;
 use revm::state::{AccountInfo, Bytecode};
 
-use crate::{Error, Failure};
+use crate::{Error, Failure, Fork};
 
 /// Room for a thousand contracts of the largest size before Amsterdam. Gas alone would allow 75 times that.
 const MAX_CODE_BYTES: usize = 24 << 20;
@@ -25,11 +25,20 @@ impl Code {
     pub fn size(&self) -> usize {
         self.0.len()
     }
+
+    /// Before Prague, code that has the form of a delegation is code like any other.
+    pub(crate) fn at(self, fork: Fork) -> Bytecode {
+        if fork < Fork::Prague && self.0.is_eip7702() {
+            return Bytecode::new_legacy(self.0.original_bytes());
+        }
+        self.0
+    }
 }
 
 impl From<Bytes> for Code {
+    /// A state may hold any bytes as code, also some that only begin as an EIP-7702 delegation does.
     fn from(code: Bytes) -> Self {
-        Self(bytecode(code))
+        Self(Bytecode::new_raw_checked(code.clone()).unwrap_or_else(|_| Bytecode::new_legacy(code)))
     }
 }
 
@@ -55,13 +64,14 @@ pub(crate) struct Database<S> {
     state: S,
     /// The number of the state's block.
     number: u64,
+    fork: Fork,
     pub deadline: Instant,
     code_bytes: Cell<usize>,
 }
 
 impl<S> Database<S> {
-    pub(crate) fn new(state: S, number: u64, deadline: Instant) -> Self {
-        Self { state, number, deadline, code_bytes: Cell::new(0) }
+    pub(crate) fn new(state: S, number: u64, fork: Fork, deadline: Instant) -> Self {
+        Self { state, number, fork, deadline, code_bytes: Cell::new(0) }
     }
 
     pub(crate) fn check_deadline(&self) -> Result<(), Failure> {
@@ -97,7 +107,7 @@ impl<S: State> DatabaseRef for Database<S> {
         if self.code_bytes.get() > MAX_CODE_BYTES {
             return Err(Failure::Memory.into());
         }
-        Ok(code.0)
+        Ok(code.at(self.fork))
     }
 
     fn storage_ref(&self, address: Address, slot: U256) -> Result<U256, Self::Error> {
@@ -113,9 +123,4 @@ impl<S: State> DatabaseRef for Database<S> {
         }
         self.state.block_hash(number).map_err(Error::State)
     }
-}
-
-/// A state may hold any bytes as code, also some that only begin as an EIP-7702 delegation does.
-pub(crate) fn bytecode(code: Bytes) -> Bytecode {
-    Bytecode::new_raw_checked(code.clone()).unwrap_or_else(|_| Bytecode::new_legacy(code))
 }

@@ -6,8 +6,10 @@
 mod access_list;
 mod call;
 mod database;
+mod effects;
 mod error;
 mod estimate;
+mod payments;
 mod rules;
 mod transaction;
 mod watchdog;

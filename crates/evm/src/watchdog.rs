@@ -1,4 +1,4 @@
-//! Ends a run that has passed its deadline or its memory.
+//! Ends a run that has passed its deadline or its memory, or that revm cannot go on with as go-ethereum does.
 //!
 //! It ends the whole run, as a failed read does. If it only failed the frame, the caller of that would
 //! go on, and return something that no other node returns.
@@ -45,6 +45,8 @@ impl Watchdog {
             || journal.journal().len() + journal.logs().len() > MAX_ENTRIES
         {
             Failure::Memory
+        } else if frame_end == Some(InstructionResult::OverflowPayment) {
+            Failure::Halted("the balance of a new contract overflows".into())
         } else if Instant::now() >= self.deadline {
             Failure::Timeout
         } else {
