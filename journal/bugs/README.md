@@ -357,6 +357,7 @@ Commands, backups, RPC and `/status`.
 - [`--datadir` was overruled, and a command talked to another node](operating/datadir-overruled.md)
 - [A node with a right clock said `clock_off`](operating/false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](operating/false-disk-stalled.md)
+- [After a heal, an indexer had to download the state again](operating/heal-cuts-off-changes.md)
 - [`init` loaded a wrong state from another client's genesis](operating/init-drops-unknown-fields.md)
 - [`init` refused an export, and dropped fields of a genesis](operating/init-misreads-files.md)
 - [A new key, data folder or backup could be lost in a power cut](operating/new-names-not-synced.md)

@@ -57,6 +57,12 @@ pub trait Backend: Send + Sync {
     /// store may also hold roots of a branch that the chain has abandoned.
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
 
+    /// The header with this hash, if its root is held and nothing shows that the chain has left it. After a
+    /// heal, nobody may have the headers that would make it one of the [ancestors](Self::ancestors) of `head`.
+    fn possible_ancestor(&self, _hash: B256, _head: &TrustedHeader) -> Option<TrustedHeader> {
+        None
+    }
+
     /// See [`ChainReader::hash_at`](larkspur_sync::ChainReader::hash_at).
     fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
         head.hash_at(number)

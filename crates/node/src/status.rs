@@ -28,8 +28,10 @@ pub struct Status {
     pub root_age_seconds: Option<f64>,
     /// The age beyond which a root is not fresh.
     pub root_max_age_seconds: f64,
-    /// The number of the oldest root that it holds.
+    /// The number of the oldest block that can be read.
     pub oldest: Option<u64>,
+    /// That of the oldest root that it holds, and serves to peers. A heal may have left it unlinked to the newest.
+    pub oldest_served: Option<u64>,
     /// It holds every root from this number on. Before that, a heal may have skipped some.
     pub unbroken_from: Option<u64>,
     /// How many more roots it would hold with more `--memory`, if the store were not near its

@@ -34,6 +34,8 @@ impl Backend for Node {
         if held.last().is_some_and(|newest| chain.is_abandoned(newest, now_ms)) {
             held.clear();
         }
+        let ancestors =
+            held.last().map(|newest| chain.ancestors(newest, held.clone())).unwrap_or_default();
         let head = chain.head_number(synced.as_ref().ok(), now_ms);
         let own_delay = self.shared.own_delay.lock().total;
         let equivocations = chain.equivocations();
@@ -67,9 +69,10 @@ impl Backend for Node {
             root: held.last().map(|header| header.root),
             root_age_seconds: held.last().map(|header| age_seconds(header.timestamp_ms)),
             root_max_age_seconds: self.shared.freshness.0.as_secs_f64(),
-            oldest: held.first().map(|header| header.number),
+            oldest: ancestors.first().or(held.last()).map(|header| header.number),
+            oldest_served: held.first().map(|header| header.number),
             roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
-            unbroken_from: held.last().map(|head| unbroken_from(head, &self.ancestors(head))),
+            unbroken_from: held.last().map(|head| unbroken_from(head, &ancestors)),
             head,
             network: self.network.id,
             epoch: validators.newest_epoch(),
@@ -125,6 +128,14 @@ impl Backend for Node {
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
         let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
         self.shared.chain.ancestors(head, held)
+    }
+
+    fn possible_ancestor(&self, hash: B256, head: &TrustedHeader) -> Option<TrustedHeader> {
+        let header = self.reader()?.held().into_iter().find(|header| header.hash() == hash)?;
+        let is_possible = header.number < head.number
+            && self.hash_at(header.number, head).is_none_or(|own| own == hash)
+            && !self.shared.chain.is_abandoned(&header, Now::unix_ms());
+        is_possible.then_some(header)
     }
 
     fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {

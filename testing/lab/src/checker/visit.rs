@@ -21,6 +21,7 @@ pub(super) struct Status {
     pub root: Option<B256>,
     pub number: Option<u64>,
     /// The number of the oldest.
+    #[serde(rename = "oldest_served")]
     pub oldest: Option<u64>,
     /// The number from which on it holds every root.
     pub unbroken_from: Option<u64>,

@@ -48,7 +48,7 @@ pub(super) fn page(
     start: Start,
 ) -> Result<(Value, Option<Start>), Error> {
     let (to, new) = source.open(to)?;
-    let (from, old) = source.open(from.unwrap_or(BlockId::parent_of(&to)))?;
+    let (from, old) = source.open_to_compare(from.unwrap_or(BlockId::parent_of(&to)))?;
     let (accounts, next) = changed_accounts(&old, &new, start)?;
     let mut page = ends(Some(&from), &to);
     page["accounts"] = accounts.into();
