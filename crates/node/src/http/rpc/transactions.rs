@@ -30,8 +30,7 @@ const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 /// The root source, if transactions may be sent to it.
 fn pool(source: &dyn StateSource) -> Option<SourceClient> {
     // A backup is for trying things, and whoever does so must not reach the real chain.
-    let is_pinned = source.extras().is_some();
-    source.root_source().filter(|_| !is_pinned)
+    source.root_source().filter(|_| !source.is_pinned())
 }
 
 /// The nonce that follows the sender's transactions in the source's pool. It is never below `latest`, the
@@ -195,9 +194,13 @@ fn look_up(
     let (header, _) = source.open(BlockId::Latest)?;
     if let Some(root_source) = source.root_source() {
         let chain = root_source.through(&header);
-        let ask =
-            move || chain.ask(method, json!([hash]), |found| judge_found(&chain, hash, found));
-        return Ok(Answer::passed_on(ask));
+        let last = U64::from(if source.is_pinned() { header.number } else { u64::MAX });
+        return Ok(Answer::passed_on(move || {
+            let found =
+                chain.ask(method, json!([hash]), |found| judge_found(&chain, hash, found))?;
+            let is_later = U64::deserialize(&found["blockNumber"]).is_ok_and(|it| it > last);
+            Ok(if is_later { Value::Null } else { found })
+        }));
     }
     if blocks::outline(&header)?.transactions.contains(&hash) {
         return Err(Error::NoTransactions(header.number));

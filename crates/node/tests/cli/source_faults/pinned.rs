@@ -220,3 +220,31 @@ fn the_saved_transactions_of_a_block_are_not_given_for_its_rival_that_lists_the_
     let answer = whole();
     assert_eq!(answer["error"]["code"], -32001, "{answer}");
 }
+
+#[test]
+fn a_pinned_state_gives_nothing_of_the_blocks_after_its_own() {
+    let (it, line) = with_fees();
+    it.place.output("backup --datadir data --to backup");
+    it.reach(0xa3, 0xa2);
+    let later = B256::repeat_byte(0xa3);
+    let mined = json!({ "result": { "blockNumber": "0x3", "blockHash": later } });
+    it.source.set_fault(move |_, params| (params[0] == json!(TRANSACTION)).then(|| mined.clone()));
+    let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
+    for (method, params) in [
+        ("eth_getBlockByNumber", json!(["0x3"])),
+        ("eth_getBlockByHash", json!([later])),
+        ("eth_getBlockReceipts", json!([later])),
+        ("eth_getBlockTransactionCountByHash", json!([later])),
+        ("eth_getTransactionByHash", json!([TRANSACTION])),
+        ("eth_getTransactionReceipt", json!([TRANSACTION])),
+    ] {
+        assert_eq!(pinned.call(method, params).get("result"), Some(&Value::Null), "{method}");
+    }
+    for (method, params) in [
+        ("eth_getBlockByNumber", json!(["finalized"])),
+        ("eth_getLogs", json!([{ "blockHash": later }])),
+        ("eth_feeHistory", json!(["0x1", "0x3"])),
+    ] {
+        assert!(pinned.call(method, params).get("error").is_some(), "{method}");
+    }
+}
