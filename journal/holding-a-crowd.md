@@ -1,6 +1,6 @@
 # Behind a proxy, hold a crowd back and pace nobody else
 
-**Status: stands.** [The rules](../docs/design/limits.md#the-uplink).
+**Status: stands,** but the capacity is now [probed](bugs/connections/throttle-outlasts-its-cause.md). [The rules](../docs/design/limits.md#the-uplink).
 
 **Problem.** [The rate finder](sending-queue.md) made some things slower than c6ddbc0f. A join beside sixteen leeches took 27 s against 21, and the standard join 3.6% longer.
 Behind the lab's relay it mostly found no rate when there were many connections: beside 30 downloads a block of 0.4 s took 12 s.

@@ -278,6 +278,7 @@ Peer slots, dialling, and what a connection may cost.
 - [A joiner that asked for very small codes was read as slowly as a flood](connections/small-codes-pass-for-a-flood.md)
 - [Sybils that queued could rotate out a follower's only source of blocks](connections/source-rotated-out.md)
 - [Sybils that kept asking could keep a joiner out of a server for good](connections/sybils-that-keep-asking.md)
+- [A throttle held fast joiners to slow readers' rate, and outlasted a slow link](connections/throttle-outlasts-its-cause.md)
 - [Two bad nodes could take every dial of a node that was behind](connections/turned-away-on-purpose.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](connections/two-slots-among-many.md)
 - [A peer could send unfinished messages without ever being charged](connections/unfinished-messages.md)

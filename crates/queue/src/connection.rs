@@ -132,6 +132,7 @@ impl Connection {
             delivered_bytes,
             average: self.average,
             was_blocked,
+            is_held: self.limits.throttled && self.wanted_bytes > 0,
             is_near: self.is_near(),
         }
     }

@@ -8,6 +8,9 @@
 //! what the others leave of that. But a proxy goes on sending what it has buffered, and we cannot see when that is
 //! gone. So the throttle estimates those bytes, and until they have left the group gets only its own share.
 //! No other connection is paced.
+//!
+//! Full sockets may also be those of slow readers, and a link may become faster. A group that is paced can show neither.
+//! So the capacity is *probed*: now and then one member goes unpaced, and if far more is delivered the throttle ends.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -48,6 +51,11 @@ const BLOCKED_MARGIN_SHARE: f64 = 0.1;
 /// The link may have become faster. So the capacity grows by this share a second, unless favoured connections fill the link.
 const GROWTH_SHARE: f64 = 0.005;
 
+/// A probe lasts long enough for an asker to enlarge its requests. A favoured connection shares the link with one
+/// more meanwhile, so probes take a small part of the time.
+const PROBE_TIME: Duration = Duration::from_secs(1);
+const PROBE_PAUSE: Duration = Duration::from_secs(7);
+
 /// A throttle outlasts its last favoured connection by this long, which spans the blocks of a slow chain.
 const LINGER_TIME: Duration = Duration::from_secs(15);
 
@@ -72,6 +80,8 @@ pub(crate) struct Usage {
     pub average: Average,
     /// Whether its socket has been full.
     pub was_blocked: bool,
+    /// Whether it is waiting for the throttle.
+    pub is_held: bool,
     /// Whether its bytes are acknowledged nearby, as by a proxy.
     pub is_near: bool,
 }
@@ -82,13 +92,24 @@ struct Record {
     last: Usage,
     /// For how long its socket has been full in every review.
     blocked_for: Duration,
+    /// How long ago it showed how fast it can go, in a probe or by a full socket, if it ever has.
+    shown_ago: Option<Duration>,
 }
 
 impl Record {
     fn after(mut self, usage: Usage, time: Duration) -> Self {
         self.last = usage;
         self.blocked_for = if usage.was_blocked { self.blocked_for + time } else { Duration::ZERO };
+        self.shown_ago = self.shown_ago.map(|ago| ago + time);
+        if self.blocked_for >= PROBE_TIME {
+            self.shown_ago = Some(Duration::ZERO);
+        }
         self
+    }
+
+    /// The highest is probed next: newcomers first, and the others in turns that follow their shares.
+    fn probe_rank(&self) -> (bool, Duration) {
+        (self.shown_ago.is_none(), self.shown_ago.unwrap_or(PROBE_PAUSE).mul_f64(self.last.share))
     }
 
     fn is_full(&self) -> bool {
@@ -111,6 +132,26 @@ struct Throttle {
     /// How many of its bytes may still be waiting for the link.
     buffered_bytes: f64,
     unneeded_for: Duration,
+    probe: Option<Probe>,
+    unprobed_for: Duration,
+}
+
+/// A member of the group that is not paced for a moment.
+#[derive(Debug)]
+struct Probe {
+    peer: PeerId,
+    /// The capacity when it began.
+    capacity: f64,
+    /// What the link has delivered since.
+    total: Average,
+}
+
+impl Probe {
+    /// Whether the throttle leaves much of the link unused. The first bytes may only have filled a proxy.
+    fn has_found_room(&self) -> bool {
+        let bytes = self.total.rate * self.total.measured_for.as_secs_f64() - PROXY_BYTES;
+        USED_SHARE * bytes > self.capacity * self.total.measured_for.max(PROBE_TIME).as_secs_f64()
+    }
 }
 
 /// Decides who is throttled, and to what rate.
@@ -126,6 +167,18 @@ pub(crate) struct Throttler {
 
 impl Throttler {
     pub(crate) fn is_throttled(&self, peer: PeerId) -> bool {
+        self.is_in_group(peer) && !self.is_probed(peer)
+    }
+
+    fn is_probed(&self, peer: PeerId) -> bool {
+        self.probe().is_some_and(|probe| probe.peer == peer)
+    }
+
+    fn probe(&self) -> Option<&Probe> {
+        self.throttle.as_ref()?.probe.as_ref()
+    }
+
+    fn is_in_group(&self, peer: PeerId) -> bool {
         self.throttle.as_ref().is_some_and(|throttle| throttle.group.contains(&peer))
     }
 
@@ -159,6 +212,10 @@ impl Throttler {
         }
         if let Some(throttle) = &mut self.throttle {
             throttle.steer(&records, &favoured, self.total.rate, time);
+            throttle.advance_probe(&mut self.records, rate_of(records.iter(), time), time);
+        }
+        if self.probe().is_some_and(Probe::has_found_room) {
+            *self = Self::default();
         }
         self.throttle.take_if(|throttle| {
             throttle.unneeded_for > LINGER_TIME || self.total.rate < throttle.capacity / 2.0
@@ -167,12 +224,16 @@ impl Throttler {
 
     fn records_on_the_link(&self) -> Vec<Record> {
         let greedy =
-            self.records.values().filter(|it| it.is_full() || self.is_throttled(it.last.peer));
+            self.records.values().filter(|it| it.is_full() || self.is_in_group(it.last.peer));
         let mut rates = Vec::from_iter(greedy.map(Record::rate));
         rates.sort_by(f64::total_cmp);
         let group_rate = rates.get(rates.len() / 2).map(|median| median * rates.len() as f64);
         let most = group_rate.map_or(f64::INFINITY, |rate| OTHER_LINK_FACTOR * rate.max(MIN_RATE));
-        self.records.values().filter(|it| it.rate() <= most).copied().collect()
+        self.records
+            .values()
+            .filter(|it| it.rate() <= most || self.is_probed(it.last.peer))
+            .copied()
+            .collect()
     }
 
     /// The favoured connections, and the group that would keep them from their share.
@@ -185,7 +246,7 @@ impl Throttler {
             let is_short = last.average.measured_for >= SETTLING_TIME
                 && last.average.rate < STARVED_SHARE * last.share * self.total.rate;
             let competitors = lesser.clone().filter(|it| {
-                let is_greedy = (is_short && it.is_full()) || self.is_throttled(it.last.peer);
+                let is_greedy = (is_short && it.is_full()) || self.is_in_group(it.last.peer);
                 is_greedy && it.rate() < SLOW_DIVISOR * last.average.rate
             });
             if competitors.count() >= MIN_GROUP {
@@ -198,6 +259,24 @@ impl Throttler {
 }
 
 impl Throttle {
+    /// Notes that the link has delivered at `rate` for `time`, and begins or ends a probe if that is due.
+    fn advance_probe(&mut self, records: &mut BTreeMap<PeerId, Record>, rate: f64, time: Duration) {
+        self.probe.take_if(|probe| probe.total.measured_for >= PROBE_TIME);
+        if let Some(probe) = &mut self.probe {
+            return probe.total.add(rate, time, PROBE_TIME);
+        }
+        self.unprobed_for += time;
+        let held = records.values_mut().filter(|it| it.last.is_held);
+        if self.unprobed_for >= PROBE_PAUSE
+            && let Some(record) = held.rev().max_by_key(|it| it.probe_rank())
+        {
+            record.shown_ago = Some(Duration::ZERO);
+            self.unprobed_for = Duration::ZERO;
+            let peer = record.last.peer;
+            self.probe = Some(Probe { peer, capacity: self.capacity, total: Average::default() });
+        }
+    }
+
     /// Sets the group's rate. All connections have lately delivered `total_rate`.
     fn steer(&mut self, records: &[Record], favoured: &[Record], total_rate: f64, time: Duration) {
         let group = records.iter().filter(|it| self.group.contains(&it.last.peer));

@@ -27,6 +27,8 @@ struct Socket {
 
 struct Proxy {
     queue: SendQueue,
+    /// Bytes a second.
+    rate: usize,
     now: Duration,
     sockets: Vec<Socket>,
     next: usize,
@@ -34,8 +36,13 @@ struct Proxy {
 
 impl Proxy {
     fn new(peers: impl IntoIterator<Item = Peer>) -> Self {
-        let mut proxy =
-            Self { queue: SendQueue::new(None), now: Duration::ZERO, sockets: Vec::new(), next: 0 };
+        let mut proxy = Self {
+            queue: SendQueue::new(None),
+            rate: RATE,
+            now: Duration::ZERO,
+            sockets: Vec::new(),
+            next: 0,
+        };
         peers.into_iter().for_each(|peer| proxy.add(peer));
         proxy
     }
@@ -64,7 +71,7 @@ impl Proxy {
             while self.write() {}
             self.transmit(&mut carried);
         }
-        let percent = |bytes| 100 * bytes / (RATE * seconds);
+        let percent = |bytes| 100 * bytes / (self.rate * seconds);
         (percent(carried[carried.len() - 1]), percent(carried.iter().sum()))
     }
 
@@ -97,7 +104,7 @@ impl Proxy {
         let mut left = Vec::from_iter(
             self.sockets.iter().map(|it| if it.peer.is_local { 0 } else { can_send(it) }),
         );
-        let mut room = (RATE / 1000).min(left.iter().sum());
+        let mut room = (self.rate / 1000).min(left.iter().sum());
         while room > 0 {
             self.next = (self.next + 1) % left.len();
             let bytes = left[self.next].min(TURN_BYTES).min(room);
@@ -158,4 +165,29 @@ fn a_slow_peer_with_the_largest_share_costs_the_others_about_a_tenth_at_most() {
         let (_, used) = Proxy::new((1..10).map(peer).chain([slow])).run(120);
         assert!(used >= 87, "{used}% beside {read_rate} bytes a second");
     }
+}
+
+#[test]
+fn slow_readers_do_not_hold_a_fast_newcomer_to_their_rate() {
+    for (read_rate, subnets) in [(40_000, 6), (6000, 1)] {
+        let slow = (0..6).map(|n| Peer { read_rate, ..peer(1 + n % subnets) });
+        let follower = Peer { class: Class::Block, read_rate, ..peer(1) };
+        let mut proxy = Proxy::new(slow.chain([follower]));
+        proxy.run(60);
+        proxy.add(peer(0));
+        proxy.run(10);
+        let (newcomer, _) = proxy.run(120);
+        assert!(newcomer >= 70, "{newcomer}% beside readers of {read_rate} bytes a second");
+    }
+}
+
+#[test]
+fn a_throttled_group_gets_the_link_soon_after_that_has_become_faster() {
+    let follower = Peer { class: Class::Block, read_rate: 300_000, ..peer(0) };
+    let mut proxy = Proxy::new((1..10).map(peer).chain([follower]));
+    proxy.run(15);
+    proxy.rate = 10 * RATE;
+    proxy.run(10);
+    let (_, used) = proxy.run(10);
+    assert!(used >= 85, "{used}%");
 }
