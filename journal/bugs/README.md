@@ -289,6 +289,7 @@ Finding nodes, and a node's own address.
 
 - [A flood could leave addresses blocked in discovery until a restart](discovery/blocks-that-never-end.md)
 - [A node could stop dialling its bootnodes](discovery/bootnode-forgotten.md)
+- [A bootnode that moved was not dialled where its name led](discovery/bootnode-that-moves.md)
 - [A node whose UDP port alone was closed was not warned](discovery/closed-udp-port.md)
 - [Discovery packets that were costly to read took a whole core](discovery/costly-discovery-packets.md)
 - [A node whose IPv6 route led nowhere could not query a bootnode that had both families](discovery/dead-ipv6-route.md)

@@ -3,7 +3,7 @@
 //! A record can be queried at once. An enode URL gives only a key and a host, so we look the host
 //! up and ask the node there for its record.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::net::SocketAddr;
 
 use enr::NodeId;
@@ -13,11 +13,10 @@ use super::record::{Families, Node, Source};
 use crate::discv5::Recipient;
 use crate::identity::{Contact, node_id};
 use crate::node_url::{Enode, NodeUrl};
-use crate::peer_manager::Discovered;
 
 /// Where a bootnode that was given as an enode URL is now.
 pub(super) struct Located {
-    contact: Contact,
+    pub(super) contact: Contact,
     discovery_port: u16,
 }
 
@@ -36,13 +35,11 @@ impl Located {
 pub(super) struct Bootnodes {
     records: Vec<Node>,
     enodes: Vec<Enode>,
-    /// Each enode's last address, and how many it has had.
-    moves: HashMap<NodeId, (SocketAddr, u64)>,
 }
 
 impl Bootnodes {
     pub(super) fn new(urls: Vec<NodeUrl>, families: Families) -> Self {
-        let mut bootnodes = Self { records: Vec::new(), enodes: Vec::new(), moves: HashMap::new() };
+        let mut bootnodes = Self { records: Vec::new(), enodes: Vec::new() };
         for url in urls {
             match url {
                 NodeUrl::Record(record) => {
@@ -73,19 +70,5 @@ impl Bootnodes {
             tokio::spawn(async move { enode.watch(listen, found).await });
         }
         located
-    }
-
-    /// What the peer manager needs to dial it. Each new address counts as a newer record.
-    pub(super) fn discovered(&mut self, located: &Located) -> Discovered {
-        let contact = located.contact;
-        let (addr, sequence) = self.moves.entry(located.id()).or_insert((contact.addr, 0));
-        *sequence += u64::from(std::mem::replace(addr, contact.addr) != contact.addr);
-        Discovered {
-            record: contact.to_string(),
-            contact,
-            sequence: *sequence,
-            holds_state: true,
-            relay: None,
-        }
     }
 }

@@ -264,8 +264,7 @@ impl Service {
     }
 
     fn on_located(&mut self, bootnode: &Located) {
-        let discovered = self.bootnodes.discovered(bootnode);
-        self.offer(Some(discovered));
+        self.hub.update(|manager, now| manager.on_located(now, bootnode.contact));
         if !self.crawl.is_alive(bootnode.id())
             && let Some(target) = bootnode.target()
         {

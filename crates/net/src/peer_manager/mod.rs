@@ -152,6 +152,19 @@ impl PeerManager {
         self.table.entry(Duration::ZERO, id).set_bootnode();
     }
 
+    /// Notes where a bootnode that was given as an enode URL is now.
+    pub(crate) fn on_located(&mut self, now: Duration, contact: Contact) {
+        if contact.id() == self.local {
+            return;
+        }
+        let record = contact.to_string();
+        self.on_discovered(
+            now,
+            Discovered { record, contact, sequence: 0, holds_state: true, relay: None },
+        );
+        self.table.entry(now, contact.id()).set_located(contact);
+    }
+
     /// Dials `contact` once, now, whether or not there is room.
     pub fn invite(&mut self, now: Duration, contact: Contact) {
         let node = self.table.entry(now, contact.id());

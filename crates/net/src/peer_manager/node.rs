@@ -113,6 +113,8 @@ pub(super) struct Node {
     proven_host: Option<Host>,
     /// Unknown for a node that has only ever dialled us.
     contact: Option<Contact>,
+    /// Where the operator's name for it leads now, if it is a bootnode.
+    located: Option<Contact>,
     /// The record that `contact` and `holds_state` come from, and its sequence number.
     record: Option<String>,
     sequence: u64,
@@ -187,14 +189,21 @@ impl Node {
         self.is_bootnode
     }
 
-    pub(super) fn contact(&self) -> Option<Contact> {
-        self.contact
+    /// Notes where its name leads.
+    pub(super) fn set_located(&mut self, contact: Contact) {
+        self.located = Some(contact);
     }
 
-    /// The host that it is connected from, or else the one that its record names.
+    /// Where to dial it next. A bootnode's record and its name may each be out of date, so they take turns.
+    pub(super) fn contact(&self) -> Option<Contact> {
+        let has_no_record = self.sequence == 0;
+        self.located.filter(|_| has_no_record || self.failures % 2 == 1).or(self.contact)
+    }
+
+    /// The host that it is connected from, or else the one at which it is dialled next.
     pub(super) fn host(&self) -> Option<Host> {
         let connected = self.connection().map(|connection| connection.host);
-        connected.or_else(|| Some(Host::of(self.contact?.addr.ip())))
+        connected.or_else(|| Some(Host::of(self.contact()?.addr.ip())))
     }
 
     /// The host that answers for its reputation. A record will not do, since it can name any.

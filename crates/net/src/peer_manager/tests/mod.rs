@@ -318,6 +318,16 @@ fn a_bootnode_is_still_dialled_after_an_outage_of_an_hour_or_a_flood_of_records(
     }
 }
 
+#[test]
+fn a_bootnode_that_has_moved_is_dialled_where_its_name_leads_as_well_as_at_its_record() {
+    let mut world = World::new(10, true);
+    world.manager.on_located(world.now, contact(1));
+    world.manager.on_discovered(world.now, Discovered { sequence: 1 << 40, ..discovered(1) });
+    world.manager.on_located(world.now, Contact { addr: contact(2).addr, ..contact(1) });
+    world.run(60, |_| None);
+    assert!(world.dials_of(1) > 1 && world.dials_of(2) > 1, "{:?}", world.dials);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
