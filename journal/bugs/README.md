@@ -303,6 +303,7 @@ Finding nodes, and a node's own address.
 - [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md)
 - [A gang that had left stayed in a node's samples](discovery/gang-stays-in-samples.md)
 - [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md)
+- [A machine with only IPv6 could not join by a name that had both families](discovery/name-with-both-families.md)
 - [Nodes of one subnet shut each other out of being dialled back](discovery/neighbours-refused-a-dial-back.md)
 - [One liar could keep a new node at a wrong address](discovery/one-liar-moves-our-address.md)
 - [Listed strangers could keep honest nodes from being pinged](discovery/pings-starved.md)

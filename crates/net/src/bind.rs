@@ -2,7 +2,7 @@
 //! the system's default is.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
@@ -65,6 +65,16 @@ pub(crate) async fn connect_udp(local: SocketAddr, remote: SocketAddr) -> io::Re
     let socket = udp_socket(SocketAddr::new(ip, 0))?;
     socket.connect(remote).await?;
     Ok(socket)
+}
+
+/// The address from which we would send to `remote`, if there is a route to it.
+/// Connecting a UDP socket asks the kernel for a route, and sends nothing.
+pub(crate) fn source_toward(remote: IpAddr) -> Option<IpAddr> {
+    let any: IpAddr =
+        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = std::net::UdpSocket::bind((any, 0)).ok()?;
+    socket.connect((remote, 1)).ok()?;
+    Some(socket.local_addr().ok()?.ip())
 }
 
 fn tcp_socket(addr: SocketAddr) -> io::Result<TcpSocket> {

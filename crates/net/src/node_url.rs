@@ -9,6 +9,7 @@ use tokio::net::lookup_host;
 use tracing::warn;
 
 use crate::backoff::Backoff;
+use crate::bind::source_toward;
 use crate::config::Error;
 use crate::identity::{Contact, Enr, key_from_bytes, key_to_bytes, node_id};
 
@@ -76,17 +77,14 @@ impl Enode {
     }
 
     /// Calls `found` with its address, again and again for ever. While its name cannot be looked up
-    /// there are no calls. Of several addresses, one in the family that we listen on is preferred.
+    /// there are no calls.
     pub(crate) async fn watch(&self, listen: SocketAddr, mut found: impl FnMut(Contact)) {
-        let prefers_ipv6 = listen.is_ipv6() && !listen.ip().is_unspecified();
         let mut is_failing = false;
         // Each lookup takes the next of the name's addresses, so that a dead one is not final.
         for turn in 0.. {
             match lookup_host((self.host.as_str(), self.port)).await {
                 Ok(addresses) => {
-                    let (preferred, others): (Vec<_>, Vec<_>) =
-                        addresses.partition(|addr| addr.is_ipv6() == prefers_ipv6);
-                    let choices = if preferred.is_empty() { others } else { preferred };
+                    let choices = best_of(addresses, listen, |ip| source_toward(ip).is_some());
                     if let Some(addr) = choices.get(turn as usize % choices.len().max(1)) {
                         found(self.at(addr.ip()));
                     }
@@ -124,6 +122,19 @@ impl Enode {
     }
 }
 
+/// Those of a name's `addresses` that are worth a try. Having a route counts most, and then being in the family that we listen on.
+fn best_of(
+    addresses: impl Iterator<Item = SocketAddr>,
+    listen: SocketAddr,
+    has_route: impl Fn(IpAddr) -> bool,
+) -> Vec<SocketAddr> {
+    let prefers_ipv6 = listen.is_ipv6() && !listen.ip().is_unspecified();
+    let rank = |addr: SocketAddr| (has_route(addr.ip()), addr.is_ipv6() == prefers_ipv6);
+    let ranked = Vec::from_iter(addresses.map(|addr| (rank(addr), addr)));
+    let best = ranked.iter().map(|(rank, _)| *rank).max();
+    ranked.into_iter().filter(|(rank, _)| Some(*rank) == best).map(|(_, addr)| addr).collect()
+}
+
 /// Whether `name` could be a host's. A mistyped IP address is not taken for one.
 pub fn is_host_name(name: &str) -> bool {
     name.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
@@ -156,6 +167,16 @@ impl fmt::Display for Contact {
 mod tests {
     use super::*;
     use crate::identity::random_key;
+
+    #[test]
+    fn a_name_with_both_families_leads_to_ipv6_on_a_machine_that_has_no_other() {
+        let both: [SocketAddr; 2] =
+            ["192.0.2.1:7", "[2001:db8::1]:7"].map(|it| it.parse().unwrap());
+        for listen in ["0.0.0.0:7", "[::]:7"].map(|it| it.parse().unwrap()) {
+            assert_eq!(best_of(both.into_iter(), listen, |ip| ip.is_ipv6()), [both[1]]);
+            assert_eq!(best_of(both.into_iter(), listen, |_| true), [both[0]]);
+        }
+    }
 
     fn url(place: &str) -> String {
         format!("enode://{:x}@{place}", key_to_bytes(&random_key().public_key()))

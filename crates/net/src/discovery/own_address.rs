@@ -12,7 +12,7 @@
 //!
 //! The port that others see us send from may lead nowhere for a stranger. One that is known to be forwarded comes first.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use larkspur_wire::Host;
@@ -20,6 +20,7 @@ use larkspur_wire::Host;
 use super::record::Endpoint;
 use super::scope::{Scope, may_relay};
 use super::votes::Votes;
+use crate::bind::source_toward;
 
 /// Each change costs a new handshake with every node in the routing table.
 const MIN_TIME_BETWEEN_CHANGES: Duration = Duration::from_secs(5);
@@ -210,15 +211,6 @@ fn guess(with_ipv6: bool, bootnodes: &[IpAddr]) -> Vec<IpAddr> {
 fn interface_address(in_family: fn(&IpAddr) -> bool) -> Option<IpAddr> {
     let ips = if_addrs::get_if_addrs().ok()?.into_iter().map(|interface| interface.ip());
     ips.filter(in_family).find(|&ip| Scope::of(ip) > Scope::Loopback)
-}
-
-/// Connecting a UDP socket asks the kernel for a route, and sends nothing.
-pub(super) fn source_toward(remote: IpAddr) -> Option<IpAddr> {
-    let any: IpAddr =
-        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0)).ok()?;
-    socket.connect((remote, 1)).ok()?;
-    Some(socket.local_addr().ok()?.ip())
 }
 
 #[cfg(test)]

@@ -15,9 +15,9 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::own_address::source_toward;
 use super::record::Endpoint;
 use crate::Config;
+use crate::bind::source_toward;
 
 /// Several renewals in a row may fail before it runs out.
 const LEASE_SECONDS: u32 = 1200;
