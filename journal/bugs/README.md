@@ -307,6 +307,7 @@ Finding nodes, and a node's own address.
 - [Nodes of one subnet shut each other out of being dialled back](discovery/neighbours-refused-a-dial-back.md)
 - [One liar could keep a new node at a wrong address](discovery/one-liar-moves-our-address.md)
 - [Listed strangers could keep honest nodes from being pinged](discovery/pings-starved.md)
+- [A node whose clock had once been ahead was not found after it moved](discovery/record-from-the-future.md)
 - [Any peer could have a node dial third parties, and pass their addresses on](discovery/records-unasked.md)
 - [Nodes that were cut off together forgot all other peers](discovery/saved-peers-forgotten.md)
 - [A gang that had all the first places could get every dial, for good](discovery/servers-passed-over.md)

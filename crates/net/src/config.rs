@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, eth};
 use secp256k1::SecretKey;
 
+use crate::identity::Enr;
+
 /// The settings of a [`NetworkHandle`](crate::NetworkHandle).
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -32,6 +34,8 @@ pub struct Config {
     /// What [`NetworkHandle::known_peers`](crate::NetworkHandle::known_peers) gave in the last run. One
     /// that cannot be parsed is skipped.
     pub known_peers: Vec<String>,
+    /// Our last record of an earlier run. This run's are numbered after it, whatever the clock says.
+    pub last_record: Option<Enr>,
     /// If set, the ENRs of the only nodes that discovery tells others of.
     pub recommend_only: Option<Vec<String>>,
     /// A cap on the bytes that we read a second, from all peers together.
@@ -79,6 +83,7 @@ impl Config {
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
             known_peers: Vec::new(),
+            last_record: None,
             recommend_only: None,
             download_rate: None,
             upload_rate: None,

@@ -82,6 +82,11 @@ impl DataDir {
         self.0.join("peers.txt")
     }
 
+    /// Where the node's own last record is kept, so that the next start can sign a newer one.
+    pub(crate) fn own_record(&self) -> PathBuf {
+        self.0.join("node.larkspur-enr")
+    }
+
     /// The file by which commands tell whether the node has caught up.
     pub(crate) fn vote_lock(&self) -> PathBuf {
         self.0.join("vote.larkspur-lock")

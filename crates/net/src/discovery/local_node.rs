@@ -50,7 +50,7 @@ pub(super) struct LocalNode {
 impl LocalNode {
     pub(super) fn new(hub: &Hub, address: OwnAddress) -> Self {
         let content = content(hub, &address);
-        let snapshot = sign(hub, &content, 0);
+        let snapshot = sign(hub, &content, hub.config.last_record.as_ref().map_or(0, Enr::seq));
         Self {
             address,
             reachability: Reachability::new(Duration::ZERO),
@@ -146,14 +146,14 @@ fn content(hub: &Hub, address: &OwnAddress) -> Content {
 }
 
 fn sign(hub: &Hub, content: &Content, last_sequence: u64) -> Snapshot {
-    // The time makes each run's records newer than the last run's, without a disk.
+    // The time makes each run's records newer than the last run's, even after the loss of the disk.
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
     let key = &hub.config.key;
     hub.update(|manager, _| {
         manager.set_own_addresses(content.endpoints.iter().map(|it| it.udp.ip()))
     });
     Snapshot {
-        record: content.sign(key, time_ms.max(last_sequence + 1)),
+        record: content.sign(key, time_ms.max(last_sequence.saturating_add(1))),
         contact: Contact::new(key.public_key(), content.endpoints[0].tcp()),
         reachable: None,
     }

@@ -1,4 +1,5 @@
-//! Keeps a list of good peers on disk, so that a restart does not depend on the bootnodes.
+//! Keeps a list of good peers on disk, so that a restart does not depend on the bootnodes. The node's own
+//! record is kept too, since others take a new one only if it has a higher number.
 //!
 //! The list is only a hint. Its records are signed, one that is damaged is skipped, and a failure
 //! to read or write it is no failure of the node.
@@ -24,23 +25,37 @@ pub(super) fn load(path: &Path) -> Vec<String> {
     String::from_utf8_lossy(&bytes).lines().map(str::to_owned).collect()
 }
 
-/// Saves the list whenever it has changed, until the node stops and unparks this thread.
-pub(super) fn save_periodically(path: &Path, shared: &Shared, net: &NetworkHandle) {
+pub(super) fn load_own(path: &Path) -> Option<Enr> {
+    load(path).first()?.parse().ok()
+}
+
+/// Saves the list and our own record whenever they have changed, until the node stops and unparks this thread.
+pub(super) fn save_periodically(
+    path: &Path,
+    own_path: &Path,
+    shared: &Shared,
+    net: &NetworkHandle,
+) {
     let mut pause = FIRST_PAUSE;
     let mut saved = load(path);
+    let mut saved_own = load(own_path);
     loop {
         thread::park_timeout(pause);
+        save(own_path, vec![net.enr()], &mut saved_own);
         if shared.is_stopping() {
             return;
         }
         pause = (2 * pause).min(MAX_PAUSE);
-        let records = topped_up(net.known_peers(), &saved);
-        // The list lasts through a power cut, after which a whole region may need it at once.
-        if records != saved
-            && replace_durably(&OsFileSystem, path, (records.join("\n") + "\n").as_bytes()).is_ok()
-        {
-            saved = records;
-        }
+        save(path, topped_up(net.known_peers(), &saved), &mut saved);
+    }
+}
+
+fn save(path: &Path, records: Vec<String>, saved: &mut Vec<String>) {
+    // They last through a power cut, after which a whole region may need them at once.
+    if records != *saved
+        && replace_durably(&OsFileSystem, path, (records.join("\n") + "\n").as_bytes()).is_ok()
+    {
+        *saved = records;
     }
 }
 

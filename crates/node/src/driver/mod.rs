@@ -173,6 +173,7 @@ impl Node {
             needs_peers,
             advertise,
             known_peers: known_peers::load(&datadir.peers()),
+            last_record: known_peers::load_own(&datadir.own_record()),
             ..config::net(&network, &settings, key)
         };
         let net =
@@ -199,8 +200,9 @@ impl Node {
             sync_loop::run(&shared, &net, engine, &trust, &saver, vote_lock)
         })?;
         let peers = datadir.peers();
+        let own_record = datadir.own_record();
         node.spawn("peers", move |shared, net| {
-            known_peers::save_periodically(&peers, &shared, &net)
+            known_peers::save_periodically(&peers, &own_record, &shared, &net)
         })?;
         for service in server::threads() {
             let server = node.server.clone();

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{self, Write};
 
 use larkspur_chain::Network;
+use larkspur_net::Enr;
 use serde_json::Value;
 
 use crate::harness::{Place, Running, wait_until};
@@ -177,6 +178,23 @@ fn nodes_that_listen_on_both_families_find_each_other_by_whichever_their_machine
             status["peers"].as_array().unwrap().len() == 2 && status["reachable"] == true
         });
     }
+}
+
+#[test]
+fn a_node_whose_clock_was_once_ahead_still_signs_newer_records() {
+    let (place, first) = validating::network();
+    let record = |node: &Running| node.status()["enr"].as_str().unwrap().parse::<Enr>().unwrap();
+    let mut ahead = record(&first);
+    first.stop();
+    let saved = fs::read_to_string(place.path("data/node.larkspur-enr")).unwrap();
+    assert!(saved.trim().parse::<Enr>().unwrap().seq() >= ahead.seq());
+
+    let key = fs::read_to_string(place.path("data/node.key")).unwrap();
+    let mut key = alloy_primitives::hex::decode(key.trim()).unwrap();
+    let key = enr::CombinedKey::secp256k1_from_bytes(&mut key).unwrap();
+    ahead.set_seq(2 * ahead.seq(), &key).unwrap();
+    place.write("data/node.larkspur-enr", &ahead.to_base64());
+    assert!(record(&place.start(RUN)).seq() > ahead.seq());
 }
 
 #[test]
