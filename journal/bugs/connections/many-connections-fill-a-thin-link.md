@@ -33,4 +33,5 @@ None.
 
 ## Test
 
-`a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`. It shows the first allowance. The buffers take a real kernel and a thin link.
+`a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`. It shows the first allowance. `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host`, in `crates/net/tests/sockets/budgets.rs`, shows the buffers:
+100 connections got 6.8 MB across, of which the node had read 1.4 MB.

@@ -29,3 +29,4 @@ A new message between `lark/1` peers. It draws on the allowance for unasked byte
 ## Test
 
 `a_newcomer_finds_the_servers_although_no_udp_packet_of_its_reaches_the_bootnode`, in `crates/net/tests/sockets/address.rs`.
+`known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it`, beside it, shows what is left.

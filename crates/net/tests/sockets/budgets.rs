@@ -282,6 +282,30 @@ fn requests_that_no_answer_has_earned_are_read_slowly_even_without_a_download_ca
     assert!(start.elapsed() > Duration::from_secs(1));
 }
 
+/// These bytes have crossed our link. The limit on requests holds only for what we read.
+#[test]
+fn known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host() {
+    let node = Node::start(Config { needs_peers: false, max_peers: 150, ..config() });
+    let mut flood =
+        Vec::from_iter((0..100).map(|_| (Client::in_subnet(1, &node), node.connected().0)));
+    let hashes = (0..100u8).map(|n| keccak256([n])).collect();
+    let request = Request::GetByteCodes { hashes, bytes: 1 }.encode(1, Encoding::Snap);
+    let (start, mut written) = (Instant::now(), 0);
+    for (client, _) in &mut flood {
+        let mut frames = Vec::new();
+        while frames.len() < 64 << 10 {
+            client.sealer.seal(client.layout.id(&request).unwrap(), &request.payload, &mut frames);
+        }
+        socket2::SockRef::from(&client.stream).set_send_buffer_size(4096).unwrap();
+        client.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        written += client.stream.write(&frames).unwrap_or(0) as u64;
+    }
+    let read: u64 = flood.iter().map(|(_, peer)| node.network.received(*peer)).sum();
+    let allowed = 2 * MIB as u64 + 128_000 * (1 + start.elapsed().as_secs());
+    assert!(read <= allowed, "it has become worse: {read} bytes were read");
+    assert!(written > allowed, "it is fixed: only {written} bytes were taken");
+}
+
 /// As a flood, these requests would take three times our patience.
 #[test]
 fn requests_for_very_small_codes_are_not_taken_for_a_flood() {

@@ -348,3 +348,19 @@ fn a_joiner_whose_dials_are_slow_makes_few_more_and_gets_no_more_fellows() {
     }
     assert_eq!((dials.len(), world.connected().len()), (20, 10));
 }
+
+#[test]
+fn known_issue_a_gang_that_claims_state_fills_the_pool_for_servers_that_call() {
+    let mut world = World::new(150, false);
+    world.address = |n| n << 8;
+    let honest = 100;
+    for n in (1..=20).chain([honest]) {
+        world.discover([n], true);
+        world.inbound(n).expect("it has become worse: a server gets no slot at all");
+        world.run(30, |n| Some(if n == honest { Useful } else { Useless }));
+    }
+    let mut slots = world.manager.table.connections().map(|(_, it)| it);
+    let pool = slots.find(|it| world.peers[&it.peer] == honest).map(|it| it.pool);
+    assert_eq!(pool, Some(Pool::Callers), "if it is among the server callers, this is fixed");
+    assert_eq!(count(&world, Pool::ServerCallers), 12);
+}
