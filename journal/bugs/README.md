@@ -169,6 +169,7 @@ Keeping up with the head, and passing blocks on.
 - [Peers that only posed as followers held up every run on a thin uplink](following/posers-hold-up-runs.md)
 - [Nodes that restarted together answered several roots behind the network](following/restarted-together.md)
 - [A restarted node took its own saved block for the network's head](following/saved-block-taken-for-news.md)
+- [A follower never caught up if the network kept under 32 roots](following/short-window-never-catches-up.md)
 - [Where no honest peer has blocks, peers that send theirs slowly could keep a node behind](following/slow-blocks-pass-for-a-jam.md)
 - [A busy network came back from an outage only just, or not in time](following/slow-recovery.md)
 - [A lag that swung by three roots kept a node waiting for blocks](following/swinging-lag-renews-the-wait.md)

@@ -253,3 +253,21 @@ fn a_small_block_takes_one_request_and_so_does_a_large_one_from_peers_that_have_
         "{requests:?}"
     );
 }
+
+#[test]
+fn a_follower_that_was_away_for_longer_than_a_short_window_catches_up_by_large_blocks() {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    chain.network.retained_roots = 4;
+    let mut node = Joiner::with(&chain, 1, |config| config.max_request_bytes = 1 << 20);
+    node.finish(&chain);
+    node.disconnect(0);
+    (0..8).for_each(|_| add_large_block(&mut chain));
+    assert!(chain.head().block_bytes as usize > larkspur_wire::LARGE_ITEM_BYTES);
+
+    node.connect_quietly(1);
+    node.gossip(1, &Gossip::NO_CHUNKS);
+    node.gossip(1, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    node.gossip(1, &Gossip::Holding { roots: Some(8..=8), blocks: Some(0..=8), state_bytes: None });
+    node.finish(&chain);
+}
