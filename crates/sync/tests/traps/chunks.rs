@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::Chunking;
+use larkspur_chain::{ChunkList, Chunking, Header};
 use larkspur_sync::{Event, PeerId, Reputation};
 use larkspur_wire::{ChunkSet, Chunks, Gossip, Raw, Request, Response, WantedChunks};
 
@@ -270,4 +270,19 @@ fn a_follower_that_was_away_for_longer_than_a_short_window_catches_up_by_large_b
     node.gossip(1, &Gossip::Headers(vec![chain.head().signed().clone()]));
     node.gossip(1, &Gossip::Holding { roots: Some(8..=8), blocks: Some(0..=8), state_bytes: None });
     node.finish(&chain);
+}
+
+#[test]
+fn a_list_that_was_signed_for_another_header_of_the_same_block_is_no_lie() {
+    let (chain, mut node) = one_block_behind(PEERS);
+    let other = Header { timestamp_ms: 1, ..**chain.head() };
+    let list = ChunkList::sign(&other, chain.blocks.last().unwrap(), &[chain.validator]);
+    let edit = |_, reply: &mut Chunks| {
+        if reply.list.is_some() {
+            reply.list = Some(list.clone());
+        }
+    };
+    let counts = follow(&mut node, &chain, editing(edit));
+    assert_eq!(liars(&node), [].into());
+    assert!(counts.len() <= 2, "it passed chunks on by a list that it could not check");
 }

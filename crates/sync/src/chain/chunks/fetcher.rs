@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Chunking, MAX_CHUNKS, TrustedHeader};
 use larkspur_wire::{
     ChunkSet, Chunks, Encoding, MAX_CHUNKED_BLOCKS, PeerId, Raw, Request, Response, WantedChunks,
@@ -446,6 +446,13 @@ fn answers(reply: &Chunks, OpenRequest { wanted, chunking, .. }: &OpenRequest) -
         && chunks.all(|(index, chunk)| chunk.len() == chunking.range(index).len())
 }
 
+/// Whether `reply` has a chunk that its own list does not name.
+fn contradicts_its_list(reply: &Chunks) -> bool {
+    let Some(list) = &reply.list else { return false };
+    let mut chunks = reply.indices.iter().zip(&reply.chunks);
+    chunks.any(|(index, chunk)| list.hashes.get(index) != Some(&keccak256(chunk)))
+}
+
 /// Adds the `reply` of a peer to one of our requests to its `assembly`.
 fn take_in(
     reply: Chunks,
@@ -454,13 +461,16 @@ fn take_in(
     chain: &Chain,
 ) -> Received {
     let served = chain.reader().chunks();
-    match (reply.list, chain.signers(&assembly.header)) {
-        _ if assembly.has_list() || !request.wanted.with_list => {}
-        (Some(list), Some(validators)) => match list.verify(&assembly.header, validators) {
-            Ok(list) => assembly.set_list(list, served),
-            Err(_) => return Received { liars: [from].into(), ..Received::default() },
-        },
-        _ => _ = assembly.without_list.insert(from),
+    if request.wanted.with_list && !assembly.has_list() {
+        let signed = reply.list.clone().zip(chain.signers(&assembly.header));
+        match signed.map(|(list, validators)| list.verify(&assembly.header, validators)) {
+            Some(Ok(list)) => assembly.set_list(list, served),
+            Some(Err(_)) if contradicts_its_list(&reply) => {
+                return Received { liars: [from].into(), ..Received::default() };
+            }
+            // The request names the block, and the list may be signed for another header of that.
+            Some(Err(_)) | None => _ = assembly.without_list.insert(from),
+        }
     }
     let new = reply.indices & assembly.lacking();
     let new_bytes = new.iter().map(|index| assembly.chunking().range(index).len()).sum();
