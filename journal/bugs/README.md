@@ -269,6 +269,7 @@ Peer slots, dialling, and what a connection may cost.
 - [An `auth` with an altered first byte was accepted](connections/hybrid-point-in-auth.md)
 - [Six idle connections made a server throttle honest joiners](connections/idle-connections-throttle-joiners.md)
 - [A new node with few slots was slow to leave peers that lag far](connections/joiner-among-laggards.md)
+- [Honest joiners banned each other for a request that was too large](connections/joiners-ban-each-other.md)
 - [One connection that never sent its Status took all of `--download-rate`](connections/junk-before-the-status.md)
 - [Large answers evicted each other, and no join ended](connections/large-answers-evict-each-other.md)
 - [A useful peer that was lost waited for a swap](connections/lost-peer-waits-for-a-swap.md)

@@ -220,7 +220,7 @@ impl Rebuilder {
             let bytes = (paths.len() * OUTLINE_BYTES) as u64;
             let request = Request::GetOutlines { tree: name.tree, paths, bytes };
             self.open.insert(peer, (self.last_id, now));
-            steps.push(Step::Ask(peer, request.encode(self.last_id, Encoding::Packed)));
+            steps.push(Step::Ask(peer, request.encode_to_fit(self.last_id, Encoding::Packed)));
         }
         steps
     }

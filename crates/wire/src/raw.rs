@@ -9,6 +9,10 @@ use crate::{Malformed, eth};
 /// The largest payload of any message, uncompressed. It is the limit of other snap/1 clients.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
 
+/// The largest payload of a request or of gossip that every node takes. One that has not synced bans the sender of
+/// more, since each bad peer can waste this much of its link. Four of the largest handovers are 90 kB.
+pub const MAX_UNASKED_BYTES: usize = 96 << 10;
+
 /// A devp2p capability.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Protocol {

@@ -7,7 +7,9 @@ use larkspur_trie::{NodeName, Path, Span, Tree};
 
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw, WantedChunks, pieces};
+use crate::{
+    Encoding, MAX_MESSAGE_BYTES, MAX_UNASKED_BYTES, Malformed, Protocol, Raw, WantedChunks, pieces,
+};
 
 /// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
 /// nodes, diffs or blocks in a reply. This many trees of one slot fill a reply of the usual size.
@@ -276,7 +278,42 @@ impl Request {
         *bytes = limit;
     }
 
-    /// Encodes it under an `id` that the reply will repeat.
+    /// Encodes as much of it as fits in [`MAX_UNASKED_BYTES`]. The last items are left out, which to the
+    /// asker is the same as an answer that stops early.
+    pub fn encode_to_fit(mut self, id: u64, encoding: Encoding) -> Raw {
+        loop {
+            let raw = self.encode(id, encoding);
+            if raw.payload.len() <= MAX_UNASKED_BYTES {
+                return raw;
+            }
+            self.shorten(raw.payload.len());
+        }
+    }
+
+    /// Drops the share of its items by which `encoded_bytes` are too many, and at least one.
+    fn shorten(&mut self, encoded_bytes: usize) {
+        let kept = |count: usize| count * MAX_UNASKED_BYTES / encoded_bytes;
+        match self {
+            Self::GetStorageRanges { accounts: hashes, .. }
+            | Self::GetByteCodes { hashes, .. }
+            | Self::GetAccessLists { hashes, .. } => hashes.truncate(kept(hashes.len())),
+            Self::GetTrieNodes { paths, .. } => paths.truncate(kept(paths.len())),
+            Self::GetTrieDiffs { sketches, .. } => sketches.truncate(kept(sketches.len())),
+            Self::GetTrees { trees, .. } => trees.truncate(kept(trees.len())),
+            Self::GetNodes { nodes, keys, .. } if keys.is_empty() => {
+                nodes.truncate(kept(nodes.len()));
+            }
+            Self::GetNodes { keys, .. } => keys.truncate(kept(keys.len())),
+            Self::GetOutlines { paths, .. } => paths.truncate(kept(paths.len())),
+            Self::GetAccountRange { .. }
+            | Self::GetPiece { .. }
+            | Self::GetBlocks { .. }
+            | Self::GetChunks { .. }
+            | Self::GetHandovers { .. } => unreachable!("a request without a list is short"),
+        }
+    }
+
+    /// Encodes all of it, under an `id` that the reply will repeat.
     pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
         let subject = match self {
             Self::GetAccountRange { .. } => Subject::Accounts(encoding),

@@ -212,3 +212,37 @@ proptest! {
         prop_assert_eq!(Gossip::decode(&gossip.encode()), Ok(gossip));
     }
 }
+
+#[test]
+fn every_kind_of_long_request_is_cut_to_what_a_joiner_takes() {
+    let (hash, bytes, count) = (B256::repeat_byte(7), 1 << 20, 4_000);
+    let (root, tree, path) = (hash, Tree::Storage(hash), Path::new(&hash, 63));
+    let name = larkspur_trie::NodeName { tree, path, hash };
+    let hashes = vec![hash; count];
+    let requests = [
+        Request::GetStorageRanges {
+            root,
+            accounts: hashes.clone(),
+            span: Span::ALL,
+            bytes,
+            known: 0,
+        },
+        Request::GetByteCodes { hashes: hashes.clone(), bytes },
+        Request::GetTrieNodes { root, paths: vec![Some((tree, path)); count], bytes },
+        Request::GetTrieDiffs {
+            root,
+            salt: 0,
+            sketches: vec![(tree, vec![1; 99].into()); count],
+            bytes,
+        },
+        Request::GetTrees { trees: vec![(hash, hash); count], bytes },
+        Request::GetNodes { nodes: vec![name; count], keys: Vec::new(), bytes },
+        Request::GetNodes { nodes: vec![name], keys: hashes.clone(), bytes },
+        Request::GetOutlines { tree, paths: vec![path; count], bytes },
+        Request::access_lists(hashes),
+    ];
+    for (kind, request) in requests.into_iter().enumerate() {
+        let sent_bytes = request.encode_to_fit(u64::MAX, Encoding::Packed).payload.len();
+        assert!((95 << 10..=96 << 10).contains(&sent_bytes), "{sent_bytes} bytes of kind {kind}");
+    }
+}

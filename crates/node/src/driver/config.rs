@@ -6,7 +6,7 @@ use larkspur_chain::Network;
 use larkspur_net::NodeUrl;
 use larkspur_store::{Options, OsFileSystem};
 use larkspur_sync::Config;
-use larkspur_wire::Baseline;
+use larkspur_wire::{Baseline, MAX_UNASKED_BYTES};
 use secp256k1::SecretKey;
 
 use super::eth_status;
@@ -42,10 +42,6 @@ const RECENT_PIECES_DIVISOR: u64 = 64;
 
 /// One write lies in one file of the log, which has less than 4 GiB.
 const MAX_WRITE_BYTES: u64 = 1 << 30;
-
-/// Four of the largest handovers are 90 kB. Every bad peer can waste this much of a joiner's link
-/// before it is caught, so the limit is kept tight.
-const MAX_GOSSIP_BYTES: usize = 96 << 10;
 
 /// go-ethereum announces transactions in up to 230 kB.
 const MAX_ETH_GOSSIP_BYTES: usize = 256 << 10;
@@ -141,7 +137,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         upload_rate: settings.serving_rate,
         memory_bytes: share(settings, MESSAGES_DIVISOR) as usize,
         max_unrequested_bytes: larkspur_queue::MAX_REQUEST_BYTES,
-        max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
+        max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_UNASKED_BYTES },
         unasked: Some(if speaks_eth { ETH_GOSSIP } else { Baseline::LEAST }),
         eth: network.eth.map(|chain| eth_status::of(&chain, network.id)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its

@@ -230,3 +230,19 @@ fn keys_that_lie_close_together_do_not_make_more_seem_left_than_the_whole_state(
     };
     joiner.run(&chain, |_| true, is_done);
 }
+
+/// `Joiner` checks the size of every message.
+#[test]
+fn no_request_for_thousands_of_small_trees_is_larger_than_a_joiner_takes() {
+    let chain = with_contracts((1_000..13_000).map(hashed));
+    let mut joiner = Joiner::with(&chain, 1, |config| {
+        config.packed = false;
+        config.max_request_bytes = usize::MAX;
+    });
+    joiner.finish(&chain);
+    let trees = joiner.answered.iter().filter_map(|exchange| match &exchange.request {
+        Request::GetStorageRanges { accounts, .. } => Some(accounts.len()),
+        _ => None,
+    });
+    assert!(trees.max() > Some(2_900), "no request came near the limit");
+}

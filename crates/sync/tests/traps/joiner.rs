@@ -29,6 +29,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(300);
 /// So small that the accounts and the giant each take a dozen requests or more.
 pub(crate) const REQUEST_BYTES: usize = 2000;
 
+/// The largest message that a node of any release takes unasked before it has synced.
+const RELEASED_LIMIT_BYTES: usize = 96 << 10;
+
 /// A request, and its honest answer at the time when it was made.
 #[derive(Clone, Debug)]
 pub(crate) struct Exchange {
@@ -441,6 +444,10 @@ impl Joiner {
     }
 
     fn perform(&mut self, action: Action, chain: &Chain) {
+        if let Action::Send(_, raw) = &action {
+            let bytes = raw.payload.len();
+            assert!(bytes <= RELEASED_LIMIT_BYTES, "a joiner would ban it for {bytes} bytes");
+        }
         match action {
             Action::Run(Job::Write(_) | Job::Checkpoint(_)) if self.disk_stalled => {
                 self.for_disk.push_back(action)

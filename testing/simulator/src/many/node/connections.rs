@@ -80,7 +80,9 @@ impl Running {
         if !network.has(peer) {
             return;
         }
-        if !network.on_received(peer, &raw, Duration::ZERO, now) {
+        if is_honest && raw.payload.len() > network.read_limit(peer) {
+            self.check_is_bad(socket, "dropped for an oversized message", env);
+        } else if !network.on_received(peer, &raw, Duration::ZERO, now) {
             self.check_is_bad(socket, "dropped for what it sent unasked", env);
             env.wires.close(socket, &mut env.time);
         } else if raw.class() == Ok(larkspur_wire::Class::Request) {
