@@ -24,6 +24,8 @@ So only answers that cannot be cut wait, and a line that hardly moves loses its 
 | whoever is below a fixed rate | many honest transfers that share a thin link are all below it |
 | **the slowest, if the whole line is below a least rate, or far below what a waiting peer has shown** | chosen |
 
+At first a slow peer could be evicted for its own next answer, which waited only for the one before. That was found by reading, and `a_slow_peer_is_not_evicted_for_its_own_next_answer` shows it.
+
 A server learns an answer's size by making it. Reserving what the request allows would have put every request for one small code in the line.
 
 | case | before | after, one run each |

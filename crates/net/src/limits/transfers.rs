@@ -163,23 +163,33 @@ impl Table {
         }
     }
 
-    /// The first of `line`, if it has room. A connection moves one message at a time, so its second is passed over.
-    fn next_to_begin(&self, line: Line) -> Option<u64> {
+    /// Those of `line` that wait only for memory. A connection moves one message at a time, so its second waits for its first.
+    fn ready(&self, line: Line) -> impl Iterator<Item = (&u64, &Transfer)> {
         let busy = Vec::from_iter(self.holders(line).map(|(_, it)| Arc::as_ptr(&it.peer)));
-        let ready = self.waiting(line).filter(|(_, it)| !busy.contains(&Arc::as_ptr(&it.peer)));
-        let (id, first) = ready.min_by_key(|(_, it)| it.round)?;
-        (busy.is_empty() || first.bytes <= self.free_bytes()).then_some(*id)
+        self.waiting(line).filter(move |(_, it)| !busy.contains(&Arc::as_ptr(&it.peer)))
+    }
+
+    /// The first of `line`, if it has room.
+    fn next_to_begin(&self, line: Line) -> Option<u64> {
+        let (id, first) = self.ready(line).min_by_key(|(_, it)| it.round)?;
+        (self.holders(line).next().is_none() || first.bytes <= self.free_bytes()).then_some(*id)
     }
 
     /// If the line of `id` hardly moves, and nobody in it has been faster than `best_rate`, evicts the slowest
     /// to make room for `id`, and puts that first. Returns whether it did.
     fn evict_hoarders_for(&mut self, id: u64, best_rate: u64) -> bool {
         let Transfer { line, bytes, .. } = self.transfers[&id];
-        let is_faster = |(_, it): (_, &Transfer)| matches!(it.stage, Stage::Waiting { best_rate: its } if needed_rate(its) > needed_rate(best_rate));
+        if self.ready(line).all(|(ready, _)| *ready != id) {
+            return false;
+        }
+        let is_faster = |(_, it): (_, &Transfer)| match it.stage {
+            Stage::Waiting { best_rate: its } => needed_rate(its) > needed_rate(best_rate),
+            Stage::WithUs | Stage::Moving(_) => false,
+        };
         let rates = self.holders(line).map(|(id, it)| Some((it.rate()?, *id)));
         let Some(mut rates) = rates.collect::<Option<Vec<_>>>() else { return false };
         let line_rate: u64 = rates.iter().map(|(rate, _)| rate).sum();
-        if line_rate >= needed_rate(best_rate) || self.waiting(line).any(is_faster) {
+        if line_rate >= needed_rate(best_rate) || self.ready(line).any(is_faster) {
             return false;
         }
         if needed_rate(best_rate) > MIN_RATE {
@@ -321,6 +331,18 @@ mod tests {
         for line in [(Direction::Out, Service::Blocks), (Direction::In, Service::State)] {
             assert!(ask(&transfers, 4, line).reservation.is_granted());
         }
+    }
+
+    #[test]
+    fn a_slow_peer_is_not_evicted_for_its_own_next_answer() {
+        let transfers = Transfers::new(100 * MB);
+        let peer = ask(&transfers, 1, STATE);
+        let subnet = Host::of([10, 0, 1, 1].into()).subnet();
+        let _next = transfers.reserve(peer.memory.clone(), subnet, STATE, MB);
+        for _ in 0..60 {
+            transfers.on_second(&peer.memory, Direction::Out, 5000, 1_000_000);
+        }
+        assert!(!peer.memory.is_evicted());
     }
 
     #[test]
