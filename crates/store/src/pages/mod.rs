@@ -33,8 +33,8 @@ pub(crate) use self::record::{
     Heading, RawPage, put_base, put_clear, put_empty_delta, put_new_base, read_delta,
 };
 pub(crate) use self::reshape::Base;
-pub(crate) use self::scan::PageLeaves;
 pub use self::scan::{InlineSlots, Scanned};
+pub(crate) use self::scan::{PageLeaf, PageLeaves};
 pub(crate) use self::stored::{IndexedPage, Stored};
 
 #[cfg(test)]

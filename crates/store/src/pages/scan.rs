@@ -9,6 +9,7 @@ mod find;
 use alloy_primitives::B256;
 use larkspur_trie::{Kind, Malformed, Path, Span, SplitKey, Unpacker, Value, head};
 
+pub(crate) use self::find::PageLeaf;
 use super::record::{Heading, RawPage};
 use crate::codec::{require, take, take_byte, take_bytes, take_number};
 
@@ -66,6 +67,16 @@ struct Change<'a> {
     nested: &'a [u8],
 }
 
+impl<'a> Change<'a> {
+    #[inline(always)]
+    fn take(kind: Kind, rest: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let key = take(rest, size_of::<B256>())?.try_into().map_err(|_| Malformed)?;
+        let value = take_bytes(rest)?;
+        let nested = if kind == Kind::Account { take_bytes(rest)? } else { &[] };
+        Ok(Self { key, value, nested })
+    }
+}
+
 /// The changes of all `layers` by key, and those of one key in the order of the layers.
 fn sorted_changes<'a>(
     kind: Kind,
@@ -75,10 +86,7 @@ fn sorted_changes<'a>(
     for mut rest in layers {
         changes.reserve(rest.len() / size_of::<B256>());
         while !rest.is_empty() {
-            let key = take(&mut rest, size_of::<B256>())?.try_into().map_err(|_| Malformed)?;
-            let value = take_bytes(&mut rest)?;
-            let nested = if kind == Kind::Account { take_bytes(&mut rest)? } else { &[] };
-            changes.push(Change { key, value, nested });
+            changes.push(Change::take(kind, &mut rest)?);
         }
     }
     changes.sort_by_key(|change| (head(change.key), change.key));
@@ -98,7 +106,10 @@ impl<'a> PageLeaves<'a> {
         raw: &'a RawPage,
         reverts: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Self, Malformed> {
-        let changes = sorted_changes(kind, [raw.changes()?].into_iter().chain(reverts))?;
+        Self::with(raw, sorted_changes(kind, [raw.changes()?].into_iter().chain(reverts))?)
+    }
+
+    fn with(raw: &'a RawPage, changes: Vec<Change<'a>>) -> Result<Self, Malformed> {
         let mut base = raw.base();
         let path = Heading::take(&mut base)?.path;
         Ok(Self { path, runs: Runs::of(&path, base), changes })

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use alloy_primitives::{B256, U256};
-use larkspur_trie::{Account, Kind, Malformed, Path, Tree};
+use larkspur_trie::{Account, Malformed, Path, Tree};
 
 use super::cursor::Cursor;
 use super::trail::Trail;
 use crate::Result;
 use crate::index::{Cell, Version};
-use crate::pages::{PageLeaves, RawPage};
+use crate::pages::{PageLeaf, RawPage};
 use crate::shared::Shared;
 
 /// One version of the state. It never changes, and stays readable for as long as it is kept, even
@@ -43,7 +43,7 @@ impl View {
 
     /// The account with this key. Unlike a cursor, this and the next decode no page.
     pub fn account(&self, key: &B256) -> Result<Option<Account>> {
-        let slim = find(self.trail(Tree::Accounts), key, |page| page.value(Kind::Account, key))?;
+        let slim = find(self.trail(Tree::Accounts), key, |leaf| leaf.value())?;
         Ok(slim.map(|slim| Account::from_slim(&slim)).transpose()?)
     }
 
@@ -51,9 +51,9 @@ impl View {
     pub fn slot(&self, account: &B256, key: &B256) -> Result<U256> {
         let storage = self.trail(Tree::Storage(*account));
         let value = if storage.has_pages() {
-            find(storage, key, |page| page.value(Kind::Slot, key))?
+            find(storage, key, |leaf| leaf.value())?
         } else {
-            find(self.trail(Tree::Accounts), account, |page| page.inline_slot(account, key))?
+            find(self.trail(Tree::Accounts), account, |leaf| leaf.inline_slot(key))?
         };
         Ok(value.map_or(U256::ZERO, |value| U256::from_be_slice(&value)))
     }
@@ -67,7 +67,7 @@ impl View {
 fn find(
     mut trail: Trail<'_>,
     key: &B256,
-    look: impl FnOnce(PageLeaves<'_>) -> Result<Option<Vec<u8>>, Malformed>,
+    look: impl FnOnce(PageLeaf<'_>) -> Result<Option<Vec<u8>>, Malformed>,
 ) -> Result<Option<Vec<u8>>> {
     let mut raw = RawPage::default();
     let (path, cell) = trail.read(&Path::new(key, 64), None, &mut raw)?;
@@ -75,5 +75,5 @@ fn find(
         return Ok(None);
     }
     let reverts = trail.reverts(&path);
-    Ok(look(PageLeaves::new(trail.tree().kind(), &raw, reverts.iter().map(Vec::as_slice))?)?)
+    Ok(look(PageLeaf::new(trail.tree().kind(), key, &raw, reverts.iter().map(Vec::as_slice))?)?)
 }

@@ -120,6 +120,7 @@ impl Batch {
                 caller.take_turn().await;
                 ran
             }
+            Waits::ForEngine => rpc.submit_threads.run(caller.client, run).await,
             Waits::Yes => rpc.read_threads.run(caller.client, run).await,
         }
     }

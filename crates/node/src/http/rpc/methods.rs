@@ -26,6 +26,8 @@ pub(super) enum Waits {
     Yes,
     /// It runs the EVM, which has a pool of its own.
     ForEvm,
+    /// It waits for a block to be applied. That has a pool too, so that no reads hold up a validator.
+    ForEngine,
 }
 
 /// A method's name, and how it is answered from a `Context`.
@@ -105,7 +107,7 @@ const NODE_METHODS: [Method<Site>; 8] = [
     ("admin_peers", Waits::No, node::peers),
     ("larkspur_handovers", Waits::No, admin::handovers),
     ("larkspur_networkFile", Waits::No, admin::network_file),
-    ("larkspur_submitBlock", Waits::Yes, admin::submit_block),
+    ("larkspur_submitBlock", Waits::ForEngine, admin::submit_block),
 ];
 
 type Run = dyn Fn(&mut Params) -> Result<Answer, Error> + Send + Sync;

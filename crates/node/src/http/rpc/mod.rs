@@ -61,8 +61,7 @@ use super::site::Site;
 pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20);
 
 /// Reads that may wait for the disk at once: enough to keep an SSD busy.
-const READ_THREADS: Kind =
-    Kind { name: "http", threads: 16, threads_per_client: 16, on_start: ask_for_short_slices };
+const READ_THREADS: Kind = Kind { name: "http", threads: 16, on_start: ask_for_short_slices };
 
 /// The caches take `--memory` divided by this, up to the default's share: 10,000 slots. Those are of one
 /// root, so many more would not be read again in time.
@@ -77,6 +76,7 @@ pub(super) struct Rpc {
     news: News,
     read_threads: Arc<Workers>,
     evm_threads: Arc<Workers>,
+    submit_threads: Arc<Workers>,
     metrics: RpcMetrics,
 }
 
@@ -109,6 +109,7 @@ impl Rpc {
             heads,
             news: News::default(),
             read_threads: Workers::new(READ_THREADS, cores),
+            submit_threads: Workers::new(READ_THREADS, cores),
             evm_threads: Workers::new(evm::threads(cores), cores),
             metrics,
         }

@@ -102,13 +102,17 @@ pub(super) fn proof(hot: &Hot, params: &mut Params) -> Result<Answer, Error> {
     );
     json += &prove(Tree::Accounts, state.header.root, key)?;
     json += r#","storageProof":["#;
-    for (index, slot) in slots.into_iter().enumerate() {
-        let place = slot_key(slot);
-        let (value, nodes) = if has_storage {
-            (state.slot(&key, &place)?, prove(Tree::Storage(key), storage_root, place)?)
-        } else {
-            (U256::ZERO, "[]".into())
-        };
+    let mut proven = vec![(U256::ZERO, "[]".into()); slots.len()];
+    if has_storage {
+        // In the order of their keys, each page is taken back to an old root only once.
+        let mut places = Vec::from_iter(slots.iter().map(|slot| slot_key(*slot)).zip(0_usize..));
+        places.sort_unstable();
+        for (place, index) in places {
+            proven[index] =
+                (state.slot(&key, &place)?, prove(Tree::Storage(key), storage_root, place)?);
+        }
+    }
+    for (index, (slot, (value, nodes))) in slots.into_iter().zip(proven).enumerate() {
         let name = if slot.padded {
             B256::from(slot.number).to_string()
         } else {

@@ -30,8 +30,8 @@ const END_AFTER: Duration = Duration::from_secs(10);
 /// What the threads of one pool are like.
 pub(super) struct Kind {
     pub name: &'static str,
+    /// One client always leaves half of them to others.
     pub threads: usize,
-    pub threads_per_client: usize,
     pub on_start: fn(),
 }
 
@@ -122,10 +122,7 @@ impl Workers {
 
     /// The place in the order of the first client that may have another thread.
     fn next_client(&self, state: &State) -> Option<usize> {
-        state
-            .order
-            .iter()
-            .position(|host| state.clients[host].running < self.kind.threads_per_client)
+        state.order.iter().position(|host| state.clients[host].running < self.kind.threads / 2)
     }
 
     fn take(&self, state: &mut State) -> Option<(Host, Job)> {
@@ -238,7 +235,7 @@ mod tests {
     }
 
     fn on_one_core() -> Arc<Workers> {
-        Workers::new(Kind { name: "test", threads: 4, threads_per_client: 2, on_start: || {} }, 1)
+        Workers::new(Kind { name: "test", threads: 4, on_start: || {} }, 1)
     }
 
     #[tokio::test]

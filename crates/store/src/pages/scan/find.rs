@@ -1,40 +1,75 @@
-//! Finding one leaf of a page. Only the small subtree that it would be in is unpacked.
+//! Finding one leaf of a page. Only the small subtree that it would be in is unpacked, and only its own
+//! changes are kept: at an old root, those of the whole page are many times its size.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, SplitKey};
+use larkspur_trie::{Kind, Malformed, SplitKey, precedes};
 
-use super::{Change, Leaf, PageLeaves, Runs, next_leaf, sorted_changes};
+use super::{Change, Leaf, PageLeaves, RawPage, Runs, next_leaf};
 use crate::codec::require;
 
-impl PageLeaves<'_> {
-    /// The value of the leaf with this key.
-    pub(crate) fn value(&self, kind: Kind, key: &B256) -> Result<Option<Vec<u8>>, Malformed> {
-        Ok(find(kind, self.runs, &self.changes, key)?.map(|leaf| leaf.value.as_slice().to_vec()))
+/// One leaf of a page, if it has that.
+pub(crate) struct PageLeaf<'a> {
+    kind: Kind,
+    key: &'a B256,
+    /// Its other leaves lack their changes.
+    page: PageLeaves<'a>,
+}
+
+impl<'a> PageLeaf<'a> {
+    pub(crate) fn new(
+        kind: Kind,
+        key: &'a B256,
+        raw: &'a RawPage,
+        reverts: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<Self, Malformed> {
+        let changes = changes_of(kind, key, [raw.changes()?].into_iter().chain(reverts))?;
+        Ok(Self { kind, key, page: PageLeaves::with(raw, changes)? })
     }
 
-    /// The value of a slot that lies beside its account.
-    pub(crate) fn inline_slot(
-        &self,
-        account: &B256,
-        key: &B256,
-    ) -> Result<Option<Vec<u8>>, Malformed> {
-        let Some(Leaf { slots, .. }) = find(Kind::Account, self.runs, &self.changes, account)?
-        else {
-            return Ok(None);
-        };
-        let changes = sorted_changes(Kind::Slot, slots.changes.iter().map(|it| it.nested))?;
+    pub(crate) fn value(&self) -> Result<Option<Vec<u8>>, Malformed> {
+        Ok(self.leaf()?.map(|leaf| leaf.value.as_slice().to_vec()))
+    }
+
+    /// The value of a slot that lies beside this account.
+    pub(crate) fn inline_slot(&self, key: &B256) -> Result<Option<Vec<u8>>, Malformed> {
+        let Some(Leaf { slots, .. }) = self.leaf()? else { return Ok(None) };
+        let changes = changes_of(Kind::Slot, key, slots.changes.iter().map(|it| it.nested))?;
         let slot = find(Kind::Slot, Runs::one(slots.packed), &changes, key)?;
         Ok(slot.map(|leaf| leaf.value.as_slice().to_vec()))
     }
+
+    fn leaf(&self) -> Result<Option<Leaf<'_>>, Malformed> {
+        find(self.kind, self.page.runs, &self.page.changes, self.key)
+    }
+}
+
+/// The changes of one key, in the order of the `layers`. Each layer is sorted.
+fn changes_of<'a>(
+    kind: Kind,
+    key: &B256,
+    layers: impl Iterator<Item = &'a [u8]>,
+) -> Result<Vec<Change<'a>>, Malformed> {
+    let mut changes = Vec::new();
+    for mut rest in layers {
+        while !rest.is_empty() {
+            let change = Change::take(kind, &mut rest)?;
+            if !precedes(change.key, key) {
+                if change.key == key {
+                    changes.push(change);
+                }
+                break;
+            }
+        }
+    }
+    Ok(changes)
 }
 
 fn find<'a>(
     kind: Kind,
     mut runs: Runs<'a>,
-    changes: &'a [Change<'a>],
+    mut changes: &'a [Change<'a>],
     key: &B256,
 ) -> Result<Option<Leaf<'a>>, Malformed> {
-    let mut changes = &changes[changes.partition_point(|change| change.key < key)..];
     runs.skip_before(kind, key)?;
     while let Some(leaf) = next_leaf(kind, &mut runs, &mut changes)? {
         if !leaf.key.precedes(key.into()) {
@@ -58,5 +93,26 @@ impl Runs<'_> {
                 _ => return Ok(()),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::put_bytes;
+
+    #[test]
+    fn a_read_of_one_leaf_keeps_only_its_own_changes() {
+        let layers = [1, 2, 3].map(|step| {
+            let mut layer = Vec::new();
+            for key in (0..100).step_by(step).map(B256::with_last_byte) {
+                layer.extend_from_slice(&key.0);
+                put_bytes(&[step as u8], &mut layer);
+            }
+            layer
+        });
+        let key = B256::with_last_byte(9);
+        let changes = changes_of(Kind::Slot, &key, layers.iter().map(Vec::as_slice)).unwrap();
+        assert_eq!(Vec::from_iter(changes.iter().map(|change| change.value[0])), [1, 3]);
     }
 }

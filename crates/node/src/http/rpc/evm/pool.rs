@@ -27,7 +27,7 @@ pub(in crate::http::rpc) fn threads(cores: usize) -> Kind {
         rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
     };
     let threads = (2 * cores).min(MAX_THREADS);
-    Kind { name: "evm", threads, threads_per_client: threads / 2, on_start }
+    Kind { name: "evm", threads, on_start }
 }
 
 /// Whether this thread runs calls, and so catches its own panics.
