@@ -5,6 +5,9 @@ use alloy_sol_types::{Panic, PanicKind, Revert, SolError};
 use revm::context::result::{EVMError, HaltReason, InvalidTransaction};
 use revm::database_interface::DBErrorMarker;
 
+/// A contract chooses its reason, and JSON takes up to six bytes for a character. The error's data has all of it.
+const MAX_REASON_CHARS: usize = 4_096;
+
 /// Why a call has no result. `E` is the failure of a [`State`](crate::State).
 #[derive(Debug, thiserror::Error)]
 pub enum Error<E> {
@@ -113,7 +116,7 @@ impl From<HaltReason> for Failure {
 /// What Solidity's `Error(string)` or `Panic(uint256)` in `data` says.
 fn reason(data: &[u8]) -> Option<String> {
     if let Ok(revert) = Revert::abi_decode(data) {
-        return Some(revert.reason);
+        return Some(revert.reason.chars().take(MAX_REASON_CHARS).collect());
     }
     let panic = Panic::abi_decode(data).ok()?;
     let words = match panic.kind() {

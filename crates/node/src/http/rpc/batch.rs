@@ -12,6 +12,7 @@ use jsonrpsee_types::error::{
     OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_big_batch_response,
 };
 use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
+use larkspur_evm::Failure;
 
 use super::answer::{Answer, Question, pass_on};
 use super::error::Error;
@@ -214,14 +215,7 @@ impl Batch {
         if let Some(method) = self.rpc.methods.find(&call) {
             self.rpc.metrics.record(method.name, answer.as_ref().err(), self.started - started);
         }
-        let answer = match answer {
-            Ok(json) if json.len() > MAX_RESPONSE_BYTES => Err(ErrorObjectOwned::owned(
-                OVERSIZED_RESPONSE_CODE,
-                OVERSIZED_RESPONSE_MSG,
-                None::<()>,
-            )),
-            answer => answer.map_err(Into::into),
-        };
+        let answer = within_limit(answer);
         let before = self.reply.len();
         write_reply(&mut self.reply, &call.id, answer.as_deref());
         if !self.calls.is_empty() {
@@ -229,4 +223,20 @@ impl Batch {
         }
         self.caller.add_unsent(self.reply.len() - before);
     }
+}
+
+fn within_limit(answer: Result<String, Error>) -> Result<String, ErrorObjectOwned> {
+    let bytes = match &answer {
+        Ok(json) => json.len(),
+        Err(Error::Call(Failure::Reverted(data))) => 2 * data.len(),
+        Err(_) => 0,
+    };
+    if bytes > MAX_RESPONSE_BYTES {
+        return Err(ErrorObjectOwned::owned(
+            OVERSIZED_RESPONSE_CODE,
+            OVERSIZED_RESPONSE_MSG,
+            None::<()>,
+        ));
+    }
+    Ok(answer?)
 }
