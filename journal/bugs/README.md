@@ -323,6 +323,7 @@ Finding nodes, and a node's own address.
 Root sources, other clients, and forks of a pinned state.
 
 - [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
+- [A batch of 100 receipts got HTTP 408](ethereum/batch-of-receipts-times-out.md)
 - [Some calls gave another result than go-ethereum's, and no error](ethereum/calls-differ-from-geth.md)
 - [An estimate was 700 times too high](ethereum/estimate-counts-burnt-gas.md)
 - [Under a root source, tips and the next base fee were made up](ethereum/fees-made-up.md)
