@@ -376,6 +376,7 @@ Commands, backups, RPC and `/status`.
 - [`/status` said `stored_bytes: 0` just after a start](operating/nothing-stored-after-a-start.md)
 - [A call with a negative or fractional id was refused, with all of its batch](operating/odd-id-failed-a-batch.md)
 - [Five kinds of odd input were taken without a word](operating/odd-input-was-taken.md)
+- [One odd mount hid the container's limits](operating/odd-mount-hides-limits.md)
 - [Reads at an old block timed out, and kept other clients and a validator waiting](operating/old-reads-keep-others-out.md)
 - [A panic on some threads left the node half alive](operating/panic-leaves-half-a-node.md)
 - [One request of 17 MiB took a gigabyte](operating/request-takes-a-gigabyte.md)

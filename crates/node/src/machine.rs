@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, thread};
 
-use procfs::process::Process;
+use procfs::process::{MountInfo, Process};
 use procfs::{Current, Meminfo};
 use rustix::process::{Resource, getrlimit};
 
@@ -79,13 +79,9 @@ fn numbers(group: &Path, file: &str) -> Vec<u64> {
 
 /// The folders of the groups that may limit this process by `controller`.
 fn control_groups(controller: &str) -> Vec<PathBuf> {
-    let Ok((groups, mounts)) =
-        Process::myself().and_then(|it| Ok((it.cgroups()?, it.mountinfo()?)))
-    else {
-        return Vec::new();
-    };
+    let Ok(groups) = Process::myself().and_then(|it| it.cgroups()) else { return Vec::new() };
     let mut folders = Vec::new();
-    for mount in mounts {
+    for mount in mounts(&fs::read("/proc/self/mountinfo").unwrap_or_default()) {
         let group = groups.0.iter().find(|group| match &*mount.fs_type {
             "cgroup2" => group.hierarchy == 0,
             "cgroup" => {
@@ -101,6 +97,12 @@ fn control_groups(controller: &str) -> Vec<PathBuf> {
         }
     }
     folders
+}
+
+/// procfs would refuse the whole `table` for one mount that has no source, or whose name is not UTF-8.
+fn mounts(table: &[u8]) -> Vec<MountInfo> {
+    let parse = |line: &str| MountInfo::from_line(&line.replace("  ", " none ")).ok();
+    String::from_utf8_lossy(table).lines().filter_map(parse).collect()
 }
 
 /// How many connections of each kind leave the store the descriptors that it needs.
@@ -126,6 +128,15 @@ impl Descriptors {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_odd_mount_hides_no_control_group() {
+        let table = b"1 0 0:1 / /usb rw - tmpfs  rw\n\
+            2 0 0:2 / /caf\xe9 rw - tmpfs none rw\n\
+            3 0\n\
+            4 0 0:4 / /sys/fs/cgroup rw - cgroup2  rw\n";
+        assert_eq!(mounts(table).last().unwrap().fs_type, "cgroup2");
+    }
 
     #[test]
     fn a_quota_is_read_in_either_version_and_may_be_part_of_a_core() {
