@@ -378,11 +378,14 @@ Commands, backups, RPC and `/status`.
 - [Five kinds of odd input were taken without a word](operating/odd-input-was-taken.md)
 - [One odd mount hid the container's limits](operating/odd-mount-hides-limits.md)
 - [Reads at an old block timed out, and kept other clients and a validator waiting](operating/old-reads-keep-others-out.md)
+- [One block disconnected half of 600 subscribers](operating/page-counted-for-each-subscriber.md)
 - [A panic on some threads left the node half alive](operating/panic-leaves-half-a-node.md)
 - [One request of 17 MiB took a gigabyte](operating/request-takes-a-gigabyte.md)
+- [A request had neither an answer nor HTTP 408 after 45 s](operating/request-waits-past-its-time.md)
 - [A second node started in the folder of one whose disk was full](operating/second-node-in-a-folder.md)
 - [Five commands did not do what the documents say](operating/small-faults-of-commands.md)
 - [`stored_bytes` stood still while a node followed](operating/stored-bytes-stand-still.md)
+- [A WebSocket was closed while it was reading](operating/websocket-closed-while-reading.md)
 
 ## Tests
 

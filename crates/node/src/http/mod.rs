@@ -21,11 +21,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::runtime::{self, Runtime};
-use tower_http::timeout::TimeoutLayer;
 
 pub use self::extras::{Extras, SavedFees};
 pub use self::guard::AllowList;
@@ -41,7 +39,7 @@ use crate::machine::Descriptors;
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call, if it has a core.
 const THREADS: usize = 2;
 
-/// A call that takes longer to answer is ended. This is go-ethereum's value.
+/// A call that takes longer to answer, its wait for a turn included, is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Request and response bodies may take an eighth of `--memory`. With the least that is allowed, that
@@ -118,8 +116,7 @@ impl Server {
         routes: Router,
         buffered_bytes: u64,
     ) -> io::Result<Self> {
-        let timeout = TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT);
-        let router = access.guard(routes.layer(timeout));
+        let router = access.guard(routes);
         let service = Listener::new(
             router,
             rpc::MAX_REQUEST_BYTES,

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod indexers;
+mod limits;
 mod reads;
 mod requests;
 mod subscriptions;
@@ -10,6 +11,7 @@ mod subscriptions;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
@@ -30,6 +32,7 @@ struct Puppet {
     reason: Mutex<Reason>,
     /// Reads of the state wait while a test holds this, as they would for a stalled disk.
     disk: Mutex<()>,
+    reads_begun: AtomicUsize,
     engine_silence: Mutex<Duration>,
     /// What the next read alone takes for the newest root.
     stale_once: Mutex<Option<(TrustedHeader, View)>>,
@@ -49,6 +52,7 @@ impl Backend for Puppet {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
+        self.reads_begun.fetch_add(1, SeqCst);
         drop(self.disk.lock());
         match self.reason.lock().clone() {
             Reason::Following => {
@@ -97,6 +101,7 @@ impl Served {
             reader: store.reader(),
             reason: Reason::Following.into(),
             disk: Mutex::new(()),
+            reads_begun: AtomicUsize::new(0),
             engine_silence: Mutex::default(),
             stale_once: Mutex::default(),
         });

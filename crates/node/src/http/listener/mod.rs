@@ -29,8 +29,9 @@ use tower::ServiceExt;
 use tracing::warn;
 
 use self::socket::{Socket, Tracker};
-use self::table::{State, Table, max_message_bytes};
+use self::table::{SharedText, State, Table, max_message_bytes};
 pub(super) use self::turns::{Turn, Turns};
+use super::CALL_TIMEOUT;
 use super::rpc::too_large;
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
@@ -125,9 +126,9 @@ impl Caller {
         self.tracker.check_open().is_ok()
     }
 
-    /// Reports the size of the message that a WebSocket is waiting to send.
-    pub(super) fn set_unsent(&self, bytes: usize) {
-        self.tracker.set(State::Upgraded, bytes);
+    /// Reports what a WebSocket is waiting to send. Others may be waiting to send the very same `text`.
+    pub(super) fn set_unsent(&self, text: Option<&str>) {
+        self.tracker.set_unsent(text.map(SharedText::of));
     }
 }
 
@@ -216,16 +217,21 @@ impl Listener {
             Ok(body) => body,
             Err(refusal) => return refusal,
         };
-        // Only JSON-RPC can wait for the disk. Health checks must not queue behind it.
         tracker.set(State::Queued, body.len());
-        if head.method == Method::POST {
-            caller.take_turn().await;
-        }
-        tracker.set(State::Answering, body.len());
         let is_post = head.method == Method::POST;
-        // If the client hangs up, its work on the disk goes on, and keeps the turn by a clone of `caller`.
-        let Ok(response) =
-            self.router.clone().oneshot(Request::from_parts(head, Body::from(body))).await;
+        let answer = async {
+            // Only JSON-RPC can wait for the disk. Health checks must not queue behind it.
+            if is_post {
+                caller.take_turn().await;
+            }
+            tracker.set(State::Answering, body.len());
+            // If the client hangs up, its work on the disk goes on, and keeps the turn by a clone of `caller`.
+            self.router.clone().oneshot(Request::from_parts(head, Body::from(body))).await
+        };
+        let response = match tokio::time::timeout(CALL_TIMEOUT, answer).await {
+            Ok(Ok(response)) => response,
+            Err(_) => StatusCode::REQUEST_TIMEOUT.into_response(),
+        };
         if is_post {
             caller.end_turn();
         }

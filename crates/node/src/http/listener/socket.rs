@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
-use super::table::{ConnectionId, State, Table};
+use super::table::{ConnectionId, SharedText, State, Table};
 
 pub(super) type SharedTable = Arc<Mutex<Table<ShutdownOnDrop>>>;
 
@@ -44,6 +44,10 @@ pub(super) struct Tracker {
 impl Tracker {
     pub(super) fn set(&self, state: State, buffered_bytes: usize) {
         self.table.lock().set(Instant::now(), self.id, state, buffered_bytes);
+    }
+
+    pub(super) fn set_unsent(&self, text: Option<SharedText>) {
+        self.table.lock().set_unsent(self.id, text);
     }
 
     pub(super) fn grow(&self, bytes: usize) {
@@ -150,7 +154,13 @@ impl AsyncWrite for Socket {
         bufs: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         loop {
-            ready!(self.stream.poll_write_ready(cx))?;
+            if self.stream.poll_write_ready(cx)?.is_pending() {
+                // The kernel wakes us only when a third of its buffer is free, which takes a slow reader long.
+                return match SockRef::from(&*self.stream).send_vectored(bufs) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+                    written => Poll::Ready(written),
+                };
+            }
             match self.stream.try_write_vectored(bufs) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 written => return Poll::Ready(written),

@@ -58,12 +58,26 @@ pub(super) enum State {
     Upgraded,
 }
 
+/// A message that WebSockets are sending, known by where it is in memory. It counts once, however many they are.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct SharedText {
+    address: usize,
+    bytes: usize,
+}
+
+impl SharedText {
+    pub(super) fn of(text: &str) -> Self {
+        Self { address: text.as_ptr().addr(), bytes: text.len() }
+    }
+}
+
 struct Entry<S> {
     _socket: S,
     client: Host,
     state: State,
     since: Instant,
     buffered_bytes: usize,
+    unsent: Option<SharedText>,
     /// What a WebSocket has received since its last message, and the most that this has been. Its buffer never shrinks.
     arriving_bytes: usize,
     largest_message_bytes: usize,
@@ -122,6 +136,8 @@ pub(super) struct Table<S> {
     /// For connections of both kinds.
     descriptors: usize,
     used: Use,
+    /// How many connections are sending each.
+    senders: HashMap<SharedText, usize>,
     no_spare_memory: Option<NoSpareMemory>,
 }
 
@@ -133,6 +149,7 @@ impl<S> Table<S> {
             max_buffered_bytes,
             descriptors,
             used: Use::default(),
+            senders: HashMap::new(),
             no_spare_memory: None,
         }
     }
@@ -140,9 +157,9 @@ impl<S> Table<S> {
     /// Adds a connection, and closes another if there is no room for it.
     pub(super) fn open(&mut self, now: Instant, client: Host, socket: S) -> ConnectionId {
         if self.used.http_connections >= MAX_CONNECTIONS {
-            self.evict(|entry| entry.used().http_connections);
+            self.evict(|_, entry| entry.used().http_connections);
         } else if self.entries.len() >= self.descriptors {
-            self.evict(|_| 1);
+            self.evict(|_, _| 1);
         }
         self.next_id += 1;
         let entry = Entry {
@@ -151,6 +168,7 @@ impl<S> Table<S> {
             state: State::Receiving,
             since: now,
             buffered_bytes: 0,
+            unsent: None,
             arriving_bytes: 0,
             largest_message_bytes: 0,
             subscription_bytes: 0,
@@ -163,7 +181,39 @@ impl<S> Table<S> {
     pub(super) fn close(&mut self, id: ConnectionId) {
         if let Some(entry) = self.entries.remove(&id) {
             self.used.replace(entry.used(), Use::default());
+            self.release(entry.unsent);
         }
+    }
+
+    /// Notes the message that a WebSocket is sending, which takes the place of any answer that was being built.
+    pub(super) fn set_unsent(&mut self, id: ConnectionId, text: Option<SharedText>) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let before = std::mem::replace(&mut entry.unsent, text);
+        self.release(before);
+        if let Some(text) = text {
+            let senders = self.senders.entry(text).or_default();
+            if *senders == 0 {
+                self.used.buffered_bytes += text.bytes;
+            }
+            *senders += 1;
+        }
+        self.change(id, |entry| entry.buffered_bytes = 0);
+    }
+
+    fn release(&mut self, text: Option<SharedText>) {
+        let Some(text) = text else { return };
+        let senders = self.senders.get_mut(&text).expect("it is kept while it has a sender");
+        *senders -= 1;
+        if *senders == 0 {
+            self.senders.remove(&text);
+            self.used.buffered_bytes -= text.bytes;
+        }
+    }
+
+    /// A connection's own bytes, and its share of the message that it is sending.
+    fn buffered_for(&self, entry: &Entry<S>) -> usize {
+        entry.buffered_bytes
+            + entry.unsent.map_or(0, |text| text.bytes.div_ceil(self.senders[&text]))
     }
 
     /// `None` if the connection has been closed.
@@ -222,10 +272,10 @@ impl<S> Table<S> {
             self.no_spare_memory = Some(NoSpareMemory::begin());
         }
         while self.used.buffered_bytes > self.max_buffered_bytes {
-            self.evict(|entry| entry.buffered_bytes);
+            self.evict(Self::buffered_for);
         }
         while self.used.websocket_bytes > self.max_buffered_bytes {
-            self.evict(|entry| entry.used().websocket_bytes);
+            self.evict(|_, entry| entry.used().websocket_bytes);
         }
     }
 
@@ -242,12 +292,12 @@ impl<S> Table<S> {
     }
 
     /// Closes one connection of the group that has the greatest total `cost`.
-    fn evict(&mut self, cost: impl Fn(&Entry<S>) -> usize) {
+    fn evict(&mut self, cost: impl Fn(&Self, &Entry<S>) -> usize) {
         let mut totals = HashMap::new();
         for entry in self.entries.values() {
-            *totals.entry(entry.group()).or_insert(0) += cost(entry);
+            *totals.entry(entry.group()).or_insert(0) += cost(self, entry);
         }
-        let costly = self.entries.iter().filter(|(_, entry)| cost(entry) > 0);
+        let costly = self.entries.iter().filter(|(_, entry)| cost(self, entry) > 0);
         let victim = costly.min_by_key(|(_, entry)| {
             (Reverse(totals[&entry.group()]), entry.state == State::Answering, entry.since)
         });

@@ -5,6 +5,7 @@
 //!
 //! An idle connection holds no answer, and at most the buffer of the largest message that it sent.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -55,6 +56,9 @@ const MAX_SUBSCRIPTIONS: usize = 16;
 
 /// A client that takes nothing for this long is dropped.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A write that waits is tried again this often, since nothing wakes it for a little room.
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A ping this often keeps proxies from closing the connection, and lets TCP find a dead client.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -107,17 +111,29 @@ impl Client {
         let bytes = opening.len() + middle.len() + closing.len();
         let mut head = Vec::new();
         FrameHeader { opcode, ..FrameHeader::default() }.format(bytes as u64, &mut head).ok()?;
-        self.caller.set_unsent(bytes);
-        let write = async {
-            // A pong may be half written.
-            self.socket.flush().await.ok()?;
-            let mut frame = Buf::chain(&head[..], opening).chain(middle).chain(closing);
-            self.socket.get_mut().write_all_buf(&mut frame).await.ok()
-        };
-        time::timeout(SEND_TIMEOUT, write).await.ok()??;
-        self.caller.set_unsent(0);
+        self.caller.set_unsent(Some(parts[1]));
+        // A pong may be half written.
+        unless_stalled(self.socket.flush()).await?.ok()?;
+        let mut frame = Buf::chain(&head[..], opening).chain(middle).chain(closing);
+        while frame.has_remaining() {
+            let written = unless_stalled(self.socket.get_mut().write_buf(&mut frame)).await?;
+            written.ok().filter(|bytes| *bytes > 0)?;
+        }
+        self.caller.set_unsent(None);
         Some(())
     }
+}
+
+/// The outcome of `write`, unless the client takes nothing of it for [`SEND_TIMEOUT`].
+async fn unless_stalled<T>(write: impl Future<Output = T>) -> Option<T> {
+    let mut write = pin!(write);
+    let deadline = Instant::now() + SEND_TIMEOUT;
+    while Instant::now() < deadline {
+        if let Ok(outcome) = time::timeout(WRITE_INTERVAL, &mut write).await {
+            return Some(outcome);
+        }
+    }
+    None
 }
 
 struct Connection {
@@ -173,8 +189,11 @@ impl Connection {
             return self.client.send(TEXT, &reply).await;
         }
         let caller = &self.client.caller;
-        caller.take_turn().await;
-        let answer = Batch::answer(self.rpc.clone(), caller.clone(), request);
+        let rpc = self.rpc.clone();
+        let answer = async {
+            caller.take_turn().await;
+            Batch::answer(rpc, caller.clone(), request).await
+        };
         let reply = time::timeout(CALL_TIMEOUT, answer).await;
         caller.end_turn();
         // An error would have no id, and so the client would wait on. It sees a closed connection.
