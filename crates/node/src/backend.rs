@@ -73,6 +73,11 @@ pub trait Backend: Send + Sync {
         None
     }
 
+    /// The newest header that it has heard of.
+    fn heard_head(&self) -> Option<TrustedHeader> {
+        None
+    }
+
     /// A recent header that it has heard of, or whose root it holds.
     fn header(&self, _hash: B256) -> Option<TrustedHeader> {
         None

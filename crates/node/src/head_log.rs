@@ -3,15 +3,18 @@
 //! A client has a [`Place`] in this one list. It gets the heads after that, or is told that some have left
 //! the list. So what it gets does not depend on which roots the store still holds when it asks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
 use parking_lot::Mutex;
+use serde_json::value::RawValue;
 
-/// Seven minutes of the fastest chain, where go-ethereum keeps a filter for five. A root source's header has
-/// the hashes of its transactions, so on Ethereum's mainnet these take about 16 MB.
+/// Seven minutes of the fastest chain, where go-ethereum keeps a filter for five.
 const MAX_HEADS: usize = 1_024;
+
+/// The fields that a block has and its header, as `newHeads` sends it, has not.
+pub(crate) const BODY_FIELDS: [&str; 4] = ["size", "transactions", "uncles", "withdrawals"];
 
 /// The list. It outlasts the store's openings, and a node that is replaced under a new network file.
 #[derive(Default)]
@@ -50,7 +53,8 @@ impl HeadLog {
         if !std::mem::replace(&mut log.has_started, true) {
             let held = held();
             log.first_known = held.last().cloned();
-            log.heads = held.into_iter().map(|header| (Place::default(), header)).collect();
+            log.heads =
+                held.iter().map(|header| (Place::default(), without_body(header))).collect();
         }
     }
 
@@ -125,6 +129,15 @@ impl HeadLog {
     }
 }
 
+/// A root source's block lists its transactions, which may take a thousand times the room of its header.
+fn without_body(header: &TrustedHeader) -> TrustedHeader {
+    let fields = header.source_json().map(serde_json::from_slice::<BTreeMap<&str, &RawValue>>);
+    let Some(Ok(mut fields)) = fields else { return header.clone() };
+    fields.retain(|name, _| !BODY_FIELDS.contains(name));
+    let json = serde_json::to_vec(&fields).expect("it was read as JSON");
+    TrustedHeader::vouched_with(**header, header.hash(), Some(json.into()))
+}
+
 impl Log {
     fn index_of(&self, header: &TrustedHeader) -> Option<usize> {
         let index = self.heads.binary_search_by_key(&header.number, |(_, it)| it.number).ok()?;
@@ -143,7 +156,7 @@ impl Log {
             self.dropped = place;
         }
         self.end = Place(self.end.0 + 1);
-        self.heads.push_back((self.end, head));
+        self.heads.push_back((self.end, without_body(&head)));
     }
 }
 
@@ -205,5 +218,15 @@ mod tests {
         assert_eq!(log.advance(&mut early).heads, b[1..]);
         reach(&log, &a);
         assert_eq!(log.advance(&mut early).heads, a[1..]);
+    }
+
+    #[test]
+    fn the_list_keeps_none_of_a_blocks_transactions() {
+        let json = r#"{"gasUsed":"0x1","transactions":["0x77"]}"#;
+        let head = TrustedHeader::vouched_with(Default::default(), B256::ZERO, Some(json.into()));
+        let log = HeadLog::default();
+        log.note(|| Some(head), |_| Vec::new());
+        let heads = log.advance(&mut Place::default()).heads;
+        assert_eq!(heads[0].source_json(), Some(&br#"{"gasUsed":"0x1"}"#[..]));
     }
 }

@@ -146,6 +146,10 @@ impl Backend for Node {
         self.shared.chain.number_of(hash)
     }
 
+    fn heard_head(&self) -> Option<TrustedHeader> {
+        self.shared.chain.header(self.shared.chain.head_hash()?)
+    }
+
     fn header(&self, hash: B256) -> Option<TrustedHeader> {
         let held = || self.reader()?.held().into_iter().find(|header| header.hash() == hash);
         self.shared.chain.header(hash).or_else(held)

@@ -72,8 +72,19 @@ impl SourceChain {
         number.abs_diff(self.head.number) <= LINKED_BLOCKS
     }
 
-    /// Whether this block leads to ours, or descends from it.
+    /// Whether it goes on past our block, as a running node's does and a pinned state's does not.
+    pub(crate) fn goes_on(&self) -> bool {
+        self.source.own.heard_head().is_some()
+    }
+
+    /// Whether this block leads to ours, or descends from it on the branch that the node has last heard of.
     pub(crate) fn has(&self, number: u64, hash: B256) -> Result<bool, SourceError> {
+        if number > self.head.number
+            && let Some(heard) = self.source.own.heard_head()
+            && heard.number > self.head.number
+        {
+            return self.source.clone().through(&heard).has(number, hash);
+        }
         if number > self.head.number && self.is_near(number) {
             return Ok(self.walk(number, hash, self.head.number)? == self.head.hash());
         }
@@ -112,19 +123,33 @@ impl SourceChain {
 
     /// Fails if one of our recent blocks `shows` what the source has denied.
     pub(crate) fn ensure_none(&self, shows: impl Fn(&Outline) -> bool) -> Result<(), SourceError> {
-        let mut hash = self.head.hash();
-        for depth in 0..=LINKED_BLOCKS.min(self.head.number) {
-            let block: Option<Arc<Outline>> = if depth < FETCHED_FOR_DENIAL {
-                self.source.outline(hash)?
-            } else {
-                self.source.known_outline(hash)
-            };
-            let Some(block) = block else { break };
-            if shows(&block) {
-                return Err(SourceError::Incomplete(block.number()));
+        for block in self.blocks_down_from(self.head.number, self.head.hash()) {
+            match block {
+                Ok(block) if shows(&block) => return Err(SourceError::Incomplete(block.number())),
+                Ok(_) | Err(SourceError::Lacks(_)) => {}
+                Err(error) => return Err(error),
             }
-            hash = block.parent_hash;
         }
         Ok(())
+    }
+
+    /// One of our blocks and its ancestors, as far as they are near and are at hand or soon fetched. It ends at an error.
+    pub(super) fn blocks_down_from(
+        &self,
+        last: u64,
+        hash: B256,
+    ) -> impl Iterator<Item = Result<Arc<Outline>, SourceError>> {
+        let fetched = if self.is_near(last) { FETCHED_FOR_DENIAL } else { 1 };
+        let mut next = Some(hash);
+        (0..=LINKED_BLOCKS.min(last)).map_while(move |depth| {
+            let hash = next.take()?;
+            let block = if depth < fetched {
+                self.source.outline(hash).and_then(|it| it.ok_or(SourceError::Lacks(last - depth)))
+            } else {
+                Ok(self.source.known_outline(hash)?)
+            };
+            next = block.as_ref().ok().map(|block| block.parent_hash);
+            Some(block)
+        })
     }
 }

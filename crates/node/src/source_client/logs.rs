@@ -167,19 +167,41 @@ impl SourceChain {
         let rest = shown.map_or(first, |shown| shown + 1);
         let Some((number, all)) = self.last_logs(rest..=last)? else { return Ok(logs) };
         if number > rest {
-            let wider = filter.widened_to(witness(&all, filter));
-            let before =
-                self.source.ask(GET_LOGS, wider.params(rest, number), |mut logs: Vec<Log>| {
-                    if self.last_block_of(&logs, rest..=number)? != Some(number) {
-                        return Err(SourceError::Incomplete(number));
+            let mut first = rest;
+            let before = loop {
+                match self.logs_before(first..=number, witness(&all, filter), filter) {
+                    // The witness's contract may have too many logs. The range's end is where backends differ.
+                    Err(error) if !error.may_be_late() && number - first > 1 => {
+                        first = number - (number - first).div_ceil(8).min(LINKED_BLOCKS);
                     }
-                    logs.retain(|log| log.fields.block_number != Some(U64::from(number)));
-                    allowed(logs, filter)
-                })?;
+                    found => break found?,
+                }
+            };
+            if first > rest && !before.is_empty() {
+                return Err(SourceError::Incomplete(number));
+            }
             logs.extend(before);
         }
         logs.extend(allowed(all, filter)?);
         Ok(logs)
+    }
+
+    /// The logs that `filter` allows before the last block of `range`, from a backend that shows that block's `witness`.
+    fn logs_before(
+        &self,
+        range: RangeInclusive<u64>,
+        witness: &LogFields,
+        filter: &Filter,
+    ) -> Result<Vec<Log>, SourceError> {
+        let (first, last) = range.into_inner();
+        let params = filter.widened_to(witness).params(first, last);
+        self.source.ask(GET_LOGS, params, |mut logs: Vec<Log>| {
+            if self.last_block_of(&logs, first..=last)? != Some(last) {
+                return Err(SourceError::Incomplete(last));
+            }
+            logs.retain(|log| log.fields.block_number != Some(U64::from(last)));
+            allowed(logs, filter)
+        })
     }
 
     /// The number of the last block that `logs` name. It fails unless they are of our blocks in `range`.
@@ -211,16 +233,15 @@ impl SourceChain {
         if range.is_empty() {
             return Ok(None);
         }
-        let mut hash = self.hash_at(*range.end())?;
-        for number in range.rev().take(LINKED_BLOCKS as usize) {
-            let block = self.source.outline(hash)?.ok_or(SourceError::Lacks(number))?;
+        let blocks = self.blocks_down_from(*range.end(), self.hash_at(*range.end())?);
+        for (number, block) in range.rev().zip(blocks) {
+            let block = block?;
             if block.logs_bloom != Some(Bloom::ZERO) {
                 let logs = self.source.logs_of(&block)?;
                 if !logs.is_empty() {
                     return Ok(Some((number, logs)));
                 }
             }
-            hash = block.parent_hash;
         }
         Ok(None)
     }

@@ -124,6 +124,11 @@ impl SourceError {
 pub(crate) trait OwnHeaders: Send + Sync {
     fn header(&self, hash: B256) -> Option<TrustedHeader>;
 
+    /// The newest header that a running node has heard of.
+    fn heard_head(&self) -> Option<TrustedHeader> {
+        None
+    }
+
     /// See [`Backend::hash_at`](crate::Backend::hash_at).
     fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
         head.hash_at(number)

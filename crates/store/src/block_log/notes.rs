@@ -2,7 +2,7 @@
 
 use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_chain::Header;
+use larkspur_chain::{Header, TrustedHeader};
 
 /// What is saved beside the floor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
@@ -12,6 +12,8 @@ pub struct ChainNotes {
     pub skips: Vec<Skip>,
     /// How far the validators are known to have got, if that was past the base.
     pub highest: Option<Highest>,
+    /// The head for which a root source has left the store's branch, until the store has got that far.
+    pub new_branch: Option<TrustedHeader>,
 }
 
 /// Two headers that the store was complete at in turn. Parent hashes were seen to lead from the later to the earlier.

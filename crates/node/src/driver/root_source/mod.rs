@@ -69,6 +69,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             is_on_other_chain: false,
             late_since: None,
             left_since: None,
+            unchecked: None,
         };
         let mut last = None;
         while !shared.is_stopping() {
@@ -101,7 +102,13 @@ fn seen_by_store(shared: &Shared, window: usize) -> Option<Seen> {
                 chain = shared.chain.ancestors(newest, held.clone());
                 chain.push(newest.clone());
             }
-            return Some(Seen::new(chain, &held, window));
+            let mut seen = Seen::new(chain, &held, window);
+            if let Some(head) = reader.chain_notes().new_branch
+                && !matches!(seen.sort(&head), Sort::Same | Sort::Late)
+            {
+                seen.follow(head);
+            }
+            return Some(seen);
         }
         thread::sleep(MIN_POLL_INTERVAL);
     }
@@ -132,6 +139,8 @@ struct Watcher {
     late_since: Option<Instant>,
     /// Since when every answer has said that the source has left our head for an older branch.
     left_since: Option<Instant>,
+    /// The number of a newer head that may be of another branch, if the source failed before that was checked.
+    unchecked: Option<u64>,
 }
 
 impl Watcher {
@@ -152,6 +161,9 @@ impl Watcher {
         let is_dated_right =
             |ours: &&TrustedHeader| !self.shared.freshness.is_from_future(ours, Now::unix_ms());
         let sort = self.seen.sort(&head);
+        if let (Sort::Same, Some(before)) = (sort, self.unchecked) {
+            return Err(SourceError::Behind { now: head.number, before });
+        }
         let ours = match self.seen.head().filter(is_dated_right) {
             Some(ours) if !matches!(sort, Sort::Same | Sort::New) => ours.clone(),
             _ => return self.follow(head),
@@ -212,12 +224,15 @@ impl Watcher {
             checked
         };
         *self.shared.linking_since.lock() = Some(Instant::now());
+        let number = head.number;
         let (checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
             let branch = self.branch(head);
             (checked.join().expect("a call does not panic"), branch)
         });
         *self.shared.linking_since.lock() = None;
+        let is_settled = matches!(checked, Ok(()) | Err(SourceError::OtherChain { .. }));
+        self.unchecked = if is_settled || is_next { None } else { Some(number) };
         checked?;
         self.tell(branch);
         Ok(())
@@ -294,7 +309,7 @@ impl Watcher {
     }
 
     fn tell(&mut self, mut branch: Vec<TrustedHeader>) {
-        let from_disk = self.seen.head().filter(|_| self.told_from.is_none()).cloned();
+        let from_disk = if self.told_from.is_none() { self.held_from(0).pop() } else { None };
         for header in &branch {
             let is_linked = self.seen.follow(header.clone());
             let first = self.told_from.filter(|_| is_linked).unwrap_or(header.number);

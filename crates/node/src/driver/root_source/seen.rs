@@ -20,8 +20,8 @@ pub(super) enum Sort {
     New,
     /// The chain has passed it, or has abandoned it.
     Late,
-    /// It is on a branch that we have not seen, and is dated before our head. Only the source can
-    /// say which of the two it had first.
+    /// It is on a branch that we have not seen and is dated before our head, or we have left it for one that is
+    /// not newer. Only the source can say which of the two it has now.
     OlderBranch,
     /// It is below our head and of the same second, and we do not know our own block of that number.
     Unlinked,
@@ -59,11 +59,15 @@ impl Seen {
             return Sort::Same;
         }
         let age = |it: &TrustedHeader| (it.timestamp_ms, it.number);
-        if head.parent == ours.hash() || age(head) > age(ours) {
+        let was_abandoned = self.abandoned.contains(&head.hash());
+        if head.parent == ours.hash() {
             return Sort::New;
         }
+        if age(head) > age(ours) {
+            return if was_abandoned { Sort::OlderBranch } else { Sort::New };
+        }
         let is_ancestor = self.chain.iter().any(|it| it.hash_at(head.number) == Some(head.hash()));
-        if is_ancestor || self.abandoned.contains(&head.hash()) {
+        if is_ancestor || was_abandoned {
             return Sort::Late;
         }
         let is_higher = head.number > ours.number;

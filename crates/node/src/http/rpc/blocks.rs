@@ -17,6 +17,7 @@ use super::answer::Answer;
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
+use crate::head_log::BODY_FIELDS;
 use crate::source_client::{Outline, SourceChain, SourceError};
 
 const BY_HASH: &str = "eth_getBlockByHash";
@@ -29,9 +30,6 @@ const NO_UNCLES: B256 = b256!("1dcc4de8dec75d7aab85b567b6ccd41ad312451b948a7413f
 
 /// The SHA-256 of no bytes, which EIP-7685 gives a block without requests.
 const NO_REQUESTS: B256 = b256!("e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855");
-
-/// The fields that a block has and its header, as `newHeads` sends it, has not.
-const BODY_FIELDS: [&str; 4] = ["size", "transactions", "uncles", "withdrawals"];
 
 pub(super) fn number(source: &dyn StateSource, _: &mut Params) -> Result<Value, Error> {
     Ok(json!(U64::from(source.open(BlockId::Latest)?.0.number)))
@@ -148,7 +146,9 @@ impl UnheldBlock {
                 .ensure_none(|it| it.hash == hash || (it.parent_hash == hash && it.number() > 0))?;
             return Ok(None);
         };
-        let is_ours = block.number() <= chain.head.number && chain.has(block.number(), hash)?;
+        // A client may have been given a receipt of a block that the node has yet to reach.
+        let is_given = block.number() <= chain.head.number || chain.goes_on();
+        let is_ours = is_given && chain.has(block.number(), hash)?;
         Ok(is_ours.then_some(block))
     }
 }

@@ -1,5 +1,6 @@
 //! Every method that the source feeds, behind a load balancer that gives some calls to a bad backend.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use alloy_primitives::{Address, B256, Bloom, U64};
@@ -325,4 +326,105 @@ fn known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the
         answer.get("result") == Some(&Value::Null)
     };
     assert_eq!((0x10..0x40).rfind(is_denied), Some(0x3f - 16));
+}
+
+#[test]
+fn a_receipt_is_judged_by_the_newest_head_that_the_node_has_heard_of() {
+    let it = Sourced::start();
+    let b3 = header(0xb3, B256::repeat_byte(1));
+    let headers = [header(0xa2, it.root), header(0xa3, it.root)];
+    it.reach_block(headers[0].clone());
+    it.source.blocks.lock().push(b3);
+    it.node.wait_until("B3", |status| status["head"] == 3 && status["number"] == 2);
+    balance(&it, &headers, |_| Backend::On(ABANDONED.split_at(4).0));
+    let answer = it.node.call("eth_getTransactionReceipt", json!([transaction(0xa3)]));
+    assert!(answer["result"].is_null(), "{answer}");
+}
+
+#[test]
+fn a_new_network_file_does_not_take_finalized_back() {
+    let (it, headers) = after_a_reorganisation();
+    let finalized = || it.node.call("eth_getBlockByNumber", json!(["finalized", false]));
+    balance(&it, &headers, |_| Backend::On(OURS));
+    assert_eq!(finalized()["result"]["number"], "0x4");
+    super::streams::reload(&it);
+    it.node.wait_for_block(5);
+    balance(&it, &headers, |kind| Backend::On(if kind == "finalized" { &OURS[..4] } else { OURS }));
+    assert_eq!(finalized()["result"]["number"], "0x4");
+}
+
+#[test]
+fn the_block_of_a_receipt_is_not_denied_before_the_node_has_heard_of_it() {
+    let it = Sourced::start();
+    let headers = [header(0xa2, it.root), header(0xa3, it.root)];
+    it.reach_block(headers[0].clone());
+    balance(&it, &headers, |_| Backend::On(ABANDONED.split_at(4).0));
+    let answer = it.node.call("eth_getTransactionReceipt", json!([transaction(0xa3)]));
+    assert_eq!(answer["result"], receipt(0xa3));
+    let answer = it.node.call("eth_getBlockByHash", json!([hash(0xa3), false]));
+    assert_ne!(answer.get("result"), Some(&Value::Null), "{answer}");
+}
+
+/// Has the node join a chain of a thousand blocks. If `is_busy`, each has a log, and the source refuses to give
+/// over 200. Returns how many headers have been fetched by hash.
+fn join_a_long_chain(it: &Sourced, is_busy: bool) -> Arc<AtomicUsize> {
+    let hash = |number: u64| B256::left_padding_from(&number.to_be_bytes());
+    let root = it.root;
+    let mut model = header(0xa2, root);
+    model["timestamp"] = json!(U64::from(larkspur_sync::Now::unix_ms() / 1_000 + 1));
+    if !is_busy {
+        model["logsBloom"] = json!(Bloom::ZERO);
+    }
+    let block = move |number: u64| {
+        let mut block = model.clone();
+        block["number"] = json!(U64::from(number));
+        block["hash"] = json!(hash(number));
+        block["parentHash"] = json!(hash(number.saturating_sub(1)));
+        block
+    };
+    let busy_log = move |number: u64| {
+        let mut log = log(0xa2);
+        log["blockNumber"] = json!(U64::from(number));
+        log["blockHash"] = json!(hash(number));
+        log
+    };
+    let fetched = Arc::<AtomicUsize>::default();
+    let counted = fetched.clone();
+    it.source.set_fault(move |method, params| {
+        let number = |json: &Value| u64::from_str_radix(&json.as_str()?[2..], 16).ok();
+        let first = &params[0];
+        counted.fetch_add((method == "eth_getBlockByHash").into(), SeqCst);
+        let result = match method {
+            "eth_getBlockByHash" | "eth_getBlockByNumber" => block(number(first).unwrap_or(1_000)),
+            "eth_getLogs" if first.get("blockHash").is_some() => {
+                json!([busy_log(number(&first["blockHash"])?)])
+            }
+            "eth_getLogs" if first["address"].as_array()?.contains(&log(0xa2)["address"]) => {
+                let numbers = number(&first["fromBlock"])?..=number(&first["toBlock"])?;
+                if numbers.clone().count() > 200 {
+                    let message = "query returned more than 200 results";
+                    return Some(json!({ "error": { "code": -32005, "message": message } }));
+                }
+                numbers.map(busy_log).collect()
+            }
+            "eth_getLogs" => json!([]),
+            _ => return None,
+        };
+        Some(json!({ "result": result }))
+    });
+    it.node.wait_for_block(1_000);
+    fetched.store(0, SeqCst);
+    fetched
+}
+
+#[test]
+fn a_long_search_for_a_quiet_contract_needs_neither_a_busy_ones_logs_nor_each_header() {
+    for is_busy in [true, false] {
+        let it = Sourced::start();
+        let fetched = join_a_long_chain(&it, is_busy);
+        let filter = json!({ "address": Address::ZERO, "fromBlock": "0x2", "toBlock": "0x300" });
+        let answer = it.node.call("eth_getLogs", json!([filter]));
+        assert_eq!(answer["result"], json!([]), "{answer}");
+        assert!(fetched.load(SeqCst) <= 1);
+    }
 }

@@ -123,3 +123,53 @@ fn a_head_that_grows_stale_while_a_slow_source_links_the_next_is_put_down_to_the
         .wait_until("the reason", |it| it["reason_code"] == "root_source" || it["head"] == 3);
     assert!(status["reason"].to_string().contains("slow"), "{status}");
 }
+
+#[test]
+fn a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    let (a3, b2) = (dated(&it, 0xa3, 0xa2, now), dated(&it, 0xb2, 0xa1, now));
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    it.reach_block(a3.clone());
+    it.reach_block(b2);
+    it.name_as_latest(&a3, 4);
+    assert_ne!(it.latest()["result"]["hash"], a3["hash"]);
+}
+
+#[test]
+fn a_reorganisation_that_the_node_could_not_follow_yet_is_not_forgotten_in_a_restart() {
+    let mut it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    let (a2, mut b2) = (dated(&it, 0xa2, 0xa1, now), dated(&it, 0xb2, 0xa1, now + 1));
+    b2["stateRoot"] = json!(B256::repeat_byte(1));
+    it.reach_block(a2.clone());
+    it.name_as_latest(&b2, 20);
+    it.node.stop();
+    it.source.set_fault(|_, _| None);
+    it.node = Sourced::run(&it.place, &it.source);
+    it.name_as_latest(&a2, 12);
+    assert_eq!(it.latest()["error"]["code"], -32002);
+    it.source.set_fault(|_, _| None);
+    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
+    it.restart().node.wait_for_block(3);
+}
+
+#[test]
+fn a_reorganisation_is_not_undone_if_the_backend_that_named_it_fails_at_once() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    let b2 = json!({ "result": dated(&it, 0xb2, 0xa1, now + 1) });
+    let polls = Arc::<AtomicUsize>::default();
+    let counted = polls.clone();
+    it.source.set_fault(move |_, params| {
+        if params[0] == "latest" {
+            (counted.fetch_add(1, SeqCst) == 0).then(|| b2.clone())
+        } else {
+            (counted.load(SeqCst) == 1).then(|| json!({ "error": { "code": -32603 } }))
+        }
+    });
+    it.node.wait_until("the polls", |_| polls.load(SeqCst) > 4);
+    assert_eq!(it.latest()["error"]["code"], -32002);
+    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
+}

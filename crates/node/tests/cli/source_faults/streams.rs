@@ -23,7 +23,7 @@ fn next_news(socket: &mut WebSocket<TcpStream>) -> Value {
     serde_json::from_str::<Value>(&next_text(socket).unwrap()).unwrap()["params"]["result"].take()
 }
 
-fn reload(it: &Sourced) {
+pub(super) fn reload(it: &Sourced) {
     it.place.write("network.toml", &NETWORK.replace("1s", "2s"));
     it.node.signal(Signal::HUP);
     it.node.wait_until("the new file", |status| status["root_max_age_seconds"] == 2000.0);

@@ -1,0 +1,19 @@
+# One late answer brought back a head that the node had seen abandoned
+
+Found by a tester of root sources, against real go-ethereum, while trying to break the fix of late heads.
+
+## How it showed
+
+The chain left A6 for B5, which was dated in the same second or earlier. One poll of a late backend took the node back to A6, and the true head then counted as late.
+
+## Cause
+
+`Seen::sort` called a head new by its date and number before it looked among the abandoned ones.
+
+## Fix
+
+Such a head is followed only once the source shows, for 0.8 root intervals, that it has had our head and has left it. Calling it late outright would have stopped reads on a chain that really returns to it.
+
+## Test
+
+`a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second`, which fails without the fix.
