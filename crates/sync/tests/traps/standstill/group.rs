@@ -11,6 +11,8 @@ use larkspur_wire::{Class, Encoding, Raw, Request, Response};
 use crate::chain::Chain;
 use crate::joiner::{Joiner, TURN};
 
+type Tamper = Box<dyn FnMut(usize, &Request, &mut Response)>;
+
 /// The clock, long after the last header.
 const LATER_MS: u64 = 3_600_000;
 
@@ -18,7 +20,7 @@ const LATER_MS: u64 = 3_600_000;
 pub(super) struct Group {
     pub nodes: Vec<Joiner>,
     /// It may change what the node with this number answers.
-    pub tamper: Box<dyn FnMut(usize, &Request, &mut Response)>,
+    pub tamper: Tamper,
 }
 
 /// A node with pages of this size that is complete at the chain's head.
