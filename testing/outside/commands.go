@@ -39,10 +39,12 @@ func (n *node) goesBy(sent int64, what string, cmd *exec.Cmd) bool {
 }
 
 // askBlock has `block` make an empty block, whose root is that of its parent.
-func (n *node) askBlock() bool {
+func (n *node) askBlock() bool { return n.goesBy(now(), "block", n.emptyBlock()) }
+
+func (n *node) emptyBlock() *exec.Cmd {
 	cmd := n.command("block", "-")
 	cmd.Stdin = strings.NewReader("[]")
-	return n.goesBy(now(), "block", cmd)
+	return cmd
 }
 
 // askBackup makes a backup and verifies it.
@@ -57,9 +59,21 @@ func (n *node) askBackup(sent int64, in string) (isMade, verifies bool) {
 func (n *node) askCommands() bool {
 	sleep(1) // so that the record shows what came before
 	made := n.askBlock()
+	return n.askForState() && made
+}
+
+// askForState runs those of them that sign nothing.
+func (n *node) askForState() bool {
 	restarted := n.goesBy(now(), "network restart", n.command("network", "restart", "--validator", address(0).Hex()))
 	_, verifies := n.askBackup(now(), n.disk.path)
-	return made && restarted && verifies
+	return restarted && verifies
+}
+
+// refusesToSignAfter tells whether `block` finds `last` whole on a stopped node, and refuses only because that has peers.
+func (n *node) refusesToSignAfter(last block) bool {
+	said, err := n.emptyBlock().CombinedOutput()
+	record(event{Node: n.name, Kind: "command refused", What: fmt.Sprintf("block: %.300s", said)})
+	return err != nil && bytes.Contains(said, fmt.Appendf(nil, "is not running, and its peers may have gone past block %d.", last.Number))
 }
 
 // backUpIfSynced demands a backup only of a node that says that it is synced.

@@ -21,6 +21,8 @@ type history struct {
 	floors  []floor
 	streams map[int64]place   // the last head of each filter and subscription
 	logs    map[int64][]block // the blocks whose logs each subscriber has
+
+	piecesWithoutPivot int // sent while it had had no fresh pivot since it started
 }
 
 type period struct{ from, until int64 }

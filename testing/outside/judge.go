@@ -103,6 +103,10 @@ func (h *history) judge(i int) {
 		h.passedOn(e)
 	case "piece":
 		h.piece(e)
+	case "end":
+		if e.What == "no pivot" {
+			h.hold("pieces", e, h.piecesWithoutPivot > 0)
+		}
 	case "chunks":
 		h.chunks(e)
 	case "status hung":
@@ -112,7 +116,7 @@ func (h *history) judge(i int) {
 	case "counted":
 		h.hold(e.Claim, e, e.Value <= e.Limit)
 	case "filter lost":
-		h.hold("in order", e, h.during(e, "down", "reload"))
+		h.hold("in order", e, h.during(e, "down"))
 	case "refetched":
 		h.hold("refetch", e, e.Value <= e.Limit)
 	case "repaired":

@@ -143,8 +143,21 @@ func (w crowd) try(t *trial) {
 	large(c)
 	t.hand(c, c.head().Number)
 	t.kill()
-	t.expect("commands", t.askCommands(), "the commands find a whole state just after a large block was confirmed")
+	t.askCommandsAndStart("commands", c.head(), "just after a large block was confirmed")
+}
+
+// askCommandsAndStart demands that the commands find a whole state on a node that has stopped at `last`. If it has a
+// peer, `block` must wait until it has started and heard from that.
+func (t *trial) askCommandsAndStart(claim string, last block, when string) {
+	if t.relay == nil {
+		t.expect(claim, t.askCommands(), "the commands find a whole state %s", when)
+		t.start()
+		return
+	}
+	t.expect("votes", t.refusesToSignAfter(last), "`block` finds block %d, and refuses a stopped node that has a peer", last.Number)
+	t.expect(claim, t.askForState(), "the other commands find a whole state %s", when)
 	t.start()
+	t.until(claim, "once it has heard its peer, `block` finds a whole state "+when, func(status) bool { return t.askBlock() })
 }
 
 func (n *node) hasAppliedInPieces(number uint64) bool {
@@ -165,13 +178,12 @@ func (t *trial) interrupt(grow func(*chain), fault func(answered chan struct{}))
 		t.watch()
 		t.terminate()
 	}
-	t.expect("refused", t.askCommands(), "the commands find a whole state after a large block was interrupted")
-	next := small
+	next, last := small, c.head()
 	if t.verifiesAt(large.head()) {
-		next = large
+		next, last = large, large.head()
 		t.expect("refused", !got.isRefusal(), "a large block that is on the disk was not refused: %v", got.Error)
 	}
-	t.start()
+	t.askCommandsAndStart("refused", last, "after a large block was interrupted")
 	t.mayFollow(next)
 	t.hand(next, next.head().Number)
 	t.mustFollow(next, 0)

@@ -230,16 +230,14 @@ func (h *history) piece(e event) {
 	}
 	if e.Exchange.namesRoot() {
 		h.holdIfJoining(e, isRefused)
-	}
-	if h.throughout(e, "no pivot") {
-		e.What = "it has had no fresh pivot since it started"
-		h.hold("pieces", e, isRefused)
+	} else if !isRefused && h.throughout(e, "no pivot") {
+		h.piecesWithoutPivot++
 	}
 }
 
-// holdIfJoining judges a call on a node that has not been sent enough to have any root.
+// holdIfJoining judges a call on a node that has not been sent enough to have any root, or has had no fresh pivot since it started.
 func (h *history) holdIfJoining(e event, isRefused bool) {
-	if h.throughout(e, "joining") {
+	if h.throughout(e, "joining") || h.throughout(e, "no pivot") {
 		h.hold("joining", e, isRefused)
 	}
 }
