@@ -110,6 +110,19 @@ Someone who wrote none of that change read each of these against its earlier for
 
 That reader added `hasGoneBackTo` to the outside check's judge, for [one new story](outside-check.md#indexers-and-restarts). A second reader found it right.
 
+## Stories that changed with catching up before voting
+
+Listed by their author.
+
+| test | change | note |
+|---|---|---|
+| `pieces-*-lagging`, from outside | `block` had to succeed on a stopped node that has a peer. It must now refuse for that reason alone and name the right block, and succeed once the node has started and heard its peer. | The other commands, and the stories without a peer, are as they were. |
+| `follower-handover-alone`, `no-room-followed`, `upgrade-healing` | A node whose named peers are all down had to confirm a new block. It must now refuse, and confirm that block after another crash and `--go-on-from`, still with no peer. | In the last two, the process that confirms is no longer the one that replayed the earlier blocks. |
+| P83, in `fellows` | A joiner with no fresh pivot had to refuse every piece. It must now send some, each exact, and refuse every read and every request that names a root. | The promise changed. |
+| A lost filter, from outside | A reload no longer excuses it. | Stricter. |
+| Three restarts from a damaged node, in `cli/standing.rs` | They add `--give-up`. Two first assert the refusal without it. | The other assertions are as they were. |
+| `ops/test` | A console message whose source is `chrome://` no longer fails it. | That is Chromium's own page. Any message of ours still fails it. |
+
 ## Tests that changed with snap/2 and going back
 
 Read by someone who wrote neither the code nor the changes.

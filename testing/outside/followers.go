@@ -5,10 +5,8 @@ package main
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"larkspur/outside/rand"
 )
@@ -187,7 +185,7 @@ func (f *follower) crashAfterHandovers() {
 		f.toSource.isDown.Store(true)
 		f.start()
 		if f.relay == nil {
-			f.extendUnheard(end)
+			f.extendUnheard((*chain).grow, end)
 		} else {
 			c.extend(1)
 		}
@@ -197,24 +195,4 @@ func (f *follower) crashAfterHandovers() {
 		f.meetSource()
 	}
 	stop(f.source)
-}
-
-// extendUnheard makes a block that the node must not confirm, since it has heard from none of its peers. The node then
-// crashes again, and is told to go on.
-func (f *follower) extendUnheard(crash func()) {
-	c, last := f.chain, f.chain.head().Number
-	f.until("kept", "it has its last block after a crash at a handover", func(s status) bool { return number(s) == last && s.Code != "starting" })
-	sleep(2) // a block that is dated no later than the start would pass for one of the chain's own
-	next := c.extend(1)
-	var got reply
-	f.until("trust", "after a crash at a handover it lacks only word from a peer", func(status) bool {
-		got = f.offerWith(patient, c, next)
-		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "--go-on-from")
-	})
-	f.expect("votes", got.Error != nil && got.Error.Code == -32020, "it confirms no new block before it has heard from a peer: %v", got.Error)
-	crash()
-	flags := f.flags
-	f.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(last))
-	f.start()
-	f.flags = flags
 }

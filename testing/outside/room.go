@@ -89,7 +89,7 @@ func giveUpRoot() {
 			n.start()
 		}
 	}
-	changeOne(c)
+	n.extendUnheard(changeOne, n.crashAtRandom)
 	n.hand(c, c.head().Number)
 	n.losePower()
 	n.verify("stored", c.head().Number)

@@ -4,6 +4,7 @@ package main
 // Each trial is made twice: with no peer, and with only a peer that lags.
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -78,6 +79,26 @@ func (n *node) hand(c *chain, first uint64) {
 			return
 		}
 	}
+}
+
+// extendUnheard makes a block that the node must not confirm, since it has heard from none of its peers. The node is then
+// ended, and started with its operator's word to go on.
+func (n *node) extendUnheard(grow func(*chain), end func()) {
+	c, last := n.chain, n.chain.head().Number
+	n.until("kept", "it has the chain's last block", func(s status) bool { return number(s) == last && s.Code != "starting" })
+	sleep(2) // a block that is dated no later than the node's start would pass for one of the chain's own
+	grow(c)
+	var got reply
+	n.until("trust", "it lacks only word from a peer to take the next block", func(status) bool {
+		got = n.offerWith(patient, c, c.head())
+		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "--go-on-from")
+	})
+	n.expect("votes", got.Error != nil && got.Error.Code == -32020, "it confirms no new block before it has heard from a peer: %v", got.Error)
+	end()
+	flags := n.flags
+	n.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(last))
+	n.start()
+	n.flags = flags
 }
 
 // reaches waits until the node is synced at the head of c, or later.

@@ -6,6 +6,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"larkspur/outside/rand"
@@ -192,8 +193,13 @@ func upgradesAlone() (stories []story) {
 			}
 			n.start()
 			n.until("kept", "it has its last block after its upgrade", func(s status) bool { return number(s) == last.Number })
-			c.extend(1)
 			n.hand(c, last.Number+1)
+			if slices.Contains(n.flags, "--peer") {
+				n.extendUnheard((*chain).grow, n.crashAtRandom)
+			} else {
+				c.extend(1)
+			}
+			n.hand(c, c.head().Number)
 			n.losePower()
 			n.audit(c, c.head().Number)
 			stop(n)
