@@ -19,7 +19,7 @@ which file the lost block was signed under. `export` never looked.
 ## Fix
 
 Only a file with `restarted_from` counts as a restart, and it does not give up a block of its own epoch or of a later one. `export` refuses as `backup` does.
-`network restart` still takes such a node: it names the block that it goes on from, and is the way out if nobody has the lost one.
+[`network restart --give-up`](restart-from-a-node-that-was-set-back.md) is the way out if nobody has the lost block.
 
 At the very block of a restart, `block` still takes a node that was healing. The store does not say which chain that heal was of.
 

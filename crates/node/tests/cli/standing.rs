@@ -89,7 +89,11 @@ fn block_signs_no_number_again_on_a_follower_that_damage_has_set_back() {
     lose_the_last_run(&place);
 
     place.refuses("block changes.json --datadir data --key a.key", 1, &["back from block 2"]);
-    place.output("network restart --network network.toml --datadir data --to network.toml");
+    let restart = "network restart --network network.toml --datadir data --to network.toml";
+    for line in [restart, &format!("{restart} --give-up 1")] {
+        place.refuses(line, 1, &["back from block 2", "--give-up 2"]);
+    }
+    place.output(&format!("{restart} --give-up 2"));
     make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
 }
 
@@ -151,7 +155,8 @@ fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart
 
     let line = format!("block changes.json --datadir data {flags}");
     place.refuses(&line, 1, &["block 2", "confirmed"]);
-    place.output(restart);
+    place.refuses(restart, 1, &["back from block 2"]);
+    place.output(&format!("{restart} --give-up 2"));
     place.output(&line);
 }
 
@@ -201,7 +206,7 @@ fn a_restart_gives_up_a_lost_block_however_many_handovers_were_lost_with_it() {
     let place = behind_two_lost_handovers();
     let heir = place.output("key new e.key");
     let restart = "network restart --network network.toml --datadir data --to network.toml";
-    place.output(&format!("{restart} --validator {heir}"));
+    place.output(&format!("{restart} --validator {heir} --give-up 5"));
     make_block(&place, &json!([]), "--network network.toml --key e.key");
     let node = place.start(RUN);
     place.output(SUBMIT);

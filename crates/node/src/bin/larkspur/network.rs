@@ -52,6 +52,11 @@ pub(crate) struct Restart {
     #[arg(value_parser = larkspur::parse_address)]
     validators: Vec<Address>,
 
+    /// Go on although damage has set this node back from that block. Give it only if no node or
+    /// backup has the block any more
+    #[arg(long, value_name = "BLOCK")]
+    give_up: Option<u64>,
+
     #[command(flatten)]
     output: Output,
 }
@@ -161,11 +166,20 @@ fn current(Current { node, output }: &Current) -> Result<()> {
     output.write(&text)
 }
 
-fn restart(Restart { network, source, mut validators, output }: Restart) -> Result<()> {
+fn restart(Restart { network, source, mut validators, give_up, output }: Restart) -> Result<()> {
     let network = read(&network)?;
     let (last, lost) = source.with(|store| {
-        let lost = [store.submitted()?.map(|submitted| submitted.header), store.lost_base()];
-        Ok((store.head().context("the node holds no complete root")?, lost))
+        let last = store.head().context("the node holds no complete root")?;
+        if let Some(lost) = store.gone_back_from()?.map(|header| header.number) {
+            ensure!(
+                give_up == Some(lost),
+                "damage has set this node back from block {lost}, which it had confirmed or followed, to \
+                 block {}. Start it and let it catch up, or choose another node or a backup. If nobody \
+                 has block {lost} any more, add --give-up {lost}",
+                last.number
+            );
+        }
+        Ok((last, [store.submitted()?.map(|submitted| submitted.header), store.lost_base()]))
     })?;
     network.check_chain(&last).context("the node's newest block is not this network's")?;
     if validators.is_empty() {
