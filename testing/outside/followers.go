@@ -184,7 +184,12 @@ func (f *follower) crashAfterHandovers() {
 		together(func() { f.source.hand(c, handover.Number) }, func() { f.reaches(c, "recovers", "a handover"); end() })
 		f.toSource.isDown.Store(true)
 		f.start()
-		next := c.extend(1)
+		if f.relay == nil {
+			f.extendUnheard((*chain).grow, end)
+		} else {
+			c.extend(1)
+		}
+		next := c.head()
 		f.until("trust", "after a crash at a handover it takes the next block", func(status) bool { return f.offer(c, next) })
 		f.source.hand(c, next.Number)
 		f.meetSource()
