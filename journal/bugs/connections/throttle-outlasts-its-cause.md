@@ -28,6 +28,9 @@ For one second in eight, one connection that waits for the throttle is not paced
 
 During a probe, a favoured connection shares the link with one more. A fast newcomer is still held for up to 8 s, which is much of the short join above, and 8 s more for each slow newcomer that is probed before it.
 
+Blocks behind a proxy may be slower. With `scripts/uplink` at 15 Mbit/s and `--relay`, a block's median was 818 ms beside nine downloads, and 936 ms with eight of them slow.
+The throttle's own entry has 675 and 798. These are single runs on a busy machine, and the old code was not run beside them.
+
 ## Test
 
 In `crates/queue/tests/sending/proxy.rs`: `slow_readers_do_not_hold_a_fast_newcomer_to_their_rate` and `a_throttled_group_gets_the_link_soon_after_that_has_become_faster`.
