@@ -130,6 +130,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A heal that was quick because of the hurry ended the hurry](sync/hurry-ends-too-soon.md)
 - [A majority that lagged kept a healing node stale](sync/lagging-majority.md)
 - [One peer that served each pivot late kept a node from ever being synced](sync/late-peer-keeps-every-pivot.md)
+- [True replies were thrown away as late, and asked for again in the same way](sync/late-replies-thrown-away.md)
 - [A joiner whose pivot was a losing header waited for a whole window](sync/losing-header-as-pivot.md)
 - [A majority that announced only the newest root stopped a join](sync/lost-passes-not-counted.md)
 - [With `--roll-forward never`, a very old root wiped a resumed download after a window](sync/no-floor-without-rolling.md)

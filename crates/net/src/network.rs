@@ -185,6 +185,12 @@ impl NetworkHandle {
         self.hub.handle(peer).map_or(0, |handle| handle.traffic.received())
     }
 
+    /// How much has come of the message that `peer` is in the middle of, if it owes a reply.
+    pub fn arriving_bytes(&self, peer: PeerId) -> Option<usize> {
+        let handle = self.hub.handle(peer).filter(|it| it.budget.max_reply_bytes() > 0)?;
+        Some(handle.traffic.unfinished_bytes()).filter(|bytes| *bytes > 0)
+    }
+
     /// Whether we have stopped reading from `peer`, as while its large reply waits for memory.
     pub fn is_paused(&self, peer: PeerId) -> bool {
         self.hub.handle(peer).is_some_and(|handle| handle.traffic.is_paused())

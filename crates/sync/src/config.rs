@@ -6,8 +6,12 @@ use std::time::Duration;
 use larkspur_chain::{MAX_BLOCK_BYTES, Network};
 use serde::{Deserialize, Serialize};
 
-/// How long after it became late a reply is still taken.
+/// A late request times out once its peer has been silent for this long. The peer may then be asked again.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A request is forgotten this long after it became late, whatever its peer is sending. The largest code takes this
+/// long at 14 kB a second.
+pub const MAX_REPLY_DELAY: Duration = Duration::from_secs(600);
 
 /// A complete node looks for more peers when its newest header is this many root intervals old, or
 /// when it has waited as long for its next block.

@@ -231,6 +231,12 @@ impl Engine {
             }
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
+            (Event::Arriving(peer, bytes), _) => self.on_arriving(peer, bytes),
+            (Event::NotReading(peer), _) => {
+                if let Some(peer) = self.peers.get_mut(peer) {
+                    peer.arrival_mut().on_paused(now);
+                }
+            }
             (Event::Header(header), _) => self.handle(Event::Branch(vec![header])),
             (Event::Branch(headers), _) => self.on_branch(headers),
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),

@@ -35,6 +35,10 @@ pub enum Event {
     Disconnected(PeerId),
     /// A peer sent anything but a request.
     Message(PeerId, Raw),
+    /// So many bytes have come of a message from a peer that owes a reply. It is said about once a [`TICK`](crate::TICK).
+    Arriving(PeerId, usize),
+    /// We are not reading the rest of such a message just now, so the silence is not the peer's. It is said as often.
+    NotReading(PeerId),
     /// The operator's root source has a new head. Its ancestors are kept only if it links to them, so
     /// any that were skipped should come first. One below an earlier head must be of another branch.
     Header(TrustedHeader),

@@ -50,7 +50,7 @@ mod writer_load;
 
 pub use chain::{CatchUp, ChainReader, Equivocations, Freshness, OldNews};
 pub use clock::{Now, TICK};
-pub use config::{Config, REPLY_TIMEOUT, RollForward};
+pub use config::{Config, MAX_REPLY_DELAY, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;
 pub use event::{Action, Event, Job, Offence};
 pub use jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};

@@ -13,7 +13,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::config::{Config, REPLY_TIMEOUT};
+use crate::config::Config;
 use crate::peers::Peers;
 use crate::snap::Heal;
 
@@ -162,9 +162,10 @@ impl Rebuilder {
     fn expire(&mut self, peers: &mut Peers, now: Duration) {
         self.open.retain(|peer, (_, sent)| {
             let Some(peer) = peers.get_mut(*peer) else { return false };
-            let has_expired = now > *sent + REPLY_TIMEOUT;
+            let has_expired = peer.arrival().has_timed_out(*sent, now);
             if has_expired {
-                peer.conduct_mut().on_timeout(*sent, now);
+                peer.conduct_mut().on_failure(*sent, now);
+                peer.conduct_mut().on_abandoned();
             }
             !has_expired
         });

@@ -84,7 +84,6 @@ fn split(
         hub: hub.clone(),
         meter: hub.download.meter(host),
         traffic: traffic.clone(),
-        unfinished_bytes: 0,
     };
     Ok((source, Sink::new(hub.uplink.clone(), write, host, traffic)))
 }
@@ -119,7 +118,7 @@ impl Reader {
             traffic.pause_for(budget.memory_within_limit()).await;
             self.source.fill(&mut body, room).await?;
         }
-        self.source.unfinished_bytes = 0;
+        traffic.on_frame_ended();
         // Decompressing allocates before it is charged. Waiting again means that the limit is passed
         // by at most one message for each thread, however many bodies end at once.
         traffic.pause_for(budget.memory_within_limit()).await;
@@ -152,7 +151,7 @@ impl Reader {
 
     /// How much has arrived of a frame that is not complete.
     pub(super) fn unfinished_bytes(&self) -> usize {
-        self.source.unfinished_bytes
+        self.source.traffic.unfinished_bytes()
     }
 
     pub(super) fn budget(&self) -> Arc<PeerBudget> {
@@ -202,8 +201,6 @@ struct Source {
     hub: Arc<Hub>,
     meter: Meter,
     traffic: Arc<Traffic>,
-    /// What has been read since the end of the last frame.
-    unfinished_bytes: usize,
 }
 
 impl Source {
@@ -223,7 +220,6 @@ impl Source {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.low_water.on_read(read, Instant::now());
-            self.unfinished_bytes += read;
             self.traffic.count_received(read);
             self.traffic.pause_for(self.meter.pay(read)).await;
         }

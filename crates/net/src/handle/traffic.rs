@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 #[derive(Default)]
 pub(crate) struct Traffic {
     received: AtomicU64,
+    /// What had been received at the end of the last frame.
+    finished: AtomicU64,
     sent: AtomicU64,
     paused: AtomicBool,
 }
@@ -20,6 +22,15 @@ impl Traffic {
 
     pub(crate) fn count_received(&self, bytes: usize) {
         self.received.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn on_frame_ended(&self) {
+        self.finished.store(self.received(), Relaxed);
+    }
+
+    /// How much has arrived of a frame that is not complete.
+    pub(crate) fn unfinished_bytes(&self) -> usize {
+        self.received().saturating_sub(self.finished.load(Relaxed)) as usize
     }
 
     pub(crate) fn count_sent(&self, bytes: usize) {

@@ -115,6 +115,7 @@ impl SyncLoop<'_> {
             self.shared.writing.elapsed() > SLOW || Arc::strong_count(&self.sketching) > 1;
         self.shared.own_delay.lock().observe(&report, waits_for_store);
         self.net.report_delivered(report.peers.iter().map(|it| (it.id, it.delivered_bytes)));
+        report.peers.iter().for_each(|peer| self.tell_what_is_arriving(peer.id));
         *self.shared.report.lock() = report;
         if self.store.is_some() {
             self.shared.has_reported_store.store(true, SeqCst);
@@ -122,6 +123,14 @@ impl SyncLoop<'_> {
         if let Some(head) = self.engine.head() {
             self.net.report_head(head.number, head.signed().length());
             self.shared.clock.lock().observe(self.shared.now(), head.timestamp_ms);
+        }
+    }
+
+    fn tell_what_is_arriving(&self, peer: PeerId) {
+        let Some(bytes) = self.net.arriving_bytes(peer) else { return };
+        self.shared.tell(Event::Arriving(peer, bytes));
+        if self.net.is_paused(peer) {
+            self.shared.tell(Event::NotReading(peer));
         }
     }
 

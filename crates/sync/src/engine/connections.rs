@@ -34,8 +34,21 @@ impl Engine {
         self.on_offers_changed();
     }
 
+    pub(super) fn on_arriving(&mut self, from: PeerId, bytes: usize) {
+        let Some(peer) = self.peers.get_mut(from) else { return };
+        let now = self.clock.now();
+        let (new_bytes, has_advanced) = peer.arrival_mut().on_bytes(bytes, now);
+        self.requests.on_arrived(new_bytes, now);
+        if has_advanced {
+            self.recorder.on_served(now);
+        }
+    }
+
     pub(super) fn on_message(&mut self, from: PeerId, raw: Raw) {
         let now = self.clock.now();
+        if let (Ok(Class::Response { .. }), Some(peer)) = (raw.class(), self.peers.get_mut(from)) {
+            self.requests.on_arrived(peer.arrival_mut().on_ended(raw.payload.len()), now);
+        }
         match (raw.class(), self.peers.get_mut(from)) {
             (Ok(Class::Response { id }), Some(peer)) if self.chunks.awaits(from, id) => {
                 let (number, received) =

@@ -35,7 +35,7 @@ pub(crate) struct Conduct {
     rest: Duration,
     /// Since when a request that it has not answered has been late, by its own usual speed.
     late_since: Option<Duration>,
-    /// Requests that we stopped waiting for, and whose replies are therefore no offence.
+    /// Requests that we have forgotten, and whose replies are therefore no offence.
     abandoned: usize,
     /// How many true answers with storage it owes for those that did not match.
     owed_answers: u32,
@@ -101,9 +101,8 @@ impl Conduct {
         }
     }
 
-    /// Notes that we have stopped waiting for a request sent at `sent`, whose reply may still come.
-    pub(crate) fn on_timeout(&mut self, sent: Duration, now: Duration) {
-        self.on_failure(sent, now);
+    /// Notes that we have forgotten a request, whose reply may still come.
+    pub(crate) fn on_abandoned(&mut self) {
         self.abandoned += 1;
     }
 

@@ -235,6 +235,19 @@ impl Pace {
     /// Times a reply to a request sent at `sent`.
     pub(crate) fn on_reply(&mut self, sent: Duration, now: Duration) -> Timing {
         self.reply_seconds.add((now - sent).as_secs_f64(), 1.0);
+        self.take_time(sent, now)
+    }
+
+    /// Counts the time of a request that has timed out, so that the next one is smaller.
+    pub(crate) fn on_timeout(&mut self, sent: Duration, now: Duration) {
+        // Without a rate that time would be lost, and the late reply would seem fast.
+        if self.rate.get().is_some() {
+            let timing = self.take_time(sent, now);
+            self.on_unproven(timing);
+        }
+    }
+
+    fn take_time(&mut self, sent: Duration, now: Duration) -> Timing {
         let began = sent.max(std::mem::replace(&mut self.last_reply_at, now));
         Timing { elapsed: now - sent, working: now - began }
     }

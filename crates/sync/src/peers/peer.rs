@@ -8,6 +8,7 @@ use larkspur_wire::{Allowance, Baseline, Reputation, Subnet};
 
 mod fellow;
 
+use super::arrival::Arrival;
 use super::conduct::{Conduct, PATIENCE};
 use super::holdings::Holdings;
 use super::pace::Pace;
@@ -48,6 +49,7 @@ pub(crate) struct Peer {
     /// Whether it speaks snap/2 in place of snap/1, and so sends trie nodes only in the proofs of ranges.
     speaks_snap_2: bool,
     pace: Pace,
+    arrival: Arrival,
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
@@ -91,6 +93,7 @@ impl Peer {
             serves_lists: false,
             speaks_snap_2: false,
             pace: Pace::new(request_limit_bytes),
+            arrival: Arrival::default(),
             conduct: Conduct::default(),
             delivered_bytes: 0,
             delivered_at: None,
@@ -126,6 +129,14 @@ impl Peer {
 
     pub(crate) fn pace_mut(&mut self) -> &mut Pace {
         &mut self.pace
+    }
+
+    pub(crate) fn arrival(&self) -> &Arrival {
+        &self.arrival
+    }
+
+    pub(crate) fn arrival_mut(&mut self) -> &mut Arrival {
+        &mut self.arrival
     }
 
     pub(crate) fn conduct(&self) -> &Conduct {

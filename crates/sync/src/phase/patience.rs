@@ -101,7 +101,7 @@ impl Patience {
         let is_ahead = |peer: &Peer| {
             peer.holdings().newest_state().max(peer.holdings().newest_block()) > Some(lag.tip)
         };
-        if requests.are_we_the_limit(now) || !peers.all().any(is_ahead) {
+        if requests.are_we_the_limit(peers, now) || !peers.all().any(is_ahead) {
             return;
         }
         if is_complete && self.is_trailing(lag.newest, lag) {

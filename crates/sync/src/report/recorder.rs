@@ -37,7 +37,7 @@ pub(crate) struct Recorder {
     checkpoints: u64,
     lies: u64,
     rejected_header: Option<Untrusted>,
-    /// When a peer last sent something that verified.
+    /// When a peer last sent something that verified, or a fair part of a long reply.
     served_at: Duration,
     /// Whether requests are now held back by our own processor or disk, and for how long in all.
     is_held_back: bool,

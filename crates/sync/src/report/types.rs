@@ -18,7 +18,7 @@ pub struct Report {
     pub rejected_header: Option<Untrusted>,
     /// How many peers have sent a header by validators whose handover we have not seen.
     pub unknown_validators: usize,
-    /// How long ago a peer last sent something that verified, or else the engine started.
+    /// How long ago a peer last sent something that verified or a fair part of a long reply, or else the engine started.
     pub served_ago: Duration,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,

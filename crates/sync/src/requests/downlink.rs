@@ -13,7 +13,7 @@ const SUSTAINED: Duration = Duration::from_secs(1);
 /// The link counts as full from this share of its best rate.
 const FULL_SHARE: f64 = 0.5;
 
-/// The rate at which useful bytes arrive. Junk must not make the link look full.
+/// The rate at which bytes of replies arrive.
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
     /// Bytes a second, averaged over [`RECENT`] and over [`SUSTAINED`], as of `updated_at`.
@@ -40,6 +40,11 @@ impl Downlink {
     pub(super) fn is_full(&self, expected_bytes: usize, now: Duration) -> bool {
         let coming = expected_bytes as f64 / RECENT.as_secs_f64();
         self.fade(self.recent, RECENT, now).min(coming) > self.best * FULL_SHARE
+    }
+
+    /// Whether its [rate](Self::rate) is that of a full link.
+    pub(super) fn is_near_its_best(&self, now: Duration) -> bool {
+        self.rate(now) > self.best * FULL_SHARE
     }
 
     /// The bytes a second that have lately arrived.

@@ -1,6 +1,5 @@
 //! Every request, from when it is sent until its reply has been verified.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,11 +7,15 @@ use std::time::Duration;
 use larkspur_wire::{PeerId, Raw};
 
 use super::attempts::AttemptId;
+use crate::config::MAX_REPLY_DELAY;
 use crate::peers::Timing;
 use crate::task::{Asked, Assignment};
 
 /// The number that a request and its reply carry on the wire. None is used twice.
 pub(super) type RequestId = u64;
+
+/// So many of a peer's requests are remembered after they have timed out. That is more than it has in its queue.
+const MAX_TIMED_OUT: usize = 16;
 
 /// A request that has been sent.
 #[derive(Debug)]
@@ -28,8 +31,6 @@ pub(super) struct Request {
     pub sent: Duration,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
-    /// When its reply is no longer taken.
-    pub expires_at: Duration,
     /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
     pub is_set_aside: bool,
     /// Whether it was for a store that has been closed since, so that its reply is dropped.
@@ -73,10 +74,12 @@ impl Reply {
     }
 }
 
-/// The requests at each of their three stages.
+/// The requests at each of their stages.
 #[derive(Debug, Default)]
 pub(super) struct Table {
     unanswered: BTreeMap<RequestId, Request>,
+    /// Nothing waits for these any more, but their replies are still taken.
+    timed_out: BTreeMap<RequestId, Request>,
     /// Replies that wait for room in the backlog, oldest first.
     waiting: VecDeque<(Reply, Raw)>,
     verifying: BTreeMap<RequestId, Reply>,
@@ -102,20 +105,41 @@ impl Table {
         self.unanswered.values_mut()
     }
 
-    /// Takes out the unanswered requests that `which` picks.
-    pub(super) fn remove_where(&mut self, which: impl Fn(&Request) -> bool) -> Vec<Request> {
-        self.unanswered
-            .extract_if(.., |_, request| which(request))
-            .map(|(_, request)| request)
-            .collect()
+    /// Stops waiting for the unanswered requests that `times_out` picks. Returns the peer of each request
+    /// that is forgotten, because it is too old or its peer has too many. A peer's oldest are answered first, and so stay.
+    pub(super) fn time_out(
+        &mut self,
+        mut times_out: impl FnMut(&mut Request) -> bool,
+        now: Duration,
+    ) -> Vec<PeerId> {
+        let old = self.timed_out.extract_if(.., |_, it| now > it.late_at + MAX_REPLY_DELAY);
+        let mut forgotten = Vec::from_iter(old.map(|(_, request)| request.peer));
+        for (id, request) in self.unanswered.extract_if(.., |_, request| times_out(request)) {
+            let kept = self.timed_out.values().filter(|it| it.peer == request.peer).count();
+            if kept < MAX_TIMED_OUT {
+                self.timed_out.insert(id, request);
+            } else {
+                forgotten.push(request.peer);
+            }
+        }
+        forgotten
+    }
+
+    /// Forgets all requests to `peer`, and returns those that were still waited for.
+    pub(super) fn remove_all_sent_to(&mut self, peer: PeerId) -> Vec<Request> {
+        self.timed_out.retain(|_, request| request.peer != peer);
+        let removed = self.unanswered.extract_if(.., |_, request| request.peer == peer);
+        removed.map(|(_, request)| request).collect()
     }
 
     /// Takes out request `id`, if it was sent to `peer`.
     pub(super) fn remove_if_sent_to(&mut self, id: RequestId, peer: PeerId) -> Option<Request> {
-        match self.unanswered.entry(id) {
-            Entry::Occupied(request) if request.get().peer == peer => Some(request.remove()),
-            _ => None,
+        for requests in [&mut self.unanswered, &mut self.timed_out] {
+            if requests.get(&id).is_some_and(|request| request.peer == peer) {
+                return requests.remove(&id);
+            }
         }
+        None
     }
 
     /// The replies that are waiting or being verified.
@@ -162,6 +186,7 @@ impl Table {
     /// Forgets every reply, also those to come, so that none reaches the next opening of the store.
     pub(super) fn on_closed(&mut self) {
         self.unanswered_mut().for_each(|request| request.is_obsolete = true);
+        self.timed_out.values_mut().for_each(|request| request.is_obsolete = true);
         self.waiting.clear();
         self.verifying.clear();
     }

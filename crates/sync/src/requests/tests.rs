@@ -11,7 +11,7 @@ use larkspur_wire::{Class, Encoding, PeerId, Raw, Response, Subnet};
 use super::Scheduler;
 use crate::chain::Chain;
 use crate::clock::TICK;
-use crate::config::{Config, REPLY_TIMEOUT};
+use crate::config::{Config, MAX_REPLY_DELAY, REPLY_TIMEOUT};
 use crate::jobs::{Backlog, Verdict};
 use crate::peers::{Connection, Peers};
 use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
@@ -232,14 +232,15 @@ fn a_peer_gets_a_second_request_only_once_it_has_delivered_as_much_as_the_first_
 }
 
 #[test]
-fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
+fn a_reply_that_comes_after_its_request_has_been_forgotten_is_charged_as_waste() {
     let mut bench = Bench::with_peers(4);
     for peer in 0..4 {
         bench.measure(peer, 1e6);
         bench.peers[peer].review(true, REPLY_TIMEOUT, bench.now);
     }
     let [(late, id)] = bench.next_round()[..] else { panic!() };
-    let now = REPLY_TIMEOUT * 2;
+    bench.scheduler.expire(&mut bench.peers, REPLY_TIMEOUT * 2);
+    let now = REPLY_TIMEOUT + MAX_REPLY_DELAY;
     bench.scheduler.expire(&mut bench.peers, now);
     let raw = Response::ByteCodes(vec![vec![0; CODE_BYTES].into()]).encode(id, Encoding::Snap);
     bench.scheduler.on_reply((late, &mut bench.peers[late]), id, raw, now).unwrap();

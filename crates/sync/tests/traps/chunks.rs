@@ -286,3 +286,10 @@ fn a_list_that_was_signed_for_another_header_of_the_same_block_is_no_lie() {
     assert_eq!(liars(&node), [].into());
     assert!(counts.len() <= 2, "it passed chunks on by a list that it could not check");
 }
+
+#[test]
+fn a_node_that_gets_chunks_counts_as_being_served() {
+    let (chain, mut node) = one_block_behind(PEERS);
+    node.run(&chain, |_| true, |node| !node.answered.is_empty());
+    assert_eq!(node.engine.report().served_ago, Duration::ZERO);
+}

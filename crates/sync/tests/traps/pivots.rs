@@ -180,7 +180,9 @@ fn a_late_reply_to_an_old_request_is_never_taken_for_the_answer_to_a_new_one() {
     assert!(old.id != new.id && [&old, &new].iter().all(|e| e.is_accounts_with(Span::ALL.first)));
     joiner.deliver(old);
     joiner.turn(&chain, |_| false);
-    assert_eq!(joiner.stored(Tree::Accounts), 0);
+    // Had it been taken for the new request's answer, it would not have verified.
+    let report = joiner.engine.report();
+    assert_eq!((report.progress.map[0].pivot, report.lies), (Some(0), 0));
     joiner.deliver(new);
     joiner.finish(&chain);
 }

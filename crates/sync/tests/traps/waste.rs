@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
 use larkspur_chain::{Header, Signature, SignedHeader};
-use larkspur_sync::{REPLY_TIMEOUT, Reputation};
+use larkspur_sync::{MAX_REPLY_DELAY, REPLY_TIMEOUT, Reputation};
 use larkspur_trie::{Diff, Entry, Kind, Leaves, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
@@ -256,19 +256,21 @@ fn a_peer_that_has_overdrawn_its_allowance_is_not_asked_for_the_blocks_that_it_o
     let mut chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     chain.offers_blocks = true;
-    let mut offer_next_block = |joiner: &mut Joiner, time| {
+    let mut offer_next_block = |joiner: &mut Joiner, time: Duration| {
         let head = chain.head().number;
         joiner.claims.extend([(0, 0..=head), (1, 0..=head)]);
         chain.change_slots(GIANT, |slots| slots.values_mut().for_each(|value| *value += 1));
         joiner.run_for(&chain, TURN * 5, |exchange| exchange.peer != WASTER);
         joiner.claims.clear();
-        joiner.run_for(&chain, time, |exchange| exchange.peer != WASTER);
+        for _ in 0..time.as_millis() / TURN.as_millis() {
+            joiner.turn(&chain, |exchange| exchange.peer != WASTER);
+        }
         assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
     };
     joiner.connect(WASTER);
-    offer_next_block(&mut joiner, REPLY_TIMEOUT * 4);
+    offer_next_block(&mut joiner, REPLY_TIMEOUT * 4 + MAX_REPLY_DELAY);
 
-    // An answer that comes after its timeout is never looked at, and so is all waste.
+    // An answer whose request has been forgotten is never looked at, and so is all waste.
     let mut late = joiner.withheld.pop().expect("it was asked for the first block");
     late.response = Response::ByteCodes(vec![vec![0; 64 << 10].into()]);
     late.encoding = Encoding::Snap;

@@ -28,7 +28,7 @@ use rand_chacha::ChaCha8Rng;
 use super::assembly::Assembly;
 use super::supplier::{OpenRequest, Supplier};
 use crate::chain::Chain;
-use crate::config::{Config, REPLY_TIMEOUT};
+use crate::config::Config;
 use crate::peers::{Peer, Peers, quantile};
 
 /// The scheduler's ids count from one, and never get here.
@@ -313,11 +313,12 @@ impl ChunkFetcher {
                 request.is_late = now > request.sent_at + allowed;
             }
             while let Some(sent_at) = supplier.open.first().map(|oldest| oldest.sent_at)
-                && now > sent_at + allowed + REPLY_TIMEOUT
+                && peers[*id].arrival().has_timed_out(sent_at + allowed, now)
             {
                 supplier.open.remove(0);
                 supplier.on_failure(now + self.root_interval * DOUBT_ROOTS);
-                peers[*id].conduct_mut().on_timeout(sent_at, now);
+                peers[*id].conduct_mut().on_failure(sent_at, now);
+                peers[*id].conduct_mut().on_abandoned();
             }
             supplier.restart_if_idle(now);
         }

@@ -1,0 +1,132 @@
+//! True replies that take far longer than their peers' earlier ones.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use larkspur_sync::{Event, PeerId, REPLY_TIMEOUT};
+use larkspur_wire::Request;
+
+use crate::chain::{Chain, GIANT, LONG_VALUE, hashed};
+use crate::joiner::{Exchange, Joiner, TURN};
+
+#[test]
+fn a_join_ends_though_its_only_server_becomes_a_thousand_times_slower() {
+    const RATE: f64 = 4_000.0;
+    let slots = (0..30_000).map(|number| (hashed(number), LONG_VALUE));
+    let chain = Chain::with(|state| state.get_mut(&GIANT).unwrap().slots.extend(slots));
+    let join = || Joiner::with(&chain, 1, |config| config.max_request_bytes = 200_000);
+    let mut control = join();
+    control.finish(&chain);
+
+    let mut joiner = join();
+    joiner.run(&chain, |_| true, |joiner| joiner.received() > 400_000);
+    let (mut queue, mut sent_at) = (VecDeque::new(), joiner.now);
+    let mut longest = Duration::ZERO;
+    while joiner.store().head().is_none() {
+        joiner.turn(&chain, |_| false);
+        for exchange in std::mem::take(&mut joiner.withheld) {
+            let time = Duration::from_secs_f64(exchange.response.bytes() as f64 / RATE);
+            longest = longest.max(time);
+            sent_at = sent_at.max(joiner.now) + time;
+            queue.push_back((sent_at, exchange));
+        }
+        while let Some((_, exchange)) = queue.pop_front_if(|(at, _)| *at <= joiner.now) {
+            joiner.deliver(exchange);
+        }
+        assert!(joiner.received() < control.received() * 3 / 2, "it throws replies away");
+    }
+    assert!(longest > 2 * REPLY_TIMEOUT, "no request timed out");
+}
+
+/// The node's own link, which the peers that have something to send share equally.
+struct Link {
+    bytes_per_turn: usize,
+    /// For each such peer, how much of its first answer has come.
+    queues: BTreeMap<PeerId, (usize, VecDeque<Exchange>)>,
+}
+
+impl Link {
+    fn new(rate: f64) -> Self {
+        Self { bytes_per_turn: (rate * TURN.as_secs_f64()) as usize, queues: BTreeMap::new() }
+    }
+
+    /// Lets a turn pass. Answers that `bypass` the link come at once.
+    fn turn(&mut self, node: &mut Joiner, chain: &Chain, bypass: impl Fn(&Exchange) -> bool) {
+        node.turn(chain, |exchange| bypass(exchange));
+        for exchange in std::mem::take(&mut node.withheld) {
+            self.queues.entry(exchange.peer).or_default().1.push_back(exchange);
+        }
+        let share = self.bytes_per_turn / self.queues.len().max(1);
+        self.queues.retain(|peer, (bytes, queue)| {
+            *bytes += share;
+            match queue.pop_front_if(|first| first.response.bytes() <= *bytes) {
+                Some(exchange) => {
+                    *bytes = 0;
+                    node.deliver(exchange);
+                }
+                None => node.handle(Event::Arriving(*peer, *bytes)),
+            }
+            !queue.is_empty()
+        });
+    }
+}
+
+/// A synced node with so many `peers`, which then have so many more `blocks` of 600 kB.
+fn behind(peers: u64, blocks: u64) -> (Chain, Joiner) {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    let mut node = Joiner::with(&chain, peers, |config| config.max_request_bytes = 20_000);
+    node.finish(&chain);
+    node.answered.clear();
+    for _ in 0..blocks {
+        chain.change(|state| {
+            let account = state.get_mut(&hashed(0)).unwrap();
+            account.code = Some(200);
+            account.nonce += 1;
+        });
+    }
+    chain.window = 0..=blocks;
+    (chain, node)
+}
+
+#[test]
+fn a_reply_that_arrives_for_minutes_is_asked_for_once_and_counts_as_being_served() {
+    let (chain, mut node) = behind(1, 1);
+    let mut link = Link::new(5_000.0);
+    let is_for_state = |it: &Exchange| !matches!(it.request, Request::GetBlocks { .. });
+    node.turn(&chain, |_| false);
+    let holding =
+        larkspur_wire::Gossip::Holding { roots: None, blocks: Some(0..=1), state_bytes: None };
+    node.gossip(0, &holding);
+    while node.store().head().as_ref() != Some(chain.head()) {
+        link.turn(&mut node, &chain, is_for_state);
+        assert!(link.queues.values().all(|(_, queue)| queue.len() == 1), "it has asked again");
+        assert!(node.engine.report().served_ago < Duration::from_secs(5));
+    }
+    assert!(node.now > 5 * REPLY_TIMEOUT);
+}
+
+#[test]
+fn whole_blocks_that_share_a_thin_link_come_about_once_and_bring_no_heal() {
+    let (chain, mut node) = behind(12, 7);
+    let mut link = Link::new(250_000.0);
+    while node.store().head().as_ref() != Some(chain.head()) {
+        link.turn(&mut node, &chain, |_| false);
+        assert!(!node.answered.iter().any(Exchange::is_nodes), "it heals");
+    }
+    assert!(node.answered.len() + link.queues.len() <= 8, "it has asked for copies");
+}
+
+#[test]
+fn a_third_of_the_peers_cannot_hold_blocks_up_by_sending_them_slowly() {
+    let (chain, mut node) = behind(12, 4);
+    let (mut link, began_at) = (Link::new(250_000.0), node.now);
+    node.claims.extend((4..12).map(|peer| (peer, 0..=0)));
+    while node.store().head().as_ref() != Some(chain.head()) {
+        link.turn(&mut node, &chain, |exchange| exchange.peer >= 4);
+        if node.now > began_at + Duration::from_secs(2) {
+            node.claims.clear();
+        }
+    }
+    assert!(node.answered.iter().all(|it| it.peer >= 4), "it has waited for the slow ones");
+}
