@@ -112,7 +112,7 @@ That reader added `hasGoneBackTo` to the outside check's judge, for [one new sto
 
 ## Stories that changed with catching up before voting
 
-Listed by their author.
+Listed by their author. [A review](#a-review-of-the-changes-since-020) has since read them.
 
 | test | change | note |
 |---|---|---|
@@ -168,3 +168,28 @@ These still fail. No fix was tried.
 | 1000000001074, two heals through one thin link | 10 of 10 draws |
 
 **A wrong guess:** 2000105081364 was thought fixed, since its own draw passes.
+
+## A review of the changes since 0.2.0
+
+A review, by a model that wrote none of them, read every existing test, story, judge and harness that changed from `2747e9ce` to `ce6a2421`. It ran nothing.
+Three changes were looser. No promise in `docs/design/promises.md` or `testing/outside/PROMISES.md` became weaker. P83 changed in `docs/design/pieces.md`.
+
+| test | change | verdict |
+|---|---|---|
+| `upgrade-chunks` | It fails at times, and now needs `-long` as well as `-older`. | **Looser.** It should always be played, with only a released node's wait of 90 s as a known issue. |
+| `traps/blocks/during_heals.rs`, `traps/all_or_nothing.rs` | Three crashes also erase the saved head. | **Looser.** Two are in shared functions, so even tests that submit only real blocks have lost the plain crash. Both kinds should run. |
+| `no-room-followed`, `upgrade-healing` | A refusal, a crash and `--go-on-from` come before the last block. | The refusal is right. **Looser** in that the process which replayed the blocks need no longer confirm a new one. A peer with nothing to serve could let it. |
+| `pieces-*-lagging`, `follower-handover-alone`; one step in `traps/floor.rs`; `--give-up` and the keys' records in `cli/` | A vote needs a peer's word or the operator's. | Right: the old ones voted, or gave up a block, unasked. |
+| P83, in `fellows` and `serving/pieces.rs` | Pieces are sent without a fresh pivot. | Right, and as strict about roots. |
+| The judge of `root_source` | It takes "is slow" while the story slows the source. | Right: that is the true cause. |
+| Late replies, in `requests/tests.rs`, `traps/waste.rs` and `traps/pivots.rs`; a waiting block, in `traps/crashes.rs` | They are kept, and dropped only later. | Right: the old ones demanded that useful data be thrown away. |
+| Damage in a heal, in `mending.rs` and `undo_log.rs` | It always goes to a repair. | Right. The base may still be lost only if it needs the record. |
+| `agreeOnFailures`, against go-ethereum | The caller returns the gas that it has left. | Right: the old one demanded an estimate far above P147's 1.5%. |
+| `ops/test`; the wait in `cli/handovers.rs` | Chromium's own messages and `starting` are passed over. | Right. |
+| The known issue of a crowd without its server | Up to 4 of 40 seeds may stick, in each of three plans. | Right, though seed 31 need no longer finish, and only 2, 1 and 0 stick. |
+| The simulator's other known issues, promise 3, the search, copies, wipes, `few_fellows.rs` | See the section above. | Stricter. |
+| `lists-random`, `orphans`, lost filters, `snap2_test.go`, the store's fuzzer, 160 slots, the sizes of messages, format 11, `CI=1` | Excuses are gone, or cases and checks are added. | Stricter. |
+| Bytes for calls in `mending.rs`; a larger store in `snapshots.rs`; reads of the simulated device; `oldest_served`; seeded draws; one thread for a search; the words of two errors; new signatures | They follow the code. | As strict. |
+
+The audit also asked for these, which had not been done: the whole folder in `unchecked_blocks_that_change_every_page…`, a gauntlet that keeps the default number of blocks,
+a simulation of unsigned chunks under jitter, and a count of allocations in `block_memory.rs`.
