@@ -21,7 +21,7 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Backend for Node {
     fn status(&self) -> Status {
-        let synced = self.readable().map(|(header, _)| header);
+        let (mut held, synced) = self.held_and_verdict();
         let has_reported_store = self.shared.has_reported_store.load(SeqCst);
         let mut report = self.shared.report.lock().clone();
         if !has_reported_store && self.shared.store.failure().is_none() {
@@ -29,7 +29,6 @@ impl Backend for Node {
         }
         let chain = &self.shared.chain;
         let now_ms = Now::unix_ms();
-        let mut held = self.reader().map(|reader| reader.held()).unwrap_or_default();
         // The earlier roots are not on the disk without the newest.
         if held.last().is_some_and(|newest| chain.is_abandoned(newest, now_ms)) {
             held.clear();
@@ -245,6 +244,21 @@ impl Node {
                 Reason::DiskStalled
             }
             reason => reason,
+        }
+    }
+
+    /// The held headers, and whether the node is synced at the newest of those. A block may be applied between
+    /// the two questions, and the verdict on one root must not be given as that on another.
+    fn held_and_verdict(&self) -> (Vec<TrustedHeader>, Result<TrustedHeader, Reason>) {
+        let held = || self.reader().map(|reader| reader.held()).unwrap_or_default();
+        let newest = |held: &[TrustedHeader]| held.last().map(TrustedHeader::hash);
+        loop {
+            let before = newest(&held());
+            let verdict = self.readable().map(|(header, _)| header);
+            let after = held();
+            if newest(&after) == before {
+                return (after, verdict);
+            }
         }
     }
 
