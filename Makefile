@@ -56,7 +56,7 @@ package: build
 
 ## test-package: that package, installed and put through a join; needs root
 test-package: package
-	@scripts/need curl iproute2 jq lintian man-db strace systemd
+	@scripts/need curl iproute2 jq lintian man-db procps strace systemd
 	packaging/test
 
 ## image: an OCI image, in dist/
