@@ -21,6 +21,15 @@ pub enum Statement {
         /// The root.
         root: B256,
     },
+    /// The node served the root of a block that it had dropped, so one that it held has the same.
+    Held {
+        /// The oldest that it held.
+        first: u64,
+        /// The newest.
+        last: u64,
+        /// The root.
+        root: B256,
+    },
     /// This header has this hash.
     Hash(u64, B256),
     /// The node was synced at this header, which is therefore no older than the claim allows.
@@ -83,10 +92,13 @@ impl Claim {
             let late_ms = self.not_before_ms.checked_sub(entry.timestamp_ms + 1)? + 1;
             Some((4, format!("{did} block {number}, {late_ms} ms after it stopped being fresh")))
         };
+        let has_root =
+            |first, last, root| (first..=last).map_while(entry).any(|it| it.root == root);
         match self.statement {
+            Statement::Held { first, last, root } => (!has_root(first, last, root))
+                .then(|| (5, format!("served {root}, having dropped all blocks before {first}"))),
             Statement::Root { first, last, root } => {
-                let mut known = (first..=last).map_while(entry);
-                if known.any(|entry| entry.root == root) {
+                if has_root(first, last, root) {
                     return None;
                 }
                 Some(match log.iter().find(|entry| entry.root == root) {

@@ -322,13 +322,10 @@ impl VisitCheck<'_> {
             return self.count("probes_refused");
         }
         self.count("probes_served");
-        // Blocks that change nothing share a root, which stays as long as the last of them.
-        let mut since = self.judge.roots.range(number..).take_while(|(n, _)| **n <= visit.oldest());
-        if since.any(|(_, later)| *later != root) {
-            self.broke(
-                5,
-                format!("served block {number}, having dropped all before {}", visit.oldest()),
-            );
+        if number < visit.oldest() {
+            // Without a later status, nothing tells how far it had got.
+            let last = visit.after.as_ref().and(visit.newest()).unwrap_or(u64::MAX);
+            self.claim(Statement::Held { first: visit.oldest(), last, root }, 0);
         }
         if let (Some(started_ms), Some(_)) = (self.case().started_ms, &visit.after) {
             // Its status may trail its store by a moment, but never the root that it served.

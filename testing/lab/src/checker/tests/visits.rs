@@ -22,6 +22,14 @@ const SCENARIO: &str = "
 const WINDOW: Window = Window { oldest: 5, newest: 12 };
 const NOW_MS: u64 = 12_500;
 
+fn verdict_by(judge: &Judge, log: &[Entry]) -> Vec<u8> {
+    let findings = judge.findings();
+    let violations = findings.violations.into_iter().chain(confirm(&findings.claims, log));
+    let mut promises: Vec<_> = violations.map(|violation| violation.promise).collect();
+    promises.dedup();
+    promises
+}
+
 /// A real store that has followed the chain, and answers as a node would.
 struct Node {
     scenario: Scenario,
@@ -130,12 +138,11 @@ impl Node {
 
     /// The promises that `judge` has seen broken, once its claims are confirmed.
     fn verdict(&self, judge: &Judge) -> Vec<u8> {
-        let findings = judge.findings();
-        let log: Vec<_> = self.headers.iter().map(|header| Entry::new(header, 0)).collect();
-        let violations = findings.violations.into_iter().chain(confirm(&findings.claims, &log));
-        let mut promises: Vec<_> = violations.map(|violation| violation.promise).collect();
-        promises.dedup();
-        promises
+        verdict_by(judge, &self.log())
+    }
+
+    fn log(&self) -> Vec<Entry> {
+        self.headers.iter().map(|header| Entry::new(header, 0)).collect()
     }
 
     fn broken(&self, visit: &Visit) -> Vec<u8> {
@@ -410,6 +417,20 @@ fn serving_an_invented_or_dropped_root_breaks_promise_5() {
         judge.hear(1, &node.syncing(4));
         judge.hear(0, &Visit { probes: vec![probe], ..node.visit(12) });
         assert_eq!(node.verdict(&judge), [5]);
+    }
+}
+
+#[test]
+fn a_dropped_blocks_root_may_be_served_only_if_a_held_block_has_it_too() {
+    for (twin, broken) in [(4, &[5][..]), (5, &[]), (10, &[]), (12, &[5])] {
+        let node = Node::new();
+        let mut judge = node.judge();
+        judge.hear(1, &node.syncing(3));
+        let probe = node.probe(Leaf::Account(0), 2, 2, Encoding::Snap);
+        judge.hear(0, &Visit { probes: vec![probe], ..node.visit(11) });
+        let mut log = node.log();
+        log[twin].root = node.root(2);
+        assert_eq!(verdict_by(&judge, &log), broken, "{twin}");
     }
 }
 
