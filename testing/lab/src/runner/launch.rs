@@ -197,7 +197,10 @@ impl Launcher {
         };
         let retained_blocks = retained_blocks.min(self.scenario.chain.retained_roots);
         Line::new("run")
-            .flag("--retained-blocks", retained_blocks.to_string())
+            .maybe(
+                "--retained-blocks",
+                (!settings.keeps_old_blocks).then(|| retained_blocks.to_string()),
+            )
             .flag("--http", self.addresses.http(member.place).to_string())
             .maybe("--checkpoint-bytes", checkpoint_bytes.map(|bytes| format!("{bytes}B")))
             .maybe("--checkpoint-interval", settings.checkpoint_interval.map(time))

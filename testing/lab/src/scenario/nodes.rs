@@ -25,6 +25,8 @@ pub struct Node {
     pub checkpoint_interval: Option<Duration>,
     /// How many root intervals a root stays fresh.
     pub fresh_intervals: Option<u32>,
+    /// Whether it keeps blocks for as long as it does by default, and not only for the window of roots.
+    pub keeps_old_blocks: bool,
 }
 
 /// Nodes that share one link to all others. Among themselves they have no limit and no delay.

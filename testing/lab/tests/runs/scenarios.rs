@@ -1,14 +1,21 @@
 //! The shortened scenarios pass, and what they are meant to do did happen.
 
+use std::fs;
+use std::path::Path;
+
 use serde_json::Value;
 
 use crate::lab::{json, lab, room, scenario};
 
 /// Runs a scenario, and returns its report if the lab exits with `code`.
 fn run(name: &str, flags: &str, code: i32) -> Value {
+    run_file(&scenario(name), flags, code)
+}
+
+fn run_file(file: &Path, flags: &str, code: i32) -> Value {
     let (_room, folder) = (room(), tempfile::tempdir().unwrap());
     let flags = format!("--report report.json --html report.html {flags}");
-    let output = lab(folder.path(), "run", scenario(name), &flags).output().unwrap();
+    let output = lab(folder.path(), "run", file, &flags).output().unwrap();
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     assert_eq!(output.status.code(), Some(code), "{said}");
     assert_eq!(folder.path().read_dir().unwrap().count(), 2, "more than the reports was left");
@@ -17,7 +24,11 @@ fn run(name: &str, flags: &str, code: i32) -> Value {
 }
 
 fn pass(name: &str) -> Value {
-    let report = run(name, "", 0);
+    pass_file(&scenario(name))
+}
+
+fn pass_file(file: &Path) -> Value {
+    let report = run_file(file, "", 0);
     assert_eq!(report["ok"], true);
     assert_eq!(report["roots_given_up"], 0, "a node did not hold its full window");
     for fault in report["faults"].as_array().unwrap() {
@@ -26,7 +37,7 @@ fn pass(name: &str) -> Value {
     // Promise 3 is judged where a fault strikes a joiner, and its limit must be able to bite.
     if report["joiners"].as_array().unwrap().iter().any(|joiner| joiner["restarts"] != 0) {
         let limit = report["scenario"]["node"]["checkpoint_bytes"].as_f64().unwrap_or(f64::MAX);
-        assert!(limit < number(&report["flat_bytes"]) / 3.0, "starting over would pass {name}");
+        assert!(limit < number(&report["flat_bytes"]) / 3.0, "starting over would pass");
     }
     report
 }
@@ -61,6 +72,15 @@ fn a_joiner_with_few_slots_finds_and_keeps_the_only_honest_peer() {
 #[test]
 fn joiners_and_peers_come_through_every_fault() {
     pass("gauntlet");
+}
+
+#[test]
+fn nodes_that_keep_old_blocks_as_by_default_come_through_every_fault() {
+    let gauntlet = fs::read_to_string(scenario("gauntlet")).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("gauntlet.toml");
+    fs::write(&file, gauntlet.replace("[node]", "[node]\nkeeps_old_blocks = true")).unwrap();
+    assert_eq!(pass_file(&file)["scenario"]["node"]["keeps_old_blocks"], true);
 }
 
 #[test]
