@@ -719,7 +719,7 @@ That fits [the charge for an unfinished message](bugs/connections/unfinished-mes
 With `-long` and `-older`, on 14 cores under a load of about 200. 71 of 72 claims held, and each of the ten fuzzers ran for five minutes and found nothing.
 
 `reason` failed for seven statuses of `going-back`, within half a second. The check took over 5 s to serve a new branch, and its slow source 8 s more to link it. The node's head, on the old branch, grew stale meanwhile, and it said `no_fresh_root` with that head's true age.
-The judge looked the head up by its number on the new branch, where that block was fresh. So the judge took the wrong block, but the better reason would have named the slow source. Neither has been changed.
+The judge looked the head up by its number on the new branch, where that block was fresh. So the judge took the wrong block, but the better reason would have named the slow source. [The node now names it](bugs/ethereum/slow-link-called-no-fresh-root.md). The judge now also looks the head up on the branch of the node's own root, except while the source is slow, so that this case still fails.
 
 Ten minutes of `aged.toml` broke no promise in 29,371 reads, and its three joiners' disks were whole. The run does not count: its chain made only 2,440 of the 5,851 roots that were due.
 

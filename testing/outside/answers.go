@@ -60,8 +60,14 @@ func (h *history) isTrueReason(e event, head place) bool {
 		if head.chain == nil || h.mayChangeChain(e) || h.during(e, "misdated") {
 			return true
 		}
-		// A root source gives whole seconds, and the head may have come just after the reason was chosen.
-		return e.Got-int64(head.block().TimeMs) > head.chain.freshMs()-1000 || h.hasJustHeard(e)
+		// A node that has not linked a new branch yet still has its own block for its head. If a slow source is
+		// why, it must say that.
+		own, isKnown := h.named(e)
+		if isKnown && h.node.isSourced && own.number == head.number && own.isStaleAt(e.Got) && !h.during(e, "slow source") {
+			return true
+		}
+		// The head may have come just after the reason was chosen.
+		return head.isStaleAt(e.Got) || h.hasJustHeard(e)
 	case "root_source":
 		return h.during(e, code) || h.during(e, "slow source") && strings.Contains(e.Status.Reason, "is slow")
 	case "headers_rejected", "unsuitable_peers":
@@ -74,6 +80,9 @@ func (h *history) isTrueReason(e event, head place) bool {
 		return h.during(e, code)
 	}
 }
+
+// isStaleAt allows for a root source, which gives whole seconds.
+func (p place) isStaleAt(ms int64) bool { return ms-int64(p.block().TimeMs) > p.chain.freshMs()-1000 }
 
 // mayChangeChain tells whether the node may follow several chains, so that a number alone does not name its head.
 func (h *history) mayChangeChain(e event) bool {
