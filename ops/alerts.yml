@@ -62,7 +62,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} holds fewer roots than --retained-roots. Raise its --memory, unless its store is near larkspur_store_limit_bytes."
+          summary: "{{ $labels.instance }} holds fewer roots than --retained-roots. Raise its --memory, unless its store is near larkspur_store_limit_bytes or it is short of processor time."
 
       - alert: LarkspurRootOld
         expr: larkspur_root_age_seconds > larkspur_root_max_age_seconds / 2
