@@ -349,6 +349,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A source that came back during a call had its wrong answer passed on](ethereum/source-changes-during-a-call.md)
 - [A root source that fell back to block 0 wiped the store](ethereum/source-falls-back.md)
 - [A root source's key reached the log, `/status`, errors and the metrics port](ethereum/source-key-leaks.md)
+- [A brief rate limit closed the connection of every subscriber to logs](ethereum/rate-limit-closes-subscribers.md)
 - [A root source that lagged took the node back](ethereum/source-lags.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](ethereum/synced-at-an-ancestor.md)
 
@@ -367,6 +368,8 @@ Commands, backups, RPC and `/status`.
 - [After damage, `block` and `backup` went by a block before a confirmed one](operating/commands-behind-a-lost-block.md)
 - [A command that read the store kept a node out, and a reload then ended the node](operating/commands-keep-a-node-out.md)
 - [Commands removed or overwrote files that they had not made](operating/commands-remove-others-files.md)
+- [`systemctl reload` failed on a minimal system](operating/reload-needs-procps.md)
+- [`/status` said `syncing` at a block at which the node answered reads](operating/status-of-two-moments.md)
 - [`--datadir` was overruled, and a command talked to another node](operating/datadir-overruled.md)
 - [A node with a right clock said `clock_off`](operating/false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](operating/false-disk-stalled.md)

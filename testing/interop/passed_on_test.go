@@ -29,11 +29,15 @@ type pair struct {
 // startPair has a log in each of blocks 1 and 2. The node holds only the second.
 func (t test) startPair() pair { return t.startPairBehind((*geth.Chain).URL) }
 
-func (t test) startPairBehind(source func(*geth.Chain) string) pair {
-	p := pair{test: t, chain: t.startGethWith(geth.Options{Size: littleState, Genesis: func(genesis *core.Genesis) {
+func (t test) startEmitter() *geth.Chain {
+	return t.startGethWith(geth.Options{Size: littleState, Genesis: func(genesis *core.Genesis) {
 		code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.PUSH0, vm.PUSH0, vm.LOG1)
 		genesis.Alloc[emitter] = types.Account{Balance: common.Big0, Code: code.Bytes()}
-	}})}
+	}})
+}
+
+func (t test) startPairBehind(source func(*geth.Chain) string) pair {
+	p := pair{test: t, chain: t.startEmitter()}
 	p.emit(p.chain.URL(), 1)
 	head := p.emit(p.chain.URL(), 2)
 	p.node = t.startNode(t.followerOf(p.chain, source(p.chain)))

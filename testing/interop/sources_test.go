@@ -19,17 +19,19 @@ import (
 func (t test) sourceWith(chain *geth.Chain, edit func(call string, w http.ResponseWriter) string) string {
 	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		call := edit(string(bytes.Join(bytes.Fields(body), nil)), w)
-		if call == "" {
-			return
-		}
-		if answer, err := http.Post(chain.URL(), "application/json", strings.NewReader(call)); err == nil {
-			defer answer.Body.Close()
-			io.Copy(w, answer.Body)
+		if call := edit(string(bytes.Join(bytes.Fields(body), nil)), w); call != "" {
+			passOn(call, w, chain)
 		}
 	}))
 	t.Cleanup(source.Close)
 	return source.URL
+}
+
+func passOn(call string, w http.ResponseWriter, to *geth.Chain) {
+	if answer, err := http.Post(to.URL(), "application/json", strings.NewReader(call)); err == nil {
+		defer answer.Body.Close()
+		io.Copy(w, answer.Body)
+	}
 }
 
 // sourceWithout refuses the calls that have all of these words.

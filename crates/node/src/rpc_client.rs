@@ -137,9 +137,15 @@ impl RpcClient {
         serde_json::from_str(result.get()).map_err(malformed)
     }
 
+    /// For how much longer the endpoint wants no calls.
+    pub(crate) fn pause_left(&self) -> Duration {
+        let until = *self.paused_until.lock();
+        until.map_or(Duration::ZERO, |until| until.saturating_duration_since(Instant::now()))
+    }
+
     /// The body of the reply to `call`. While the endpoint wants no more calls, its refusal is repeated instead.
     fn post(&self, call: &Value) -> Result<Vec<u8>, ureq::Error> {
-        if Some(Instant::now()) < *self.paused_until.lock() {
+        if !self.pause_left().is_zero() {
             return Err(ureq::Error::StatusCode(StatusCode::TOO_MANY_REQUESTS.into()));
         }
         let sent = SystemTime::now();

@@ -242,6 +242,11 @@ impl SourceClient {
         Ok(())
     }
 
+    /// For how much longer a call would fail without reaching the source, which has asked for a pause.
+    pub(crate) fn pause_left(&self) -> Duration {
+        self.client.pause_left()
+    }
+
     /// The least that our clock was ahead of the source's at its last reply.
     pub(crate) fn clock_lead(&self) -> Duration {
         self.client.clock_lead()

@@ -208,7 +208,7 @@ async fn ask<T: Send + 'static>(
             if let Ok(answer) = question(&source) {
                 return Ok(Some(answer));
             }
-            thread::sleep(RETRY_INTERVAL);
+            thread::sleep(RETRY_INTERVAL.max(source.pause_left()));
         }
         Ok(question(&source).ok())
     };
