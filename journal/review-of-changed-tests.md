@@ -122,6 +122,8 @@ Listed by their author. [A review](#a-review-of-the-changes-since-020) has since
 | A lost filter, from outside | A reload no longer excuses it. | Stricter. |
 | Three restarts from a damaged node, in `cli/standing.rs` | They add `--give-up`. Two first assert the refusal without it. | The other assertions are as they were. |
 | `ops/test` | A console message whose source is `chrome://` no longer fails it. | That is Chromium's own page. Any message of ours still fails it. |
+| The outside judge's `no_fresh_root` | Under a root source, the head may also be the node's own stale block of that number, on a branch that the source has left. | It accepts that one true case more, but not while the source is slow, which is where it had failed. |
+| The lab's checker, promise 5 | A served root of a dropped block must be that of a held block, by the chain's log. It went by the roots that nodes had named. | Stricter where no node had named the blocks between. |
 
 ## Tests that changed with snap/2 and going back
 
