@@ -248,9 +248,15 @@ impl NetworkHandle {
         self.waking.on_serving();
     }
 
-    /// Offers eth with this Status on every later connection.
+    /// Offers eth with this Status on every later connection. The first Status ends the earlier connections,
+    /// since they could never carry an access list.
     pub fn set_eth(&self, status: eth::Status) {
-        *self.hub.eth.lock() = Some(status);
+        let is_first = self.hub.eth.lock().replace(status).is_none();
+        if is_first {
+            for (peer, _) in self.hub.peers() {
+                self.hub.disconnect(peer, DisconnectReason::REQUESTED);
+            }
+        }
     }
 
     /// Notes whether every new root takes a heal. Later connections then keep snap/1 wherever they can.

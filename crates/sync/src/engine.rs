@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::crowd::Hints;
 use crate::event::{Action, Event};
 use crate::jobs::Sketches;
-use crate::peers::{Nearest, Peers};
+use crate::peers::{CutLists, Nearest, Peers};
 use crate::phase::{Carried, Submissions, Syncer};
 use crate::rebuilder::Rebuilder;
 use crate::report::{Recorder, Report};
@@ -42,6 +42,7 @@ pub struct Engine {
     announcer: Announcer,
     chunks: ChunkFetcher,
     peers: Peers,
+    cut_lists: CutLists,
     nearest: Nearest,
     hints: Hints,
     pardons: Pardons,
@@ -76,6 +77,7 @@ impl Engine {
             clock: Clock::default(),
             announcer: Announcer::new(&config),
             chunks: ChunkFetcher::new(&config),
+            cut_lists: CutLists::default(),
             peers: Peers::new(config.request_limit_bytes()),
             nearest: Nearest::new(config.network.root_interval),
             hints: Hints::default(),
@@ -297,7 +299,8 @@ impl Engine {
             self.peers.assume_window(&window);
         }
         if let Some(lists) = self.chain.headers().numbers_with_lists() {
-            self.peers.assume_lists(&lists);
+            let given_up = self.cut_lists.given_up().filter(|it| self.chain.headers().contains(it));
+            self.peers.assume_lists(&lists, given_up.map_or(0, |it| it.number.saturating_add(1)));
         }
         if let Some(syncer) = &mut self.syncer {
             syncer.reconsider_pivot();

@@ -24,7 +24,7 @@ use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::{Admission, Hub};
 use crate::identity::{Contact, node_id};
 use crate::limits::{MessageKind, PeerBudget};
-use crate::rlpx::{Breach, Capability, DISCONNECT, Frame, HELLO, Hello, Layout};
+use crate::rlpx::{Breach, Capability, DISCONNECT, DisconnectReason, Frame, HELLO, Hello, Layout};
 
 /// An honest handshake has fewer bytes than this, with all its padding. More are unasked bytes.
 const NEEDED_BYTES: u64 = 2 << 10;
@@ -227,7 +227,12 @@ impl<'a> Handshake<'a> {
         let admit = || hub.admit(handle).map_err(ConnectionError::Refused);
         let early = self.inbound.then(admit).transpose()?;
         self.exchange_statuses(handle).await?;
-        early.map_or_else(admit, Ok)
+        let admission = early.map_or_else(admit, Ok)?;
+        // Our first Status has come meanwhile, and may have missed this connection.
+        if self.eth.is_none() && hub.eth.lock().is_some() {
+            hub.disconnect(admission.peer, DisconnectReason::REQUESTED);
+        }
+        Ok(admission)
     }
 
     /// Sends our Status in each protocol that has one, and waits for the peer's. To another client that we have

@@ -196,3 +196,12 @@ fn a_port_in_use_and_a_broken_peer_list_are_errors() {
     assert!(matches!(start(bootnodes), Some(Error::Record(_))));
     assert!(matches!(start(Config { static_peers: broken, ..config() }), Some(Error::Enode(_))));
 }
+
+#[test]
+fn a_connection_from_before_our_eth_status_was_known_is_ended_so_that_it_is_made_anew() {
+    let node = Node::start(config());
+    let _early = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
+    let (peer, _) = node.connected();
+    node.network.set_eth(ETH);
+    assert_eq!(node.disconnected(), peer);
+}

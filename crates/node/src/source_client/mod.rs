@@ -27,7 +27,7 @@ use self::outline::{Outlines, outlines};
 use crate::{CallError, RpcClient};
 
 /// How often a call is made whose answer is a late backend's. A load balancer gives the next to another.
-const ATTEMPTS: usize = 3;
+pub(crate) const ATTEMPTS: usize = 3;
 
 /// The codes with which nodes and providers say that they lack a method, and the words of those that use another.
 const NO_METHOD_CODES: [i64; 3] = [-32601, -32600, -32004];

@@ -26,7 +26,9 @@ impl Engine {
     }
 
     pub(super) fn on_disconnected(&mut self, peer: PeerId) {
-        self.requests.on_disconnected(peer);
+        for unanswered in self.requests.on_disconnected(peer) {
+            self.cut_lists.on_cut(&unanswered.lists);
+        }
         self.peers.remove(peer, self.clock.now());
         self.announcer.remove_peer(peer);
         self.chunks.remove_peer(peer);

@@ -58,6 +58,9 @@ impl Engine {
             // An answer is empty also if the first prefetch was of an account that has gone.
             (_, Task::Prefetch { .. }) => {}
             (Verdict::Refusal, _) => {
+                if peer.excuse_as_busy(pivot.number, reply.others_open()) {
+                    return;
+                }
                 let waited_ms = (self.clock.now() - reply.asked_at()).as_millis() as u64;
                 let asked_ms = self.clock.unix_ms().saturating_sub(waited_ms);
                 let header = self.chain.headers().get(pivot.number);

@@ -217,6 +217,14 @@ impl Peer {
         }
     }
 
+    /// Takes in its refusal of root `number` if that may mean that it was busy with `others`, and returns whether so.
+    /// Another client has no word for that: reth answers empty whatever it has no room for.
+    pub(crate) fn excuse_as_busy(&mut self, number: u64, others: usize) -> bool {
+        !self.connection.lark
+            && self.holdings.has_served_from(number)
+            && self.pace.on_refused_beside(others)
+    }
+
     pub(crate) fn on_root_served(&mut self, number: u64) {
         self.holdings.on_served(number);
         self.awaits_root = false;

@@ -29,6 +29,8 @@ pub(super) struct Request {
     /// Whether it may be answered `Busy`.
     pub allows_busy: bool,
     pub sent: Duration,
+    /// How many others its peer had yet to answer then.
+    pub others_open: usize,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
     /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
@@ -63,6 +65,11 @@ impl Reply {
     /// When its request was sent.
     pub(crate) fn asked_at(&self) -> Duration {
         self.request.sent
+    }
+
+    /// See [`Request::others_open`].
+    pub(crate) fn others_open(&self) -> usize {
+        self.request.others_open
     }
 
     pub(crate) fn sent_bytes(&self) -> usize {

@@ -654,3 +654,55 @@ fn a_peer_without_eth_71_is_not_asked_for_lists_whatever_it_announces() {
     assert!(network.reach(|_| true) < Duration::from_secs(1));
     assert!(!network.node.answered.iter().any(is_lists));
 }
+
+#[test]
+fn a_list_that_ends_every_connection_on_which_it_is_asked_for_is_healed_over() {
+    let mut network = Network::following(1);
+    network.mine();
+    let mut lost = 0;
+    for _ in 0..STUCK_TURNS {
+        network.turn(|exchange| !is_lists(exchange));
+        if network.node.withheld.drain(..).any(|exchange| is_lists(&exchange)) {
+            lost += 1;
+            network.node.disconnect(0);
+            network.connect();
+        }
+    }
+    assert_eq!(lost, 2);
+    assert_eq!(network.node.store().head().unwrap().hash(), network.head().hash());
+    network.assert_follows_by_lists();
+}
+
+/// As reth does. A turn is a round trip.
+#[test]
+fn a_heal_ends_though_its_only_peer_answers_all_but_two_open_requests_empty() {
+    let mut network = Network::following(1).with_only_snap_2();
+    (0..140).for_each(|_| {
+        network.chain.change_every(40);
+        network.announce(Bytes::from_static(&[0xc0]));
+    });
+    let last_without_list = network.head().number;
+    for list in network.lists.values_mut() {
+        *list = Bytes::new();
+    }
+    let mut refused = 0;
+    for turn in 0..STUCK_TURNS {
+        if turn % 10 == 0 {
+            network.mine();
+        }
+        let mut open = 0;
+        network.turn(|exchange| {
+            open += usize::from(!is_lists(exchange));
+            if open > 2 && !is_lists(exchange) {
+                refused += 1;
+                exchange.response = Response::refusal(&exchange.request);
+            }
+            true
+        });
+        if network.node.synced_at().is_some_and(|it| it.number >= last_without_list) {
+            assert!(refused < 20, "{refused} were refused");
+            return;
+        }
+    }
+    panic!("stuck after {refused} refusals");
+}

@@ -29,7 +29,7 @@ use self::seen::{Seen, Sort};
 use super::eth_status;
 use super::shared::Shared;
 use crate::RpcClient;
-use crate::source_client::{SourceClient, SourceError};
+use crate::source_client::{ATTEMPTS, SourceClient, SourceError};
 
 /// A new root is then noticed within a tenth of the time that it has until the next.
 const POLLS_PER_INTERVAL: u32 = 10;
@@ -150,8 +150,7 @@ impl Watcher {
         if self.is_on_other_chain {
             self.source.check_chain()?;
         }
-        let head = header(&self.source, "eth_getBlockByNumber", json!("latest"));
-        let taken = head.and_then(|head| self.take(head));
+        let taken = self.latest().and_then(|head| self.take(head));
         self.is_on_other_chain = matches!(taken, Err(SourceError::OtherChain { .. }));
         taken
     }
@@ -169,6 +168,10 @@ impl Watcher {
             _ => return self.follow(head),
         };
         let has_left = sort == Sort::OlderBranch && self.has_source_left(&ours);
+        // Backends that take turns could give such answers in every poll.
+        if has_left && let Some(current) = self.ask_other_backends() {
+            return self.follow(current);
+        }
         self.left_since = has_left.then(|| self.left_since.unwrap_or_else(Instant::now));
         let late_for = self.late_since.get_or_insert_with(Instant::now).elapsed();
         let patience = self.interval * LATE_POLLS;
@@ -197,6 +200,17 @@ impl Watcher {
         };
         gives_ours("eth_getBlockByHash", json!(ours.hash())) == Some(true)
             && gives_ours("eth_getBlockByNumber", json!(U64::from(ours.number))) == Some(false)
+    }
+
+    /// Our head or a newer one, if the source names that when it is asked again.
+    fn ask_other_backends(&self) -> Option<TrustedHeader> {
+        (0..ATTEMPTS)
+            .filter_map(|_| self.latest().ok())
+            .find(|head| matches!(self.seen.sort(head), Sort::Same | Sort::New))
+    }
+
+    fn latest(&self) -> Result<TrustedHeader, SourceError> {
+        header(&self.source, "eth_getBlockByNumber", json!("latest"))
     }
 
     /// Makes `head` the engine's head.

@@ -22,10 +22,21 @@ fn nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked() 
     for slow_call in ["eth_getBlockByHash", "eth_chainId"] {
         let it = Sourced::start();
         it.reach(0xa2, 0xa1);
-        let (waiting, release) = it.hold(slow_call);
+        // Another thread asks for the chain's id too, so only the call for the parent shows that linking has begun.
+        let ((release, released), (on_linking, linking)) =
+            (crossbeam_channel::bounded::<()>(0), crossbeam_channel::unbounded());
+        it.source.set_fault(move |method, _| {
+            if method == "eth_getBlockByHash" {
+                on_linking.send(()).ok();
+            }
+            if method == slow_call {
+                released.recv().ok();
+            }
+            None
+        });
         let elsewhere = B256::repeat_byte(1);
         it.source.add(&[(0xb2, 0xa1, elsewhere), (0xb3, 0xb2, elsewhere)]);
-        it.node.wait_until("the call", |_| waiting.load(SeqCst) > 0);
+        it.node.wait_until("the call", |_| !linking.is_empty());
         assert_eq!(it.balance_at("0x2")["error"]["code"], -32002, "during {slow_call}");
         assert_eq!(it.node.get("/ready"), 503);
         drop(release);

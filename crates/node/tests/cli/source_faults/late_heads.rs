@@ -173,3 +173,25 @@ fn a_reorganisation_is_not_undone_if_the_backend_that_named_it_fails_at_once() {
     assert_eq!(it.latest()["error"]["code"], -32002);
     it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
 }
+
+#[test]
+fn a_backend_at_an_orphan_that_takes_every_second_call_costs_no_read() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    let (orphan, b2) = (dated(&it, 0xa2, 0xa1, now), dated(&it, 0xb2, 0xa1, now + 1));
+    it.reach_block(b2.clone());
+    let calls = Arc::<AtomicUsize>::default();
+    let counted = calls.clone();
+    it.source.set_fault(move |method, _| {
+        let is_late = counted.fetch_add(1, SeqCst) % 2 == 1;
+        match method {
+            "eth_getBlockByNumber" if is_late => Some(json!({ "result": orphan })),
+            "eth_getBlockByHash" if is_late => Some(json!({ "result": null })),
+            _ => None,
+        }
+    });
+    it.node.wait_until("the calls", |_| {
+        assert_eq!(it.latest()["result"]["hash"], b2["hash"]);
+        calls.load(SeqCst) > 60
+    });
+}
