@@ -244,6 +244,7 @@ The limits on disk and memory, and a full disk.
 - [One valid block stopped a follower on the advised disk](room/one-write-fills-the-disk.md)
 - [Pieces that were smaller than a page wrote it again and again](room/pieces-smaller-than-a-page.md)
 - [Blocks that were replayed over a heal took the folder past its limit](room/replays-pass-the-limit.md)
+- [A clean restart after a large deletion cost the held roots before it](room/restart-after-a-deletion.md)
 - [The flat size of a destroyed tree could be off by more than a percent](room/sample-misses-by-a-percent.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](room/saved-blocks-pass-the-bound.md)
 - [Accounts that let go of a shared code made every node drop its held roots](room/shared-code-drops-roots.md)

@@ -70,6 +70,13 @@ impl Default for Meta {
 }
 
 impl Meta {
+    /// Its flat size, if no account names any of the code that has been released.
+    pub(crate) fn least_flat_bytes(&self) -> u64 {
+        self.stored_bytes
+            .saturating_sub(self.swept_code_bytes)
+            .saturating_sub(self.released_code_bytes)
+    }
+
     /// Whether the store has never been complete, and still lacks ranges of accounts.
     pub(crate) fn is_first_download(&self) -> bool {
         self.position.base().is_none() && !self.gaps.is_empty()

@@ -26,6 +26,14 @@ impl RecentFlat {
         self.peak_bytes[0] = self.peak_bytes[0].max(flat_bytes);
     }
 
+    /// Takes in the flat size of root `number`, which is before those that have been observed.
+    pub(super) fn recall(&mut self, number: u64, flat_bytes: u64) {
+        let periods_ago = self.period.saturating_sub(number / PERIOD_ROOTS);
+        if let Some(peak_bytes) = self.peak_bytes.get_mut(periods_ago as usize) {
+            *peak_bytes = flat_bytes.max(*peak_bytes);
+        }
+    }
+
     pub(super) fn peak_bytes(&self) -> u64 {
         self.peak_bytes[0].max(self.peak_bytes[1])
     }

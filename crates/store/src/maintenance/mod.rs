@@ -78,6 +78,11 @@ impl Maintenance {
         })
     }
 
+    /// Counts the flat size of an earlier root toward the size limit, as it did before the store was closed.
+    pub(crate) fn recall_flat_size(&mut self, number: u64, flat_bytes: u64) {
+        self.recent_flat.recall(number, flat_bytes);
+    }
+
     fn observe_flat_size(&mut self, writer: &Writer) {
         self.recent_flat.observe(writer.meta(), self.collector.take_flat_bytes(writer.meta()));
     }

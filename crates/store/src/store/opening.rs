@@ -24,7 +24,7 @@ impl Store {
         options: Options,
     ) -> Result<Self> {
         let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
-        let Opened { mut writer, maintenance, unfinished, hides_heal, torn } =
+        let Opened { mut writer, mut maintenance, unfinished, hides_heal, torn } =
             recovery::open(&folder, options)?;
         // A full disk must still open, to be compacted.
         writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
@@ -34,7 +34,8 @@ impl Store {
             recovery::list_unlisted_debts(&mut writer)?;
         }
         let reader = Reader::new(writer.shared().clone(), writer.view(), writer.options().clone());
-        for (header, view) in earlier_roots {
+        for (header, view, flat_bytes) in earlier_roots {
+            maintenance.recall_flat_size(header.number, flat_bytes);
             reader.publish(view);
             reader.hold(header, writer.options().retained_roots);
         }

@@ -155,17 +155,17 @@ impl Writer {
     }
 
     /// Takes in the undo log of a store that has just been opened. Returns the roots before its head
-    /// that can be read again, oldest first.
-    pub(crate) fn restore_history(&mut self) -> Result<Vec<(TrustedHeader, View)>> {
+    /// that can be read again, oldest first, each with its flat size.
+    pub(crate) fn restore_history(&mut self) -> Result<Vec<(TrustedHeader, View, u64)>> {
         let roots = self.undo_log.restore(&self.shared, &self.space, &self.meta, &self.options)?;
         let index = self.shared.index.read();
         let mut views = Vec::new();
         if index.version() != self.version() {
             index.held_pages(|page| self.space.add_page(page.stored));
             self.versions.clear();
-            for (header, version) in roots {
-                self.versions.push_back(Arc::new(version));
-                views.push((header, self.view()));
+            for root in roots {
+                self.versions.push_back(Arc::new(root.version));
+                views.push((root.header, self.view(), root.flat_bytes));
             }
             self.versions.push_back(Arc::new(index.version()));
             drop(index);

@@ -139,3 +139,33 @@ fn a_block_that_was_prepared_before_another_was_committed_is_refused() {
     ));
     assert!(!holds(&store, root));
 }
+
+#[test]
+fn the_roots_from_before_a_large_deletion_outlast_restarts() {
+    let dir = tempfile::tempdir().unwrap();
+    let options =
+        Options { network: 1, slack_bytes: 1 << 20, file_bytes: 32 << 10, ..Options::default() };
+    drop(genesis(dir.path()));
+    let mut store = Store::open(dir.path(), options.clone()).unwrap();
+    let extend = |store: &mut Store, number: u64, block| {
+        commit(store, (&format!("A{number}"), &format!("A{}", number - 1), number), block)
+            .1
+            .unwrap();
+    };
+    let mut keys = Vec::from_iter((0..20_000_u32).map(|number| keccak256(number.to_be_bytes())));
+    keys.sort();
+    for (number, keys) in (1..).zip(keys.chunks(500)) {
+        let mut block = block(1, EMPTY_CODE, &[]);
+        block.accounts[0].slots = keys.iter().map(|key| (*key, [1; 32])).collect();
+        extend(&mut store, number, block);
+    }
+    let root = store.root();
+    let accounts = vec![AccountChange { key: ACCOUNT, ..AccountChange::default() }];
+    extend(&mut store, 41, Block { accounts, codes: Vec::new() });
+    for restarts in 0..3 {
+        while store.maintain().unwrap() {}
+        assert!(holds(&store, root), "after {restarts} restarts");
+        store.close().unwrap();
+        store = Store::open(dir.path(), options.clone()).unwrap();
+    }
+}

@@ -342,9 +342,9 @@ fn accounts_that_have_lost_the_slots_beside_them_fit_the_size_limit() {
     for first in (0..2_000).step_by(200) {
         commit(&mut store, (first..first + 200).map(|it| change(key(it), (0..12).map(key), &[])));
     }
-    // An opening forgets how large the state has been.
+    // An opening that holds no earlier root forgets how large the state has been.
     drop(store);
-    let mut store = disk.open_store(options()).unwrap();
+    let mut store = disk.open_store(Options { retained_roots: 1, ..options() }).unwrap();
     while store.maintain().unwrap() {}
     assert!(disk.used_bytes() <= options().disk_limit_bytes(store.stored_bytes()));
 }

@@ -138,11 +138,13 @@ impl UndoLog {
         }
 
         let Some(undoing) = Undoing::of(index, changes, start) else { return self.clear() };
+        let left = head.filter(|head| commit.meta.position.head() != Some(head));
         let summary = Summary {
             before: fingerprint(index.pages_digest(), index.codes_digest(), before),
             after: fingerprint(undoing.pages_digest, commit.codes_digest, &commit.meta),
             oldest: oldest_number,
-            left: head.filter(|head| commit.meta.position.head() != Some(head)).cloned(),
+            left: left.cloned(),
+            left_flat_bytes: left.map(|_| before.least_flat_bytes()),
         };
         let mut records = Records::default();
         records.push(RecordKind::Undo, |out| undoing.put(&summary, out));

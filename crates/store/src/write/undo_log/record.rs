@@ -47,6 +47,8 @@ pub(super) struct Summary {
     pub oldest: u64,
     /// The header that the store was complete at, if the write takes it on from there.
     pub left: Option<TrustedHeader>,
+    /// The least flat size of that header's state, from format 12 on.
+    pub left_flat_bytes: Option<u64>,
 }
 
 /// The changes of one write, encoded.

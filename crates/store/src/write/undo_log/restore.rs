@@ -16,6 +16,13 @@ use crate::shared::Shared;
 use crate::write::space::Space;
 use crate::{Options, Result};
 
+/// A root before the head that can be read again.
+pub(crate) struct EarlierRoot {
+    pub header: TrustedHeader,
+    pub version: Version,
+    pub flat_bytes: u64,
+}
+
 impl UndoLog {
     /// Finds its files, and gives the index the history that they have. It must not have had a write. Returns the
     /// roots before the head that can be read again, oldest first.
@@ -25,7 +32,7 @@ impl UndoLog {
         space: &Space,
         meta: &Meta,
         options: &Options,
-    ) -> Result<Vec<(TrustedHeader, Version)>> {
+    ) -> Result<Vec<EarlierRoot>> {
         for number in numbers_in(&self.folder)? {
             let file = self.folder.open(Name::Undo(number)).ok().flatten();
             let bytes = file.and_then(|file| file.size().ok()).unwrap_or(self.file_bytes);
@@ -58,12 +65,11 @@ impl UndoLog {
         // Copies of pages that have failed their check are not in the index.
         shared.log.take_suspects();
 
-        let is_right =
-            |(header, version): &&(TrustedHeader, Version)| has_root(&index, *version, header);
+        let is_right = |root: &&EarlierRoot| has_root(&index, root.version, &root.header);
         roots.truncate(roots.iter().take_while(is_right).count());
         roots.reverse();
-        for (header, version) in &roots {
-            self.note_root(header.number, *version);
+        for root in &roots {
+            self.note_root(root.header.number, root.version);
         }
         self.note_root(head.number, index.version());
         Ok(roots)
@@ -85,7 +91,7 @@ struct Restoring<'a> {
     /// Where compaction has since put each held page, by where its base and its delta were.
     copies: BTreeMap<(Location, Option<Location>), Stored>,
     /// Newest first.
-    roots: Vec<(TrustedHeader, Version)>,
+    roots: Vec<EarlierRoot>,
     /// The numbers of the oldest root so far, and of the oldest that may be held.
     reached: u64,
     oldest: u64,
@@ -137,7 +143,8 @@ impl Restoring<'_> {
         if let Some(header) = record.summary.left {
             self.reached = self.reached.min(header.number);
             if header.number >= self.oldest {
-                self.roots.push((header, self.rewind.version()));
+                let flat_bytes = record.summary.left_flat_bytes.unwrap_or(0);
+                self.roots.push(EarlierRoot { header, version: self.rewind.version(), flat_bytes });
             }
         }
         Ok(())
