@@ -23,9 +23,11 @@ The newest state is tried first, so that nothing is cut when the saved blocks ar
 ## Wrong guesses
 
 - **That a header without a saved block was reached by a heal, unless the commit lists it as checked.** Format 10 has no such list. A released folder went back from block 4 to block 2 for good. A store that knows of no confirmed block now gives up only a declaration of which no commit is left.
+- **That a store which has confirmed a block may go back to it whenever its last header has no saved block.** That [cut off the only copy of later pages](bugs/damage/going-back-with-no-way-forward.md).
 - **That the first sweep tested going back.** It passed without once doing so, since its blocks happened to set every leaf of the tree. A test now demands a sector that makes the store go back.
 
 ## What is left
 
 - [A page that is older than the saved blocks](bugs/damage/bad-sector-in-a-live-page.md).
+- [A bad sector in the middle of a heal that has ended](bugs/damage/end-of-a-heal.md#what-is-left).
 - The whole store goes back or none of it. So a page that was split or merged does not come back once compaction has removed any file that the earlier state needs, even if its own old record is still there.

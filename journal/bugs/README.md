@@ -9,6 +9,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 | bug | test |
 |---|---|
+| [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` |
 | [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
@@ -191,6 +192,7 @@ Crashes, bit rot and lost files in the store.
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
 - [The store's fuzzer once opened without the root that it had held](damage/fuzzer-lost-a-held-root.md)
+- [A repair cut off sound pages that no saved block could bring back](damage/going-back-with-no-way-forward.md)
 - [The loss of the snapshot and of both inventories costs the root](damage/index-and-inventories-lost.md)
 - [Damage to the last commit cost a root whose pages were all sound](damage/last-commit-costs-the-root.md)
 - [The loss of a file of the log could cost more than that file had](damage/lost-file-costs-more.md)

@@ -1,10 +1,12 @@
-# Damage to the end of a heal, or to the commit that pins a base, cost the root under it
+# Damage to the end of a heal cost the root under it
 
-Fixed. Found by a tester who followed up other testers' leads.
+Fixed for the end of a heal, and open for its middle. Found by a tester who followed up other testers' leads.
 
 ## How it showed
 
-A node confirmed block 1, healed to block 14 and was killed. With the last 4,096 bytes of its log zeroed and its peer gone, it had no root and refused blocks 2 to 15. The case of the pin was a lead from reading, which the sweep below confirmed.
+A node confirmed block 1, healed to block 14 and was killed. With the last 4,096 bytes of its log zeroed and its peer gone, it had no root and refused blocks 2 to 15.
+
+A lead from reading said that losing the commit that pins a base would do the same. No run has confirmed that: its sweep is only a guard.
 
 ## Cause
 
@@ -12,7 +14,7 @@ That of [half a write](half-a-write-is-kept.md). No saved block covers a heal, s
 
 ## Fix
 
-[One sequence of steps](../../one-recovery.md). The store goes back to the root under the heal, and keeps the healed header as its floor.
+[One sequence of steps](../../one-recovery.md). If no commit of the declaration is left, the store goes back to the root under the heal, and keeps the healed header as its floor.
 
 ## Cost
 
@@ -20,4 +22,9 @@ The heal is fetched again.
 
 ## Test
 
-`no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` and `no_sector_costs_a_base_that_has_just_been_pinned`, in `crates/store/tests/store/last_writes.rs`.
+`a_heal_whose_end_is_lost_is_rolled_back` and `no_sector_costs_a_base_that_has_just_been_pinned`, in `crates/store/tests/store/last_writes.rs`.
+
+## What is left
+
+If the declaration is sound and a page of the heal is not, the node has no root until a peer gives it that page. The first fix went back in that case too, which [lost more](going-back-with-no-way-forward.md).
+A repair could keep both, by pinning the earlier root under the later pages. That has not been tried. The test is `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it`.

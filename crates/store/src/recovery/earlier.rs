@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 use larkspur_chain::TrustedHeader;
 
@@ -20,8 +21,8 @@ pub(crate) struct Reach {
     pub goal: TrustedHeader,
     /// The hashes of that, and of the headers from which saved blocks lead to it.
     starts: B256Set,
-    /// If a heal has led to the goal, the number of the last block that no peer need have.
-    healed_since: Option<u64>,
+    /// The hash of the header under a heal to the goal, if no commit is left that ends that heal.
+    under_heal: Option<B256>,
 }
 
 /// A commit, as far as it matters here.
@@ -43,17 +44,22 @@ impl Reach {
     ) -> Result<Option<Self>> {
         // Nobody submits the blocks of a root source and none are saved, so an earlier root would be of no use.
         let Some(goal) = declared.filter(|it| it.is_signed()).cloned() else { return Ok(None) };
-        let floor = shared.blocks.floor();
         let line = shared.blocks.blocks_up_to(&goal, u64::MAX)?;
         let starts = line.iter().map(|it| it.signed.header.parent).chain([goal.hash()]).collect();
-        let mut healed_since = None;
-        if line.is_empty() {
-            // A store that knows of no confirmed block may have lost its floor. It gives up only a declaration
-            // of which no commit is left.
-            let kept = floor.confirmed.as_ref().or(meta.position.base());
-            healed_since = kept.map(|header| header.number);
+        let mut under_heal = None;
+        // Only a block log that has the base's block shows that none has led on from there. A backup has no blocks.
+        if line.is_empty()
+            && let Some(base) = meta.position.base().filter(|base| base.number < goal.number)
+            && !shared.blocks.blocks_up_to(base, 1)?.is_empty()
+        {
+            under_heal = Some(base.hash());
         }
-        Ok(Some(Self { goal, starts, healed_since }))
+        Ok(Some(Self { goal, starts, under_heal }))
+    }
+
+    /// Whether the state of `header` is enough by itself. From any other, saved blocks have to give the goal's root.
+    pub(super) fn may_end_at(&self, header: &TrustedHeader) -> bool {
+        header.hash() == self.goal.hash() || Some(header.hash()) == self.under_heal
     }
 
     /// The last state before each of the `damaged` places that is within reach, newest first.
@@ -84,8 +90,7 @@ impl Reach {
     }
 
     fn includes(&self, base: &TrustedHeader) -> bool {
-        self.starts.contains(&base.hash())
-            || self.healed_since.is_some_and(|it| (it..self.goal.number).contains(&base.number))
+        self.starts.contains(&base.hash()) || self.may_end_at(base)
     }
 
     /// The commits that can be read in one file of the log.

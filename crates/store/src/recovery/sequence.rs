@@ -8,7 +8,6 @@
 //! A state is tried by reading only. No write is cut off the log until the root has shown that to be of use.
 
 use alloy_primitives::B256;
-use larkspur_chain::TrustedHeader;
 use larkspur_trie::Tree;
 
 use super::debts::list_debts;
@@ -34,14 +33,14 @@ pub(crate) fn repair(
     let (mut replayed, mut repair) = steps.roll_back()?;
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
         let states = states_to_try(&replayed, &reach)?;
-        if !states.is_empty() && !steps.leads_to_a_root(&replayed, &reach.goal)? {
+        if !states.is_empty() && !steps.leads_to_a_root(&replayed, &reach)? {
             // Once the log is cut, only the floor knows how far the store had got.
             if !replayed.has_floor {
                 return Err(Error::Full);
             }
             // One index at a time is in memory.
             drop(replayed);
-            let went_back_to = steps.go_back(&states, &reach.goal)?;
+            let went_back_to = steps.go_back(&states, &reach)?;
             let first = repair;
             (replayed, repair) = steps.roll_back()?;
             repair = Repair { went_back_to, ..repair.after(first) };
@@ -104,14 +103,14 @@ impl Steps<'_> {
     }
 
     /// Has the store return to the first of `states` that leads to a root, and gives the number of its base.
-    fn go_back(&self, states: &[(BaseMark, Source)], goal: &TrustedHeader) -> Result<Option<u64>> {
+    fn go_back(&self, states: &[(BaseMark, Source)], reach: &Reach) -> Result<Option<u64>> {
         let options = Options { read_only: true, ..self.options.clone() };
         for (mark, source) in states {
             let then = self.folder.at_base(mark)?;
             let (replayed, _) =
                 then.read_until_sure(|| drop_damage(&then, &options, *source, self.go_on))?;
             replayed.shared.blocks.load(&replayed.shared.log, None)?;
-            if self.leads_to_a_root(&replayed, goal)? {
+            if self.leads_to_a_root(&replayed, reach)? {
                 if *source == Source::LogAlone {
                     self.folder.pin_no_snapshot()?;
                 }
@@ -122,8 +121,8 @@ impl Steps<'_> {
         Ok(None)
     }
 
-    /// Whether it has all the state of its last header, or the saved blocks would give it that of `goal`.
-    fn leads_to_a_root(&self, replayed: &Replayed, goal: &TrustedHeader) -> Result<bool> {
+    /// Whether it has all of a state that it may end at, or the saved blocks would give it that of the goal.
+    fn leads_to_a_root(&self, replayed: &Replayed, reach: &Reach) -> Result<bool> {
         let shared = &replayed.shared;
         prune(&mut shared.index.write());
         if unless_damaged(rehash(&mut shared.index.write()))?.is_none() {
@@ -131,10 +130,11 @@ impl Steps<'_> {
         }
         let debts = list_debts(shared, B256::ZERO, &replayed.debts, self.go_on)?.to_debts();
         let root = shared.index.read().root_hash(Tree::Accounts);
-        if debts.is_empty() && replayed.declared().is_some_and(|header| header.root == root) {
+        let last = replayed.declared().filter(|header| reach.may_end_at(header));
+        if debts.is_empty() && last.is_some_and(|header| header.root == root) {
             return Ok(true);
         }
         let root_after = |blocks: &[_]| root_of_pages_after(self.options, shared, &debts, blocks);
-        Ok(blocks_that_restore(goal, &shared.blocks, root_after)?.is_some())
+        Ok(blocks_that_restore(&reach.goal, &shared.blocks, root_after)?.is_some())
     }
 }
