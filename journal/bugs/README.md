@@ -393,6 +393,7 @@ Commands, backups, RPC and `/status`.
 - [A second node started in the folder of one whose disk was full](operating/second-node-in-a-folder.md)
 - [Five commands did not do what the documents say](operating/small-faults-of-commands.md)
 - [`stored_bytes` stood still while a node followed](operating/stored-bytes-stand-still.md)
+- [One start with a wrong network file bound an upgraded join to it](operating/upgraded-join-keeps-a-wrong-genesis.md)
 - [A WebSocket was closed while it was reading](operating/websocket-closed-while-reading.md)
 
 ## Tests

@@ -90,11 +90,15 @@ impl Meta {
         }
     }
 
-    /// Notes `genesis` for as long as the store has data, and no base that names it.
-    pub(crate) fn with_genesis(self, genesis: B256) -> Self {
-        let is_needed =
-            self.position.base().is_none() && self.stored_bytes > 0 && !genesis.is_zero();
-        Self { facts: is_needed.then_some(Facts { genesis }), ..self }
+    /// Notes the genesis for as long as the store has data, and no base that names it. If none was known `before`
+    /// this write, only new data shows that the `configured` one is the store's.
+    pub(crate) fn with_genesis(self, before: &Self, configured: B256) -> Self {
+        let mut genesis = before.genesis();
+        if genesis.is_none() && self.stored_bytes > before.stored_bytes && !configured.is_zero() {
+            genesis = Some(configured);
+        }
+        let is_needed = self.position.base().is_none() && self.stored_bytes > 0;
+        Self { facts: genesis.filter(|_| is_needed).map(|genesis| Facts { genesis }), ..self }
     }
 
     pub(crate) fn after(mut self, step: Step) -> Self {

@@ -16,7 +16,7 @@ Its commits name the genesis, from its first data until it has a base.
 
 ## Cost
 
-34 bytes in each such commit. A join that an earlier release began is bound by this version's first write.
+34 bytes in each such commit. A join that an earlier release began is bound by [the first write that adds data](upgraded-join-keeps-a-wrong-genesis.md).
 
 ## Test
 

@@ -236,7 +236,7 @@ impl Writer {
             records.pad(self.options.sector_bytes().saturating_sub(records.len()));
         }
         let mut commit = self.commit_for(&changes, meta);
-        commit.meta = commit.meta.with_genesis(self.meta.genesis().unwrap_or(self.options.genesis));
+        commit.meta = commit.meta.with_genesis(&self.meta, self.options.genesis);
         let mut digest = commit.put(&mut records);
         // Only a commit says which header the pages belong to, so one that moves the base has a copy.
         if commit.meta.position.base() != self.meta.position.base() {

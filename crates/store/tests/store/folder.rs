@@ -190,3 +190,20 @@ fn an_unfinished_join_is_refused_under_another_genesis_and_an_empty_store_is_not
     }
     disk.open_store(under(1)).unwrap();
 }
+
+#[test]
+fn a_join_that_names_no_genesis_takes_one_only_with_new_data() {
+    let (world, disk) = (World::sized(0, 60, 0), SimFs::default());
+    let source = world.import(&SimFs::default(), options());
+    let under = |byte| Options { genesis: B256::repeat_byte(byte), ..options() };
+    let download = |genesis, accounts| {
+        let mut store = disk.open_store(under(genesis)).unwrap();
+        store.write(&world.range(&source, Tree::Accounts, Span::ALL, accounts)).unwrap();
+        store.reader().checkpoint().unwrap();
+    };
+    download(0, 20);
+    disk.open_store(under(2)).unwrap().close().unwrap();
+    disk.repair_store(under(2)).unwrap();
+    download(1, usize::MAX);
+    assert_eq!(disk.open_store(under(2)).err(), Some(Error::OtherGenesis));
+}
