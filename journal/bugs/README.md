@@ -59,6 +59,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [Blocks that ended a heal were not kept for peers](blocks/replayed-blocks-not-kept.md)
 - [A block that was confirmed on its second submission was not passed on after a restart](blocks/resubmitted-block-not-saved.md)
 - [A node left the block that it had applied for another of that number, which it had only heard of first](blocks/stale-loser-of-the-same-root.md)
+- [An unchecked block that was sent again was refused, and applied all the same](blocks/unchecked-block-sent-again.md)
 - [A block with a wrong root stayed for good in a node whose heal had replaced its root](blocks/unchecked-block-stays.md)
 - [A restart at the end of a heal declared a block that nothing had checked](blocks/unchecked-twin-declared-after-a-restart.md)
 - [A node was synced at a block that nothing had checked, since it claimed the right root](blocks/unchecked-twin-declared.md)

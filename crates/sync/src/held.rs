@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{CheckedBlocks, Position, Store};
 
@@ -19,6 +20,8 @@ pub(crate) struct Held {
     /// The header that the next blocks are applied to: the head, or else [`Store::tip`].
     pub tip: Option<TrustedHeader>,
     pub checked: CheckedBlocks,
+    /// See [`Store::waiting_hashes`].
+    pub waiting: Vec<B256>,
 }
 
 impl Held {
@@ -34,6 +37,7 @@ impl Held {
             position: store.position().clone(),
             tip: store.head().or_else(|| store.tip()),
             checked: store.checked_blocks().clone(),
+            waiting: store.waiting_hashes(),
         }
     }
 }

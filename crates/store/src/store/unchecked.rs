@@ -40,6 +40,11 @@ impl Store {
         waiting.or_else(|| self.position().progress().written_to).or_else(|| self.base())
     }
 
+    /// The hashes of the headers whose blocks it has taken, and has yet to apply.
+    pub fn waiting_hashes(&self) -> Vec<B256> {
+        self.waiting_blocks().iter().map(|(header, _)| header.hash()).collect()
+    }
+
     /// Those of the unchecked blocks that go on from what is in the log.
     fn waiting_blocks(&self) -> &[(TrustedHeader, Bytes)] {
         let blocks = &self.unchecked.blocks;

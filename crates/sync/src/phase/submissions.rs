@@ -204,6 +204,9 @@ pub(super) struct Target<'a> {
     checked: &'a CheckedBlocks,
     /// The last header whose block it has taken, checked or not.
     tip: &'a TrustedHeader,
+    /// The hashes of the unchecked blocks that wait, and the number of the last that has been written.
+    waiting: &'a [B256],
+    written_to: Option<u64>,
 }
 
 impl<'a> Target<'a> {
@@ -219,7 +222,14 @@ impl<'a> Target<'a> {
         }
         // If blocks have fallen short of their root, the right ones can follow the base.
         let tip = tip.unwrap_or(base);
-        Some(Self { base, has_base: held.position.has_base(), checked: &held.checked, tip })
+        Some(Self {
+            base,
+            has_base: held.position.has_base(),
+            checked: &held.checked,
+            tip,
+            waiting: &held.waiting,
+            written_to: held.position.progress().written_to.map(|header| header.number),
+        })
     }
 
     /// Whether the block of `header` is in the base's chain, and is known to lead from its parent. Block 0 has none.
@@ -248,8 +258,15 @@ impl<'a> Target<'a> {
         }
     }
 
-    /// The answer to a later block whose parent it does not have.
+    /// The answer to a later block that follows neither the base nor the tip. One that may have been taken is not refused.
     fn lacks_parent(&self, header: &TrustedHeader) -> Rejection {
+        if self.waiting.contains(&header.hash()) {
+            return Rejection::Unchecked(self.tip.number.saturating_add(1));
+        }
+        // The hashes of written blocks are not kept. If this is another, the base is where to begin.
+        if !self.has_base && Some(header.number) <= self.written_to {
+            return Rejection::Unchecked(self.base.number.saturating_add(1));
+        }
         // A tip that has not been checked may be of another chain, and the base is then where to begin.
         let is_past_tip = !self.has_base && header.number > self.tip.number.saturating_add(1);
         Rejection::MissingParent(if is_past_tip { self.tip.number } else { self.base.number })

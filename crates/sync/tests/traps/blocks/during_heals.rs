@@ -116,6 +116,20 @@ fn a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wr
 }
 
 #[test]
+fn an_unchecked_block_that_is_sent_again_is_not_refused() {
+    // There is room for only the last to wait, and the others are written.
+    for (again, next) in [(2, 1), (3, 4)] {
+        let (mut joiner, chain) = restarted_without_its_root();
+        (1..=3).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+        assert_eq!(joiner.store().waiting_hashes(), [chain.headers[3].hash()]);
+        let answer = submit_real(&mut joiner, &chain, again);
+        assert_eq!(answer, Err(Rejection::Unchecked(next)));
+        submit_after_heal(&mut joiner, &chain, 4);
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+    }
+}
+
+#[test]
 fn a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root() {
     let (mut joiner, mut chain) = restarted_without_its_root();
     let block = Block::default().encode();
