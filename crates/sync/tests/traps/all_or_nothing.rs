@@ -200,6 +200,13 @@ fn a_node_in_a_small_heal_checks_each_block_and_commands_see_what_it_confirms() 
     }
 
     let (mut joiner, chain) = in_small_heal();
+    joiner.crash();
+    let superseded = Rejection::Superseded(chain.headers[1].hash());
+    assert_eq!(submit(&mut joiner, &chain, with_wrong_root(&chain, 1)), Err(superseded));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    assert_is_at(&joiner, &chain.headers[1]);
+
+    let (mut joiner, chain) = in_small_heal();
     joiner.crash_and_forget_the_head();
     assert_eq!(submit(&mut joiner, &chain, with_wrong_root(&chain, 1)), Err(Rejection::WrongRoot));
     assert_is_at(&joiner, &chain.headers[0]);

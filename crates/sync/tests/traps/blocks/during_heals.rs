@@ -154,6 +154,10 @@ fn a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_only_
 
 /// Restarts the node when it has healed to the root of block 1, and has not declared that.
 fn stop_at_the_end_of_a_heal(joiner: &mut Joiner, chain: &mut Chain) {
+    end_a_heal_with(Joiner::crash_and_forget_the_head, joiner, chain);
+}
+
+fn end_a_heal_with(crash: fn(&mut Joiner), joiner: &mut Joiner, chain: &mut Chain) {
     joiner.disk_stalled = true;
     meet_peer_at(joiner, chain, 1);
     for _ in 0..1_000 {
@@ -165,8 +169,45 @@ fn stop_at_the_end_of_a_heal(joiner: &mut Joiner, chain: &mut Chain) {
     assert!(joiner.store().is_complete_at(chain.headers[1].root));
     joiner.store().reader().checkpoint().unwrap();
     joiner.disk_stalled = false;
-    joiner.crash_and_forget_the_head();
+    crash(joiner);
     joiner.turn(chain, |_| true);
+}
+
+/// A node that has crashed in a large heal, or at its end, and still knows how far the validators have got.
+fn remembering_the_head(is_at_the_end: bool) -> (Joiner, Chain) {
+    let (mut joiner, mut chain) = half_healed_for_good(2).unwrap();
+    joiner.store().reader().checkpoint().unwrap();
+    joiner.crash();
+    if is_at_the_end {
+        end_a_heal_with(Joiner::crash, &mut joiner, &mut chain);
+    }
+    assert!(joiner.store().reader().chain_notes().highest.is_some());
+    (joiner, chain)
+}
+
+#[test]
+fn a_node_that_remembers_the_head_over_a_crash_in_a_large_heal_is_made_whole_by_the_real_blocks() {
+    for (is_at_the_end, has_stray) in [(false, false), (false, true), (true, false)] {
+        let (mut joiner, chain) = remembering_the_head(is_at_the_end);
+        if has_stray {
+            assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
+        }
+        for number in 1..=4 {
+            let unchecked = Err(Rejection::Unchecked(number as u64 + 1));
+            let answer = if is_at_the_end && number > 1 { Ok(()) } else { unchecked };
+            assert_eq!(submit_real(&mut joiner, &chain, number), answer);
+        }
+        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+    }
+}
+
+/// The stray is declared, since the store is at its root. The state is right, and only a peer leads on.
+#[test]
+fn known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal() {
+    let (mut joiner, chain) = remembering_the_head(true);
+    assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
+    assert!(matches!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Equivocation(_))));
+    assert_eq!(joiner.store().head().unwrap().root, chain.headers[1].root);
 }
 
 /// Submits, as block 1, one that has the right root and changes nothing.
