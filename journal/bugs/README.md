@@ -277,6 +277,7 @@ Peer slots, dialling, and what a connection may cost.
 - [Honest joiners banned each other for a request that was too large](connections/joiners-ban-each-other.md)
 - [One connection that never sent its Status took all of `--download-rate`](connections/junk-before-the-status.md)
 - [Large answers evicted each other, and no join ended](connections/large-answers-evict-each-other.md)
+- [Some liars were dropped without a trace, and one that hung up in time was not banned](connections/liars-not-listed.md)
 - [A useful peer that was lost waited for a swap](connections/lost-peer-waits-for-a-swap.md)
 - [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md)
 - [With `--listen [::]`, one host counted as any number of subnets](connections/one-host-many-subnets.md)

@@ -8,6 +8,7 @@ use secp256k1::PublicKey;
 
 use crate::identity::NodeId;
 use crate::limits::Permit;
+use crate::rlpx::Breach;
 
 /// Something that happened. Each peer has one `Connected`, its messages in order, and one
 /// `Disconnected`.
@@ -34,6 +35,8 @@ pub enum Event {
     Disconnected {
         /// The connection.
         peer: PeerId,
+        /// How the peer broke the protocol, if that ended it.
+        breach: Option<Breach>,
     },
 }
 

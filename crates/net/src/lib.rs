@@ -21,6 +21,7 @@ mod census;
 mod close_reasons;
 mod config;
 mod connection;
+mod departed;
 mod descriptors;
 mod dialler;
 mod discovery;

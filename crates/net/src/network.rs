@@ -297,6 +297,11 @@ impl NetworkHandle {
         self.hub.close_reasons.lock().tally()
     }
 
+    /// Who is at the other end of `peer`, or was until lately.
+    pub fn peer_info(&self, peer: PeerId) -> Option<PeerInfo> {
+        self.hub.peer_info(peer)
+    }
+
     /// Who is connected, oldest first.
     pub fn peers(&self) -> Vec<(PeerId, PeerInfo)> {
         self.hub.peers()

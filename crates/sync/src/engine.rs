@@ -232,6 +232,7 @@ impl Engine {
                 }
             }
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
+            (Event::Breach(peer, how), _) => self.on_lie(peer, &how),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
             (Event::Arriving(peer, bytes), _) => self.on_arriving(peer, bytes),
             (Event::NotReading(peer), _) => {

@@ -33,6 +33,8 @@ pub enum Event {
     ConnectedBySnap2(PeerId, Connection),
     /// A peer has gone.
     Disconnected(PeerId),
+    /// A peer has broken the protocol as described, in a message that the engine was not given. It may have gone.
+    Breach(PeerId, String),
     /// A peer sent anything but a request.
     Message(PeerId, Raw),
     /// So many bytes have come of a message from a peer that owes a reply. It is said about once a [`TICK`](crate::TICK).
@@ -63,7 +65,7 @@ pub enum Action {
     Send(PeerId, Raw),
     /// Run a job, and pass its event to a later step.
     Run(Job),
-    /// Our opinion of a peer has changed. A liar should be disconnected.
+    /// Our opinion of a peer has changed. A liar should be disconnected, and kept out even if it has gone already.
     ReportPeer(PeerId, Reputation),
     /// A peer that was reported as a liar is proven not to have been one. It should be let in again.
     Pardon(PeerId),

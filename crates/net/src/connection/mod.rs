@@ -98,8 +98,14 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
         handle.info.node,
         if has_lied { CloseReason::Lied } else { end.close_reason_under(&handle.layout) },
     );
+    hub.departed.lock().insert(peer, handle.info.clone());
     drop(admission);
-    hub.emit(Event::Disconnected { peer });
+    let breach = match end {
+        // Anyone on the way can spoil a frame.
+        ConnectionError::Breach(breach) if breach != Breach::Forged => Some(breach),
+        _ => None,
+    };
+    hub.emit(Event::Disconnected { peer, breach });
 
     let say_why = async {
         if may_write {

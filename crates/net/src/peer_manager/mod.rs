@@ -238,6 +238,24 @@ impl PeerManager {
         }
     }
 
+    /// Notes that node `id` has lied on the connection `peer`, which has ended. If it is back, it loses its slot.
+    pub(crate) fn report_departed_liar(
+        &mut self,
+        now: Duration,
+        peer: PeerId,
+        id: NodeId,
+        host: Host,
+    ) {
+        let node = self.table.entry(now, id);
+        if node.has_lied_as(peer) {
+            return;
+        }
+        node.on_lie(peer, self.bans.on_lie(now, host));
+        if let Some(connection) = node.connection() {
+            self.disconnect(now, connection.peer, DisconnectReason::PROTOCOL_BREACH);
+        }
+    }
+
     /// Takes back the report that `peer` has lied, unless its node has been called a liar again since.
     pub fn pardon(&mut self, now: Duration, peer: PeerId) {
         let Some((id, _)) = self.table.nodes().find(|(_, node)| node.has_lied_as(peer)) else {

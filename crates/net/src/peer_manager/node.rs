@@ -380,6 +380,7 @@ impl Node {
 
     /// Notes that it has lied on the connection `peer`, and which host was `banned` for that.
     pub(super) fn on_lie(&mut self, peer: PeerId, banned: Option<Host>) {
+        self.reputation = Reputation::Liar;
         self.last_lie = Some((peer, banned));
     }
 

@@ -66,7 +66,7 @@ impl Node {
 
     pub(crate) fn disconnected(&self) -> PeerId {
         match self.events.recv_timeout(PATIENCE).unwrap() {
-            Event::Disconnected { peer } => peer,
+            Event::Disconnected { peer, .. } => peer,
             other => panic!("{other:?}"),
         }
     }

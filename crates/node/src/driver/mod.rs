@@ -258,7 +258,10 @@ fn router(shared: Arc<Shared>, server: Arc<Server>) -> impl Fn(larkspur_net::Eve
             server.on_connected(peer, &info);
             shared.inbox.on_connected(peer, &info);
         }
-        larkspur_net::Event::Disconnected { peer } => {
+        larkspur_net::Event::Disconnected { peer, breach } => {
+            if let Some(breach) = breach {
+                shared.tell(larkspur_sync::Event::Breach(peer, breach.to_string()));
+            }
             server.on_disconnected(peer);
             shared.inbox.on_disconnected(peer);
         }

@@ -11,6 +11,7 @@ use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation, Reservation};
 use larkspur_queue::{RequestTurn, Requests, Service};
 use larkspur_serve::{RequestLog, cost};
+use larkspur_sync::Event;
 use larkspur_wire::{Answer, Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
 
@@ -185,6 +186,7 @@ impl Server {
     fn read(&self, peer: PeerId, raw: &Raw, permit: Permit, net: &NetworkHandle) -> Option<Asked> {
         let Ok((id, encoding, mut request)) = Request::decode(raw) else {
             net.report_peer(peer, Reputation::Liar);
+            self.shared.tell(Event::Breach(peer, "a malformed request".into()));
             return None;
         };
         request.limit(net.max_answer_bytes(peer));

@@ -180,8 +180,8 @@ impl SyncLoop<'_> {
     }
 
     fn blame(&self, peer: PeerId, offence: Offence) {
-        if let Some((_, info)) = self.net.peers().iter().find(|(id, _)| *id == peer) {
-            self.shared.offenders.lock().record(info, offence, Instant::now());
+        if let Some(info) = self.net.peer_info(peer) {
+            self.shared.offenders.lock().record(&info, offence, Instant::now());
         }
     }
 }

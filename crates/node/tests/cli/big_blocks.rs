@@ -87,7 +87,7 @@ fn a_server_with_the_least_memory_sends_a_large_code_to_many_joiners_and_evicts_
         loop {
             match events.recv_timeout(PATIENCE).unwrap() {
                 Event::Message { raw, .. } if raw.payload.len() > code.len() => break,
-                Event::Disconnected { peer } => assert_ne!(peer, *server, "it was dropped"),
+                Event::Disconnected { peer, .. } => assert_ne!(peer, *server, "it was dropped"),
                 _ => {}
             }
         }

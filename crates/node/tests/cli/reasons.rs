@@ -240,3 +240,26 @@ fn a_node_says_that_it_is_starting_until_it_knows_how_much_it_has_stored() {
         assert!(status["stored_bytes"].as_u64() > Some(0), "{status}");
     }
 }
+
+#[test]
+fn the_sender_of_a_malformed_request_or_of_an_oversized_message_is_listed_as_a_liar() {
+    use larkspur_wire::{Encoding, Raw, Request};
+    let codes = |count| Request::GetByteCodes { hashes: vec![[1; 32].into(); count], bytes: 1 };
+    let other = Request::GetHandovers { first: 1, bytes: 1 }.encode(1, Encoding::Packed);
+    let malformed = Raw { payload: other.payload, ..codes(1).encode(1, Encoding::Packed) };
+    for raw in [malformed, codes(4_000).encode(1, Encoding::Packed)] {
+        let handle = Arc::new(OnceLock::<NetworkHandle>::new());
+        let own = handle.clone();
+        let send_at_once = move |event| {
+            if let Event::Connected { peer, .. } = event {
+                own.wait().send(peer, raw.clone());
+            }
+        };
+        let config = Config::new(random_key(), 7, "127.0.0.1:0".parse().unwrap());
+        let peer = handle.get_or_init(|| NetworkHandle::start(config, send_at_once).unwrap());
+        let place = Place::new();
+        let node = place.start(&format!("{RUN} --peer {}", peer.enode()));
+        node.wait_until("it is listed", |status| status["liars"][0]["lies"].as_u64() >= Some(1));
+        peer.stop();
+    }
+}

@@ -93,9 +93,9 @@ impl Engine {
         self.recorder.on_lie();
         if let Some(peer) = self.peers.get_mut(liar) {
             peer.on_lie(self.clock.now());
-            self.actions.push(Action::Blame(liar, Offence::Lie(lie.to_string())));
-            self.actions.push(Action::ReportPeer(liar, Reputation::Liar));
         }
+        self.actions.push(Action::Blame(liar, Offence::Lie(lie.to_string())));
+        self.actions.push(Action::ReportPeer(liar, Reputation::Liar));
     }
 
     /// Tells the caller whether we need peers, and which of them are worth their place.

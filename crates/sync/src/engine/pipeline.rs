@@ -70,7 +70,8 @@ impl Engine {
         let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
         self.actions
             .extend(dispatched.requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
-        let stalls = dispatched.stalls.into_iter();
+        let stalls =
+            dispatched.stalls.into_iter().filter(|(peer, _)| self.peers.get(*peer).is_some());
         self.actions.extend(stalls.map(|(peer, held)| Action::Blame(peer, Offence::Stall(held))));
 
         let replies_wait = self.requests.replies_wait();

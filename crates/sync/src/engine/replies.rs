@@ -163,10 +163,11 @@ impl Engine {
     /// Whether a reply that does not verify counts only as a failure. go-ethereum cuts true storage
     /// short without a proof if it imports a block while it answers.
     fn is_excused(&mut self, reply: &Reply, forgery: &Forgery) -> bool {
-        let Some(peer) = self.peers.get_mut(reply.peer()) else { return false };
         matches!(reply.assignment().task, Task::StorageRanges { .. })
             && matches!(forgery, Forgery::Mismatch)
-            && !peer.connection().lark
-            && peer.conduct_mut().excuse_mismatch(reply.asked_at(), self.clock.now())
+            && self.peers.get_mut(reply.peer()).is_none_or(|peer| {
+                !peer.connection().lark
+                    && peer.conduct_mut().excuse_mismatch(reply.asked_at(), self.clock.now())
+            })
     }
 }

@@ -293,3 +293,18 @@ fn a_node_that_gets_chunks_counts_as_being_served() {
     node.run(&chain, |_| true, |node| !node.answered.is_empty());
     assert_eq!(node.engine.report().served_ago, Duration::ZERO);
 }
+
+#[test]
+fn a_peer_that_forges_a_chunk_and_hangs_up_is_reported_once_the_block_shows_it() {
+    let (mut chain, mut node) = one_block_behind(PEERS);
+    chain.signs_chunks = false;
+    let edit = |peer, reply: &mut Chunks| {
+        if peer == BAD {
+            forge(reply);
+        }
+    };
+    node.run(&chain, editing(edit), |node| node.answered.iter().any(|it| it.peer == BAD));
+    node.disconnect(BAD);
+    follow(&mut node, &chain, |_| true);
+    assert_eq!(liars(&node), [BAD].into());
+}

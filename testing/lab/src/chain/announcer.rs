@@ -147,7 +147,7 @@ impl Announcer {
                     self.recipients.seen(*node, Instant::now());
                 }
             }
-            Event::Disconnected { peer } => {
+            Event::Disconnected { peer, .. } => {
                 let left = self.peers.remove(&peer);
                 if let Some(node) = left.filter(|node| !self.peers.values().any(|at| at == node)) {
                     self.recipients.gone(node);

@@ -41,7 +41,7 @@ impl Router {
                 Some(self.connected.entry(*peer).or_insert(caller).clone())
             }
             Event::Message { peer, .. } => self.connected.get(peer).cloned(),
-            Event::Disconnected { peer } => self.connected.remove(peer),
+            Event::Disconnected { peer, .. } => self.connected.remove(peer),
         };
         if let Some(caller) = caller {
             caller.send(event).ok();

@@ -210,7 +210,7 @@ impl BadPeer {
                 self.announce(peer);
             }
             Event::Message { peer, raw, .. } => self.read(peer, &raw)?,
-            Event::Disconnected { peer } => {
+            Event::Disconnected { peer, .. } => {
                 self.peers.remove(&peer);
                 let dropped = CloseReason::Left(DisconnectReason::USELESS_PEER);
                 self.is_wary |=

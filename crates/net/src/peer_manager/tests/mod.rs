@@ -357,3 +357,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_liar_that_has_hung_up_waits_like_any_other_and_can_be_pardoned() {
+    let mut world = World::new(10, false);
+    let [useful, liar] = [0, 1].map(|n| world.inbound(n).unwrap());
+    world.manager.report_peer(world.now, useful, Useful);
+    let connected = world.manager.table.nodes().filter_map(|(id, it)| Some((id, it.connection()?)));
+    let (id, connection) = { connected }.find(|(_, it)| it.peer == liar).unwrap();
+    world.manager.closed(world.now, liar);
+    world.manager.report_departed_liar(world.now, liar, id, connection.host);
+    assert!(world.inbound(1).is_err());
+    world.manager.pardon(world.now, liar);
+    assert!(world.inbound(1).is_ok());
+}
