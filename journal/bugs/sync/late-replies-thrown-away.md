@@ -19,6 +19,8 @@ Neither step lowered the peer's measured rate, so the next request had the same 
 - The node tells the engine how much of a message has come (`sync/src/peers/arrival.rs`). A request times out only after silence, under one upper limit of ten minutes. That replaces the special timeout for go-ethereum's codes.
 - A request that has timed out is remembered, and its reply is verified and used. The timeout lowers the peer's rate.
 - Unfinished replies show a full link, if over a third of the peers are sending them. No copies are asked for then, and no heal begins.
+- If fewer are, tasks whose replies are arriving are copied one at a time.
+  Without that, four blocks from a third of the peers were received twelve times in all, and with it six. Leaving out the copy from a punctual peer was tried too, and changed nothing.
 - Chunks, and each 16 kB of a long reply, count as being served.
 
 It costs memory for up to sixteen requests a peer. If over a third of the peers are bad, they can hold copies back by sending at half of the link's best rate, and at least 100 kB a second, until their replies end.

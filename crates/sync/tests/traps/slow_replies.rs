@@ -130,3 +130,27 @@ fn a_third_of_the_peers_cannot_hold_blocks_up_by_sending_them_slowly() {
     }
     assert!(node.answered.iter().all(|it| it.peer >= 4), "it has waited for the slow ones");
 }
+
+/// How many large blocks a restarted node receives that lacks four, and so many `small` ones after them.
+fn large_blocks_received(small: u64, seed: u64) -> usize {
+    let (mut chain, mut node) = behind(12, 4);
+    (0..small).for_each(|_| chain.change(|state| state.get_mut(&hashed(0)).unwrap().code = None));
+    chain.window = 0..=4 + small;
+    node.config.seed = seed;
+    node.stop_and_start();
+    for headers in chain.headers.chunks(larkspur_wire::MAX_HEADERS) {
+        let headers = headers.iter().map(|header| header.signed().clone()).collect();
+        node.gossip(0, &larkspur_wire::Gossip::Headers(headers));
+    }
+    let mut link = Link::new(250_000.0);
+    while node.store().head().as_ref() != Some(chain.head()) || !link.queues.is_empty() {
+        link.turn(&mut node, &chain, |_| false);
+    }
+    node.received() / 600_000
+}
+
+#[test]
+fn a_few_blocks_that_fill_a_thin_link_are_not_all_asked_for_twice() {
+    let received = [0, 36].map(|small| [0, 1, 2].map(|seed| large_blocks_received(small, seed)));
+    assert!(received.as_flattened().iter().all(|blocks| *blocks < 7), "{received:?}");
+}
