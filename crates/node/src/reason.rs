@@ -124,7 +124,7 @@ impl Reason {
         )
     }
 
-    /// What the operator can do. There is advice exactly when the node is stuck.
+    /// What the operator can do. There is advice exactly for the reasons that leave a node stuck.
     pub fn advice(&self) -> Option<&'static str> {
         Some(match self {
             Self::NoValidators => {

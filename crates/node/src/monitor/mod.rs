@@ -5,6 +5,7 @@
 
 mod disk;
 mod forecast;
+mod futile;
 mod history;
 mod limit;
 mod report;
@@ -19,6 +20,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use self::disk::Disk;
 use self::forecast::{Forecast, JoinRates};
+use self::futile::LastGain;
 use self::history::{History, Point};
 pub use self::limit::Limit;
 use self::limit::{Gauge, Sample};
@@ -37,6 +39,7 @@ pub struct Monitor {
 
 struct Watch {
     forecast: Forecast,
+    last_gain: LastGain,
     gauge: Gauge,
     history: History,
     disk: Disk,
@@ -51,6 +54,7 @@ impl Monitor {
     ) -> io::Result<Arc<Self>> {
         let watch = Watch {
             forecast: Forecast::resume(load_pace(&datadir.pace()).unwrap_or_default()),
+            last_gain: LastGain::default(),
             gauge: Gauge::new(settings.download_rate),
             history: History::new(),
             disk: Disk::default(),
@@ -73,11 +77,12 @@ impl Monitor {
         let watch = self.watch.lock();
         let working = matches!(status.reason, Reason::Downloading | Reason::Healing);
         let heal_gaining = watch.forecast.gaining(&status);
+        let futile = watch.last_gain.advice(&status.progress, watch.gauge.limit());
         Report {
             state: if status.synced() { State::Synced } else { State::Syncing },
             reason: status.reason.to_string(),
             reason_code: status.reason.code().to_owned(),
-            advice: status.reason.advice().map(str::to_owned),
+            advice: status.reason.advice().map(str::to_owned).or(futile.filter(|_| working)),
             warnings: warnings(&status, &watch.disk, heal_gaining),
             progress: watch.forecast.done(&status),
             seconds_left: watch.forecast.seconds_left(&status),
@@ -107,7 +112,8 @@ impl Monitor {
         let cpu_wait = (!status.synced()).then(crate::machine::join_cpu_wait);
 
         let mut watch = self.watch.lock();
-        let Watch { forecast, gauge, history, .. } = &mut *watch;
+        let Watch { forecast, last_gain, gauge, history, .. } = &mut *watch;
+        last_gain.observe(&status.progress, status.synced());
         if let Some(last) = gauge.last() {
             forecast.observe(&last.status, &status, seconds - last.seconds);
         }
