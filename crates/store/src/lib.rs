@@ -57,6 +57,7 @@ pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{
     Cache, FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
+    read_either_way,
 };
 pub use gaps::Gaps;
 pub use import::Import;

@@ -38,6 +38,7 @@ pub(crate) use self::pin::BaseMark;
 pub(crate) use self::record::{Location, LogPosition, RecordKind, record_bytes};
 pub use self::records::Part;
 pub(crate) use self::records::{Records, SharedRecord, SharedRecords};
+pub use self::retry::read_either_way;
 pub(crate) use self::scan::{Found, Scanner, read_scattered};
 pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::stretch::Stretch;

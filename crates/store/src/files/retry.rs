@@ -40,7 +40,7 @@ impl FailedRead {
 }
 
 /// Fills `buffer`, and fails with `EIO` only if the device cannot read these very sectors.
-pub(super) fn read_either_way(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+pub fn read_either_way(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     match file.read_at(buffer, offset) {
         Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
             file.read_uncached(buffer, offset).map_err(|_| error)
