@@ -77,6 +77,7 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [A node that was away threw out the fresh blocks before a misdated handover](trust/blocks-before-a-misdated-handover.md)
 - [A read error between two failed writes cost both copies of the validators](trust/both-copies-of-the-validators-torn.md)
 - [A clock that had been ahead since the start was only suspected](trust/clock-ahead-since-the-start.md)
+- [A clock that was once ahead lengthened trust, and spoiled `network current`](trust/clock-once-ahead.md)
 - [A clock that had been ahead left a node stuck after it was set](trust/clock-was-ahead.md)
 - [A crash shortened the trust by up to a 64th of its period](trust/crash-shortens-trust.md)
 - [A network file with a damaged handover was taken, and a misdated one was dropped from it](trust/damaged-handover-in-the-file.md)

@@ -100,6 +100,29 @@ fn a_header_that_is_ahead_by_less_than_clocks_may_differ_is_trusted_from_now_and
     assert!(history.distrust(60 + PERIOD_MS).is_some());
 }
 
+#[test]
+fn a_clock_that_was_once_ahead_lengthens_no_trust_once_the_chain_has_gone_on() {
+    for heir in [None, Some(2)] {
+        let early = dated(&header(Header::default(), 10, 1, heir), 70);
+        let mut known = history(network(), &[]);
+        take(&mut known, &early, 70);
+        let mut known = restored(&known, network());
+        take(&mut known, &header(early.header, 11, heir.unwrap_or(1), None), 11);
+        assert_eq!(known.current_network().epoch().timestamp_ms, 11);
+        assert!(known.distrust(11 + PERIOD_MS).is_some());
+
+        take(&mut known, &header(early.header, 90, heir.unwrap_or(1), None), 90);
+        assert_eq!(known.oldest_trusted_epoch(11 + PERIOD_MS), Some(known.newest_epoch()));
+    }
+}
+
+#[test]
+fn a_clock_that_is_behind_and_an_old_header_shorten_no_trust() {
+    let mut known = history(network(), &[header(Header::default(), 60, 1, None)]);
+    take(&mut known, &header(Header::default(), 11, 1, None), 11);
+    assert!(known.distrust(59 + PERIOD_MS).is_none());
+}
+
 /// The same header with another time, signed by key 1.
 fn dated(signed: &SignedHeader, timestamp_ms: u64) -> SignedHeader {
     let header = Header { timestamp_ms, ..signed.header };

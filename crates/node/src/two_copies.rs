@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use alloy_primitives::keccak256;
-use larkspur_store::{File, FileSystem};
+use larkspur_store::{File, FileSystem, read_either_way};
 
 use crate::durable::{draft_of, replace_durably};
 
@@ -76,14 +76,14 @@ fn overwrite(fs: &dyn FileSystem, path: &Path, copy: &[u8], spare_bytes: usize) 
 
 fn read_copy(file: &dyn File, offset: u64, size: u64) -> io::Result<Vec<u8>> {
     let mut prefix = [0; PREFIX_BYTES];
-    file.read_at(&mut prefix, offset)?;
+    read_either_way(file, &mut prefix, offset)?;
     let (sum, length) = prefix.split_at(32);
     let length = u64::from_be_bytes(length.try_into().expect("eight bytes are left"));
     if length > size {
         return Err(ErrorKind::InvalidData.into());
     }
     let mut contents = vec![0; length as usize];
-    file.read_at(&mut contents, offset + PREFIX_BYTES as u64)?;
+    read_either_way(file, &mut contents, offset + PREFIX_BYTES as u64)?;
     if keccak256(&contents) != *sum {
         return Err(ErrorKind::InvalidData.into());
     }

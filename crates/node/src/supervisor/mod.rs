@@ -33,7 +33,7 @@ pub use self::access::Access;
 use self::access::Files;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
-pub use self::trust::{Trust, read as read_validators};
+pub use self::trust::{Trust, copy as copy_validators, read as read_validators};
 
 /// How often a disk that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(500);

@@ -150,7 +150,7 @@ impl Trust {
     }
 
     /// Saves the history if there is a new epoch or a new proof, or if the validators are known to
-    /// have been in office for over `slack` longer than the file says.
+    /// have been in office for over `slack` longer than the file says, or for less long.
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {
         if !self.needs_saving(&chain.validators(), slack) {
             return Ok(());
@@ -220,30 +220,37 @@ impl Trust {
         let longer_ms = epoch.timestamp_ms.saturating_sub(saved.epoch.timestamp_ms);
         saved.is_due
             || epoch.number != saved.epoch.number
+            || epoch.timestamp_ms < saved.epoch.timestamp_ms
             || proofs(history) != saved.proofs
             || Duration::from_millis(longer_ms) > slack
     }
 }
 
-/// The history that is kept at `path`, as far as `network` agrees with it.
-///
+/// Gives `to` the record that is kept at `from`, if there is one. Only one sound copy of it is read.
+pub fn copy(fs: &dyn FileSystem, from: &Path, to: &Path) -> io::Result<()> {
+    match read_record(fs, from) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        // A node's first save makes room.
+        record => two_copies::write(fs, to, &record?, 0),
+    }
+}
+
 /// Read errors are retried. If a passing error were taken for damage, the next save would overwrite
 /// a sound history.
-pub fn read(
-    fs: &dyn FileSystem,
-    path: &Path,
-    network: Arc<Network>,
-) -> io::Result<ValidatorHistory> {
+fn read_record(fs: &dyn FileSystem, path: &Path) -> io::Result<Vec<u8>> {
     for _ in 1..READ_ATTEMPTS {
-        match read_once(fs, path, network.clone()) {
-            Err(error) if error.raw_os_error().is_some() => fs.pause(RETRY),
+        match two_copies::read(fs, path) {
+            Err(error) if error.raw_os_error().is_some() && error.kind() != ErrorKind::NotFound => {
+                fs.pause(RETRY)
+            }
             outcome => return outcome,
         }
     }
-    read_once(fs, path, network)
+    two_copies::read(fs, path)
 }
 
-fn read_once(
+/// The history that is kept at `path`, as far as `network` agrees with it.
+pub fn read(
     fs: &dyn FileSystem,
     path: &Path,
     network: Arc<Network>,
@@ -251,7 +258,7 @@ fn read_once(
     if network.validators.is_empty() {
         return Ok(ValidatorHistory::new(network));
     }
-    let record = match two_copies::read(fs, path) {
+    let record = match read_record(fs, path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Ok(ValidatorHistory::new(network));
         }
