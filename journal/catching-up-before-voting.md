@@ -37,7 +37,7 @@ A node that is following now saves nothing, and the test passes unchanged. Such 
 
 A node with nobody to ask cannot know that its disk is old. Tendermint and EIP-3076 keep the last signed height with the signer, and so do `block --key` and `sign`.
 
-- They refuse the *same* height too. We cannot: a refused block is signed again, and so is one that was made while the node was going down, and the signer sees neither. So a disk that is exactly one block old is not caught.
+- They refuse the *same* height too. We cannot: a refused block is signed again, and so is one that was made while the node was going down, and the signer sees neither. So a disk that is exactly one block old takes [a second record, in the store](bugs/blocks/last-number-signed-again.md).
 - It has one entry for each genesis and handover. So one key serves several networks, and a restart needs no step.
 - A read-only folder gives a warning and not an error, since keys are often mounted so.
 

@@ -49,6 +49,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A heal took a node from its confirmed block to another of that number, which it had only heard of first](blocks/heal-to-a-stale-rival.md)
 - [After refusing a block, a node healed back and erased a confirmed one](blocks/heals-back-after-a-refusal.md)
 - [A node passed on a block that had lost to another of its number](blocks/kept-loser-passed-on.md)
+- [The last number was signed again from a disk that was one block old](blocks/last-number-signed-again.md)
 - [A node that left a block for another of its number forgot all that it had confirmed](blocks/loser-takes-the-floor-along.md)
 - [A node that had lost several confirmed blocks forgot the last when it was given the first again](blocks/lost-blocks-forgotten.md)
 - [A block in pieces destroyed the confirmed state before it](blocks/pieces-destroy-the-state.md)
@@ -217,6 +218,7 @@ Crashes, bit rot and lost files in the store.
 - [A flipped bit in a header brought back a torn write, and cost a sound root](damage/torn-write-comes-back.md)
 - [Beside a running node, a command missed the last block if two copies of the mark had rotted](damage/two-rotten-copies-of-the-mark.md)
 - [A full disk served a block, and held it back after a power cut](damage/unsynced-mark-on-a-full-disk.md)
+- [A bad sector in the padding of `validators.rlp` failed `backup`](damage/validators-padding-fails-backup.md)
 
 ## Room
 

@@ -46,6 +46,21 @@ impl Voter {
             None => Self::Stopped,
         })
     }
+
+    /// Has the new backup `to` count as stopped among peers, if the node of `from` was given any.
+    pub fn pass_on(from: &DataDir, to: &DataDir) -> io::Result<()> {
+        if !Self::was_given_peers(from) {
+            return Ok(());
+        }
+        let path = to.vote_lock();
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+        sync_name(&path)
+    }
+
+    /// Whether the node of `datadir` has run, and named another when it last started.
+    pub fn was_given_peers(datadir: &DataDir) -> bool {
+        datadir.vote_lock().metadata().is_ok_and(|file| file.len() != ALONE_BYTES)
+    }
 }
 
 /// The node's side. The lock ends when this is dropped.

@@ -132,3 +132,20 @@ fn a_follower_that_damage_has_set_back_is_neither_exported_nor_backed_up() {
         place.refuses(line, 1, &["damage has cost this node block 1"]);
     }
 }
+
+#[test]
+fn a_backup_takes_nothing_from_the_file_of_validators_but_one_sound_copy() {
+    let (place, node) = crate::validating::network();
+    crate::handovers::extend(&place, "data", "ab", Some("c"));
+    node.stop();
+    let mut bytes = std::fs::read(place.path("data/validators.rlp")).unwrap();
+    let sound = bytes[..100].to_vec();
+    bytes[50] ^= 1;
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(place.path("data/validators.rlp"), bytes).unwrap();
+
+    place.output("backup --datadir data --to copy");
+    let copied = std::fs::read(place.path("copy/validators.rlp")).unwrap();
+    let (first, second) = copied.split_at(copied.len() / 2);
+    assert!(first == second && first.starts_with(&sound));
+}

@@ -171,15 +171,42 @@ fn a_confirmed_block_is_not_called_refused_under_a_later_network_file() {
     place.refuses("submit handover.json --datadir data", 3, &["already at block 2"]);
 }
 
-/// The record cannot tell this from signing again after a refusal. A disk that is two blocks old is caught.
 #[test]
-fn known_issue_the_last_number_is_signed_again_from_a_disk_one_block_old_with_nobody_to_ask() {
+fn the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask() {
     let (place, node) = network();
     place.output("backup --datadir data --to copy");
     set_balance(&place, "data", KEPT, 10);
     node.stop();
     restore(&place);
-    let first = fs::read(place.path("block.json")).unwrap();
-    make_block(&place, &json!([]), "--key a.key --key b.key");
-    assert_ne!(fs::read(place.path("block.json")).unwrap(), first);
+    let again = format!("{BLOCK} --key a.key --key b.key");
+    place.refuses(&again, 1, &["has signed block 1", "a.key.signed"]);
+    let node = place.start(RUN);
+    place.refuses(&again, 1, &["has signed block 1", "a.key.signed"]);
+
+    place.output(SUBMIT);
+    set_balance(&place, "data", KEPT, 20);
+    node.wait_for_block(2);
+}
+
+#[test]
+fn a_block_that_its_node_never_got_is_signed_again_after_a_crash() {
+    let (place, node) = network();
+    make_block(&place, &json!([]), "--key a.key");
+    place.output("sign block.json --key b.key");
+    make_block(&place, &json!([]), "--key a.key");
+    drop(node);
+    let node = place.start(RUN);
+    set_balance(&place, "data", KEPT, 10);
+    node.wait_for_block(1);
+}
+
+#[test]
+fn no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_from_them() {
+    let (place, peer) = network();
+    set_balance(&place, "data", KEPT, 10);
+    let node = place.start(&format!("{RUN} --datadir own --peer {}", peer.enode()));
+    node.wait_for_block(1);
+    place.output("backup --datadir own --to copy");
+    place.output("backup --datadir copy --to restored");
+    place.refuses("block changes.json --datadir restored", 1, &["its peers may have gone past"]);
 }

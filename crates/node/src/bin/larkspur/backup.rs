@@ -2,12 +2,13 @@
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use larkspur::{DataDir, sync_name};
-use larkspur_store::Store;
+use larkspur::{DataDir, Voter, supervisor, sync_name};
+use larkspur_store::{OsFileSystem, Store};
 
 use crate::extras;
 use crate::store::{Source, ensure_has_newest_state};
@@ -70,6 +71,7 @@ fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
         store.reader().clone_to(&draft)?;
         check(&draft, store).context("the copy does not verify, and has been removed")?;
         copy_validators(from, to)?;
+        Voter::pass_on(from, to)?;
         Ok(fs::rename(&draft, to.state())?)
     };
     write().inspect_err(|_| clean_up())?;
@@ -89,19 +91,16 @@ fn check(draft: &Path, original: &Store) -> Result<()> {
 
 /// With the handovers, a node that starts from the backup does not need a current network file.
 fn copy_validators(from: &DataDir, to: &DataDir) -> io::Result<()> {
-    let mut bytes = match fs::read(from.validators()) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        read => read?,
-    };
-    // A running node writes over the file now and then, so it is read until it stands still.
-    loop {
-        let again = fs::read(from.validators())?;
-        if again == bytes {
-            break;
+    match supervisor::copy_validators(&OsFileSystem, &from.validators(), &to.validators()) {
+        // The node itself does without a file of which both copies are damaged.
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
+            let name = from.validators();
+            note!(
+                "warning: {} is damaged, so the backup may need a current network file",
+                name.display()
+            );
+            Ok(())
         }
-        bytes = again;
+        copied => copied,
     }
-    fs::write(to.validators(), bytes)?;
-    fs::File::open(to.validators())?.sync_all()?;
-    sync_name(&to.validators())
 }

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use alloy_primitives::{Address, Bytes};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
-use larkspur::units;
+use larkspur::{DataDir, Voter, units};
 use larkspur_chain::{
     ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
     SignedHeader, address_of,
@@ -19,6 +19,7 @@ use larkspur_chain::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::signed::Origin;
 use crate::store::Source;
 use crate::vote::{ensure_may_vote, wait_for_node};
 
@@ -107,9 +108,24 @@ pub(crate) fn main(args: Args) -> Result<()> {
         None => parent.child(now_ms, root, &block),
     };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
-    crate::signed::record(&signed.header, &args.keys)?;
+    if !keys.is_empty() {
+        let origin = list_as_made(&signed.header, &args.source.datadir());
+        crate::signed::record(&signed.header, &args.keys, &origin)?;
+    }
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
+}
+
+/// A full disk, or a folder that is mounted for reading, keeps no validator from signing.
+fn list_as_made(header: &Header, datadir: &DataDir) -> Origin {
+    let made = crate::made::add(datadir, header.hash()).unwrap_or_else(|error| {
+        note!(
+            "warning: cannot note the block in the node's folder: {error}. Nothing keeps its number \
+             from being signed again from an older copy of that"
+        );
+        Vec::new()
+    });
+    Origin { made, is_alone: !Voter::was_given_peers(datadir) }
 }
 
 fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {

@@ -21,6 +21,7 @@ mod export;
 mod extras;
 mod init;
 mod key;
+mod made;
 mod network;
 mod pin;
 mod reference;

@@ -1,8 +1,9 @@
 //! The record, beside a validator's key, of how far it has signed.
 //!
 //! A node that has nobody to ask cannot tell that its disk is an old copy. The record can: a key signs no number
-//! below the highest that it has signed in the same epoch. It may sign that number again, since nothing here knows
-//! whether a node has refused the block. Another network, and a restarted one, have epochs of their own.
+//! below the highest that it has signed in the same epoch. It may have to sign that number again, after a refusal. From
+//! such a node's folder it does so only if the store [shows](crate::made) that it never took the first block. Another
+//! network, and a restarted one, have epochs of their own.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -23,20 +24,32 @@ struct Signed {
     handover: B256,
     number: u64,
     hash: B256,
+    /// Whether the store that it was made from lists it.
+    #[serde(default)]
+    is_listed: bool,
+}
+
+/// What is known of the store that a header was made from.
+#[derive(Default)]
+pub(crate) struct Origin {
+    /// Its [list](crate::made), with that header. It is empty if it could not be kept.
+    pub made: Vec<B256>,
+    /// Whether its node has nobody to ask where the network is.
+    pub is_alone: bool,
 }
 
 /// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it.
-pub(crate) fn record(header: &Header, keys: &[PathBuf]) -> Result<()> {
+pub(crate) fn record(header: &Header, keys: &[PathBuf], origin: &Origin) -> Result<()> {
     for key in keys {
         // A key that comes through a pipe has no place for a record.
         if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
-            record_beside(&key, header)?;
+            record_beside(&key, header, origin)?;
         }
     }
     Ok(())
 }
 
-fn record_beside(key: &Path, header: &Header) -> Result<()> {
+fn record_beside(key: &Path, header: &Header, origin: &Origin) -> Result<()> {
     let mut path = key.as_os_str().to_owned();
     path.push(".signed");
     let path = PathBuf::from(path);
@@ -48,6 +61,8 @@ fn record_beside(key: &Path, header: &Header) -> Result<()> {
     let mut epochs =
         read(&path).with_context(|| format!("cannot read {name}; restore or delete it"))?;
     let is_same = |it: &Signed| (it.genesis, it.handover) == (header.genesis, header.handover);
+    let hash = header.hash();
+    let mut is_listed = origin.made.contains(&hash);
     if let Some(last) = epochs.iter().find(|it| is_same(it)) {
         let next_epoch = epochs.iter().find(|it| it.handover == last.hash);
         let highest = next_epoch.unwrap_or(last).number;
@@ -60,10 +75,20 @@ fn record_beside(key: &Path, header: &Header) -> Result<()> {
                 header.number
             );
         }
+        let may_be_old_copy = is_listed && last.is_listed && !origin.made.contains(&last.hash);
+        if header.number == last.number && origin.is_alone && may_be_old_copy {
+            bail!(
+                "the key in {} has signed block {highest} already, and this store has no record of that, so \
+                 it may be an old copy. Submit that block, or give the node a --peer to catch up from. If \
+                 you know that no node has taken that block, delete {name}",
+                key.display()
+            );
+        }
+        is_listed |= last.is_listed && last.hash == hash;
     }
     epochs.retain(|it| !is_same(it));
     let Header { genesis, handover, number, .. } = *header;
-    epochs.insert(0, Signed { genesis, handover, number, hash: header.hash() });
+    epochs.insert(0, Signed { genesis, handover, number, hash, is_listed });
     epochs.truncate(MAX_EPOCHS);
     match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
         Err(error)

@@ -1,6 +1,6 @@
 //! Opens a node's store for a command that looks at it, whether or not the node is running.
 //!
-//! Nothing is written to the node's folder, so a command that is killed leaves nothing there. No
+//! It writes nothing to the node's folder, so a command that is killed leaves nothing there. No
 //! lock is held, so a command that takes hours keeps no node from starting.
 
 use std::fs;

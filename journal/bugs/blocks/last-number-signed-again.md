@@ -1,0 +1,28 @@
+# The last number was signed again from a disk that was one block old
+
+Fixed for `block --key`. It was known, and a tester of the tools showed it with a restored backup.
+
+## How it showed
+
+A node was backed up at block 3, confirmed block 4, and was restored. `block --key` signed a second block 4.
+
+## Cause
+
+The record beside the key allowed its highest number again, since a refused block must be signed again. And a backup did not say that its node had peers to ask.
+
+## Fix
+
+`block --key` lists what it signs in `state/made.json`, which goes back in time with the store. A store that lists the first block, and is still at its parent, never confirmed it. From any other store of a node with no peers, the number is refused.
+A backup of a node that has peers is refused like the stopped node itself.
+
+Not chosen: to refuse the same number always, as Tendermint does, would halt `block | submit` after each failed `submit`. To have `submit` note its success would miss those who use RPC. The folder's inode is the same after a snapshot is rolled back.
+
+## Cost
+
+Two more syncs for each signature, and `block --key` writes one small file in the node's folder. If it cannot, it warns and signs.
+Not caught: a copy that was taken between `block` and `submit`, and a block whose signatures all come from `sign`, which sees no store.
+
+## Test
+
+`the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_signed_again_after_a_crash` and
+`no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_from_them` in `crates/node/tests/cli/votes.rs`.
