@@ -386,6 +386,7 @@ Commands, backups, RPC and `/status`.
 - [`init` loaded a wrong state from another client's genesis](operating/init-drops-unknown-fields.md)
 - [`init` refused an export, and dropped fields of a genesis](operating/init-misreads-files.md)
 - [A revert made an answer of 79 MB](operating/large-revert.md)
+- [`init` took repeated fields and empty slots](operating/init-takes-repeated-fields.md)
 - [A new key, data folder or backup could be lost in a power cut](operating/new-names-not-synced.md)
 - [`/status` said `stored_bytes: 0` just after a start](operating/nothing-stored-after-a-start.md)
 - [A call with a negative or fractional id was refused, with all of its batch](operating/odd-id-failed-a-batch.md)

@@ -3,7 +3,9 @@
 //! Other clients' files look like go-ethereum's, and have fields that change the state, such as an account's
 //! `constructor`. So a field is passed over only if it is known to change nothing.
 
-use serde::{Deserialize, Deserializer};
+use std::mem::{Discriminant, discriminant};
+
+use serde::de::{Error, MapAccess};
 
 /// Fields that say nothing of the state, in small letters.
 #[rustfmt::skip]
@@ -47,11 +49,35 @@ pub(super) enum Field {
     Unknown(String),
 }
 
-impl<'de> Deserialize<'de> for Field {
-    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        let name = String::deserialize(json)?;
+/// The fields of one object. Readers differ on which of two values of a field counts, so none that matters may
+/// come twice.
+#[derive(Default)]
+pub(super) struct Fields {
+    seen: Vec<Discriminant<Field>>,
+}
+
+impl Fields {
+    /// The next field of `map`, if it has one.
+    pub(super) fn next<'de, M: MapAccess<'de>>(
+        &mut self,
+        map: &mut M,
+    ) -> Result<Option<Field>, M::Error> {
+        let Some(name) = map.next_key::<String>()? else { return Ok(None) };
+        let field = Field::named(&name);
+        if !matches!(field, Field::Harmless | Field::MakesState(_) | Field::Unknown(_)) {
+            if self.seen.contains(&discriminant(&field)) {
+                return Err(M::Error::custom(format!("the field `{name}` is given twice")));
+            }
+            self.seen.push(discriminant(&field));
+        }
+        Ok(Some(field))
+    }
+}
+
+impl Field {
+    fn named(name: &str) -> Self {
         // Going through capitals also folds the long s, as Go does.
-        Ok(match name.to_uppercase().to_lowercase().as_str() {
+        match name.to_uppercase().to_lowercase().as_str() {
             "alloc" => Self::Alloc,
             "accounts" => Self::Accounts,
             "config" => Self::Config,
@@ -67,12 +93,12 @@ impl<'de> Deserialize<'de> for Field {
             "storage" => Self::Storage,
             "hashedstorage" => Self::HashedStorage,
             "chainid" => Self::ChainId,
-            "accountstartnonce" | "arbitrum" => Self::MakesState(name),
+            "accountstartnonce" | "arbitrum" => Self::MakesState(name.into()),
             small if HARMLESS.contains(&small) || small.starts_with(COMMENT_MARKS) => {
                 Self::Harmless
             }
-            _ => Self::Unknown(name),
-        })
+            _ => Self::Unknown(name.into()),
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visi
 use serde_json::value::RawValue;
 
 use super::Error;
-use super::field::{Field, not_understood};
+use super::field::{Field, Fields, not_understood};
 use crate::quantity::{DumpedBalance, Quantity};
 
 /// A part of the state. Keys are hashed.
@@ -81,7 +81,8 @@ impl<'de> Visitor<'de> for Config {
 
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Option<u64>, M::Error> {
         let mut chain_id = None;
-        while let Some(field) = map.next_key()? {
+        let mut fields = Fields::default();
+        while let Some(field) = fields.next(&mut map)? {
             match field {
                 Field::ChainId => chain_id = map.next_value()?,
                 Field::MakesState(name) => refuse_unless_null(&mut map, &name)?,
@@ -125,12 +126,13 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
             let bad = |_| de::Error::custom(format!("`{name}` is not an address"));
             draft.address = Some(name.parse().map_err(bad)?);
         }
-        while let Some(field) = map.next_key()? {
+        let mut fields = Fields::default();
+        while let Some(field) = fields.next(&mut map)? {
             match field {
                 Field::Alloc | Field::Accounts
                     if name.is_none() && !draft.has_slots && !has_list =>
                 {
-                    file.claims.root = root.or(file.claims.root);
+                    claim(&mut file.claims.root, root, "roots")?;
                     map.next_value_seed(Map(Accounts(file)))?;
                     has_list = true;
                 }
@@ -139,9 +141,13 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
                         "there can be only one list of accounts, at the top",
                     ));
                 }
-                Field::StateRoot => file.claims.state_root = map.next_value()?,
-                Field::ChainId => file.claims.chain_id = map.next_value()?,
-                Field::Config => file.claims.chain_id = map.next_value_seed(Map(Config))?,
+                Field::StateRoot => claim(&mut file.claims.state_root, map.next_value()?, "roots")?,
+                Field::ChainId => claim(&mut file.claims.chain_id, map.next_value()?, "chain ids")?,
+                Field::Config => claim(
+                    &mut file.claims.chain_id,
+                    map.next_value_seed(Map(Config))?,
+                    "chain ids",
+                )?,
                 Field::Next => return Err(de::Error::custom("this is only one page of a dump")),
                 Field::Root => root = Some(map.next_value()?),
                 Field::Address => {
@@ -184,7 +190,7 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
         if root.is_none() && !has_list {
             return Err(de::Error::custom("expected `alloc`, `accounts`, `root` or an account"));
         }
-        file.claims.root = root.or(file.claims.root);
+        claim(&mut file.claims.root, root, "roots")?;
         Ok(())
     }
 }
@@ -235,6 +241,17 @@ fn agreed<T: Copy + Eq>(stated: Option<T>, computed: Option<T>) -> Option<Option
         (Some(stated), Some(computed)) if stated != computed => None,
         _ => Some(stated.or(computed)),
     }
+}
+
+/// Takes in what a file has `stated` of itself, unless it has said otherwise before.
+fn claim<T: Copy + Eq, E: de::Error>(
+    claimed: &mut Option<T>,
+    stated: Option<T>,
+    what: &str,
+) -> Result<(), E> {
+    let disagreement = || E::custom(format!("the file names two different {what}"));
+    *claimed = agreed(*claimed, stated).ok_or_else(disagreement)?;
+    Ok(())
 }
 
 /// Accounts by address.
@@ -290,6 +307,10 @@ impl TryFrom<String> for Word {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let digits = text.strip_prefix("0x").unwrap_or(&text);
+        // It is more likely a variable that a script left unset than a zero.
+        if digits.is_empty() {
+            return Err("a slot's key or value has no digits; write zero as 0x0");
+        }
         if digits.len() > 64 {
             return Err("a slot's key or value is longer than 32 bytes");
         }
