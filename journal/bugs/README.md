@@ -91,6 +91,7 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [A node that had lost its handovers erased the blocks after them](trust/heals-back-without-handovers.md)
 - [A new validator could not join with a current network file](trust/heir-cannot-join.md)
 - [A valid network file could not join from peers that began with later ones](trust/later-file-strands-a-joiner.md)
+- [Commands refused a synced node that had lost its saved blocks before a restart of the network](trust/lost-block-outlives-a-restart.md)
 - [A restarted node confirmed a misdated block, and then undid it](trust/misdated-block-undone.md)
 - [A failed save could bring back an older copy of the validators](trust/older-copy-of-the-validators.md)
 - [An older network file of the same chain cost confirmed blocks](trust/older-file-costs-blocks.md)

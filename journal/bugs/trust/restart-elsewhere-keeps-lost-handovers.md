@@ -19,7 +19,7 @@ Two other ways were not built. Without any test of the epoch, [a number could be
 
 ## Cost
 
-None. If no such ancestor is saved any more, the commands refuse as before, and the file has to be written from the damaged node's store.
+None. If no such ancestor is saved any more, the commands refuse [until the node has followed the restart](lost-block-outlives-a-restart.md).
 
 ## Test
 

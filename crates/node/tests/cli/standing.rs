@@ -239,9 +239,9 @@ fn a_lost_block_is_not_missed_once_the_node_has_followed_a_restart_that_gave_it_
     other.wait_for_block(3);
 }
 
-/// Without the lost blocks, nothing shows that the restart has given them up. It ends at the lost number.
+/// Without the lost blocks, only the history of the validators shows that the restart has given them up.
 #[test]
-fn known_issue_block_refuses_a_node_without_its_block_log_after_a_restart_from_another_store() {
+fn commands_accept_a_node_without_its_block_log_after_a_restart_from_another_store() {
     let place = behind_two_lost_handovers();
     let store = Store::open_to_read(place.path("data/state")).unwrap();
     let lost = store.submitted().unwrap().unwrap().header;
@@ -265,9 +265,7 @@ fn known_issue_block_refuses_a_node_without_its_block_log_after_a_restart_from_a
         place.write("block.json", &place.output(next));
         place.output("submit block.json --datadir other");
         node.wait_for_block(number);
-        if number < 5 {
-            place.refuses("block changes.json --datadir data", 1, &["back from block 5"]);
-        }
+        place.output("block changes.json --datadir data");
+        place.output(&format!("backup --datadir data --to copy{number}"));
     }
-    place.output("block changes.json --datadir data");
 }

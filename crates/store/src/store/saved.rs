@@ -107,6 +107,18 @@ impl Store {
         self.block_log().floor().declared.filter(|declared| Some(declared.number) > base)
     }
 
+    /// No longer misses its [lost base](Self::lost_base) if that has this `hash`. Call it when the network file
+    /// contradicts that header, and the store has just gone on under that file.
+    pub fn give_up_lost(&self, hash: B256) -> Result<()> {
+        let Some((lost, base)) = self.lost_base().zip(self.base()) else { return Ok(()) };
+        // A file that is out of date contradicts the chain too, but only leads to earlier blocks.
+        if lost.hash() != hash || base.timestamp_ms <= lost.timestamp_ms {
+            return Ok(());
+        }
+        let confirmed = self.block_log().floor().confirmed.filter(|it| it.number <= base.number);
+        self.block_log().save_floor(&[], &Floor { declared: Some(base), confirmed, other: None })
+    }
+
     /// The headers that it has declared under other validators than the base's, and which the base is not known
     /// to go on from. Damage may have set it back to a chain that it had left.
     pub fn lost_chains(&self) -> Vec<TrustedHeader> {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
@@ -147,6 +147,12 @@ impl Chain {
     /// The headers that damage has cost the store, as far as the network file vouches for them.
     pub(super) fn vouched_lost(&self) -> impl Iterator<Item = TrustedHeader> {
         self.known.standing.lost.iter().filter_map(vouched)
+    }
+
+    /// The hash of such a header that the network file contradicts.
+    pub(crate) fn given_up_lost(&self) -> Option<B256> {
+        let mut lost = self.known.standing.lost.iter();
+        lost.find(|(_, verdict)| *verdict == Verdict::Contradicted).map(|(lost, _)| lost.hash())
     }
 
     pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {

@@ -33,7 +33,10 @@ impl Engine {
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         let sketches = sketches.map(|job| job.for_opening(self.openings));
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
-        let writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
+        let mut writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
+        for write in &mut writes {
+            write.given_up = self.chain.given_up_lost();
+        }
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
         for (_, peer) in self.peers.iter_mut() {
             peer.set_spared(syncer.spares(peer));

@@ -85,7 +85,7 @@ impl Outbox {
     pub(crate) fn push(&mut self, change: Change) {
         self.has_rolled_forward |= matches!(change, Change::RollForward(..));
         self.close();
-        self.ready.push(Write(change));
+        self.ready.push(Write::of(change));
     }
 
     /// The writes to hand out now. The open one stays while the store has another to do, and for a
@@ -103,7 +103,7 @@ impl Outbox {
 
     fn close(&mut self) {
         if let Some(open) = self.open.take() {
-            self.ready.push(Write(Change::Proven(open.proven, open.pivot.number)));
+            self.ready.push(Write::of(Change::Proven(open.proven, open.pivot.number)));
         }
     }
 }
@@ -140,8 +140,9 @@ mod tests {
 
         /// How many replies each write has.
         fn take(&mut self, verifying: bool, now: Duration) -> Vec<usize> {
-            let replies =
-                |Write(change)| if let Change::Proven(all, _) = change { all.len() } else { 0 };
+            let replies = |Write { change, .. }| {
+                if let Change::Proven(all, _) = change { all.len() } else { 0 }
+            };
             self.0.take(&self.1, verifying, now).into_iter().map(replies).collect()
         }
     }

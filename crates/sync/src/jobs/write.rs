@@ -13,7 +13,11 @@ use crate::held::Held;
 
 /// A change that is waiting for the store.
 #[derive(Debug)]
-pub struct Write(pub(crate) Change);
+pub struct Write {
+    pub(crate) change: Change,
+    /// The hash of a header that damage has cost the store, and that the network has since given up.
+    pub(crate) given_up: Option<B256>,
+}
 
 #[derive(Debug)]
 pub(crate) enum Change {
@@ -106,27 +110,31 @@ pub(crate) enum Outcome {
 }
 
 impl Write {
+    pub(crate) fn of(change: Change) -> Self {
+        Self { change, given_up: None }
+    }
+
     /// Whether it applies a validator's block.
     pub fn is_submitted(&self) -> bool {
-        matches!(self.0, Change::Submitted { .. } | Change::Confirmed(..))
+        matches!(self.change, Change::Submitted { .. } | Change::Confirmed(..))
     }
 
     /// The size of the blocks that it applies.
     pub fn block_bytes(&self) -> usize {
-        self.0.block_bytes()
+        self.change.block_bytes()
     }
 
     /// Whether it ends a heal or a download, whose root can be read as soon as it has run.
     pub fn is_declaration(&self) -> bool {
-        matches!(self.0, Change::Declare(_))
+        matches!(self.change, Change::Declare(_))
     }
 
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
-        if let Some(number) = self.0.leads_to() {
+        if let Some(number) = self.change.leads_to() {
             store.reader().leave_pivots_before(number);
         }
-        let outcome = match self.0 {
+        let outcome = match self.change {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),
             Change::Healed(spans, pivot) => {
                 store.make_room_to_heal_to(pivot)?;
@@ -172,6 +180,11 @@ impl Write {
                 Outcome::Saved
             }
         };
+        if let (Some(lost), Outcome::Declared | Outcome::Applied(Applied::Checked)) =
+            (self.given_up, &outcome)
+        {
+            store.give_up_lost(lost)?;
+        }
         Ok(WriteResult { outcome, held: Held::of(store) })
     }
 }
@@ -275,7 +288,7 @@ mod tests {
                 .unwrap();
             // This makes the write final, so that the repair saves its debt in a snapshot.
             store.reclaim().unwrap();
-            Write(Change::ReadDebts).run(&mut store).unwrap();
+            Write::of(Change::ReadDebts).run(&mut store).unwrap();
             drop(store);
             disk.repair_store(Options::default()).unwrap();
             let path = Path::new("/state/index");
@@ -286,7 +299,7 @@ mod tests {
             file.write(&disk, path);
 
             let mut store = disk.open_store(Options::default()).unwrap();
-            let doubted = Write(Change::ReadDebts).run(&mut store);
+            let doubted = Write::of(Change::ReadDebts).run(&mut store);
             assert!(matches!(doubted, Err(Error::Damaged(_))), "{doubted:?}");
             assert!(matches!(store.mend(), Err(Error::Damaged(_))));
             drop(store);
