@@ -93,6 +93,7 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [A valid network file could not join from peers that began with later ones](trust/later-file-strands-a-joiner.md)
 - [Commands refused a synced node that had lost its saved blocks before a restart of the network](trust/lost-block-outlives-a-restart.md)
 - [A restarted node confirmed a misdated block, and then undid it](trust/misdated-block-undone.md)
+- [A node did not take a restarted network's file](trust/new-file-not-taken.md)
 - [A failed save could bring back an older copy of the validators](trust/older-copy-of-the-validators.md)
 - [An older network file of the same chain cost confirmed blocks](trust/older-file-costs-blocks.md)
 - [A restart made a node forget an equivocation](trust/proof-forgotten.md)
@@ -381,6 +382,7 @@ Commands, backups, RPC and `/status`.
 - [`systemctl reload` failed on a minimal system](operating/reload-needs-procps.md)
 - [`/status` said `syncing` at a block at which the node answered reads](operating/status-of-two-moments.md)
 - [`--datadir` was overruled, and a command talked to another node](operating/datadir-overruled.md)
+- [A reload that could not start the node again raised no alert](operating/failed-reload-raises-no-alert.md)
 - [A node with a right clock said `clock_off`](operating/false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](operating/false-disk-stalled.md)
 - [After a heal, an indexer had to download the state again](operating/heal-cuts-off-changes.md)
@@ -396,6 +398,7 @@ Commands, backups, RPC and `/status`.
 - [Reads at an old block timed out, and kept other clients and a validator waiting](operating/old-reads-keep-others-out.md)
 - [One block disconnected half of 600 subscribers](operating/page-counted-for-each-subscriber.md)
 - [A panic on some threads left the node half alive](operating/panic-leaves-half-a-node.md)
+- [`network current --to` dropped the file's mode and owner](operating/replaced-file-loses-its-owner.md)
 - [One request of 17 MiB took a gigabyte](operating/request-takes-a-gigabyte.md)
 - [A request had neither an answer nor HTTP 408 after 45 s](operating/request-waits-past-its-time.md)
 - [A second node started in the folder of one whose disk was full](operating/second-node-in-a-folder.md)

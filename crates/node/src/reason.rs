@@ -18,6 +18,8 @@ pub enum Reason {
     /// The store is being opened.
     #[default]
     Starting,
+    /// It has stopped to take a new network file, and cannot start again; the text says why.
+    StartFailed(String),
     /// The network file names no validators, and there is no root source.
     NoValidators,
     /// Nobody is connected, and no node has answered. This and the next two say how the latest
@@ -83,6 +85,7 @@ impl Reason {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Starting => "starting",
+            Self::StartFailed(_) => "start_failed",
             Self::NoValidators => "no_validators",
             Self::NoPeers(_) => "no_peers",
             Self::DroppedByPeers(_) => "dropped_by_peers",
@@ -121,12 +124,16 @@ impl Reason {
                 | Self::DroppedByPeers(_)
                 | Self::UnsuitablePeers(_)
                 | Self::NoFreshRoot { .. }
+                | Self::LateRoots(_)
+                | Self::ClockAhead(_)
+                | Self::ClockBehind(_)
         )
     }
 
     /// What the operator can do. There is advice exactly for the reasons that leave a node stuck.
     pub fn advice(&self) -> Option<&'static str> {
         Some(match self {
+            Self::StartFailed(_) => "Put that right, and the node starts by itself.",
             Self::NoValidators => {
                 "Get the network file from whoever runs the network. To follow an Ethereum chain, \
                  set --root-source."
@@ -154,8 +161,10 @@ impl Reason {
                 "Check this machine's clock: timedatectl set-ntp true. If that is right, this \
                  machine, its link or its peers are overloaded."
             }
-            Self::ClockAhead(_) | Self::ClockBehind(_) => {
-                "Set this machine's clock: timedatectl set-ntp true."
+            Self::ClockAhead(_) => "Set this machine's clock: timedatectl set-ntp true.",
+            Self::ClockBehind(_) => {
+                "Set this machine's clock: timedatectl set-ntp true. If that is right, the roots are \
+                 dated ahead: tell whoever runs the network."
             }
             Self::TrustExpired(_) | Self::NoTrustPeriod => {
                 "Replace the network file with a current one from someone whom you trust; the node \
@@ -200,6 +209,7 @@ impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Starting => f.write_str("opening the store"),
+            Self::StartFailed(why) => write!(f, "cannot start again after a reload: {why}"),
             Self::NoValidators => {
                 f.write_str("no root can be trusted: the network file names no validators")
             }

@@ -99,6 +99,9 @@ impl Backend for Node {
     }
 
     fn engine_silence(&self) -> Duration {
+        if self.shared.is_stopping() {
+            return Duration::ZERO;
+        }
         self.shared.reported_at.lock().elapsed()
     }
 

@@ -109,8 +109,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// Finds what would keep a node from starting, as far as that is possible without its data folder.
-    pub fn check(network: &Network, settings: &Settings) -> Result<(), StartError> {
+    /// Finds what in a network file alone would keep a node from starting now.
+    pub fn check_network(network: &Network, settings: &Settings) -> Result<(), StartError> {
         let has_validators = !network.validators.is_empty() && settings.root_source.is_none();
         if has_validators && network.genesis.is_none() {
             return Err(StartError::NoGenesis);
@@ -121,6 +121,12 @@ impl Node {
                 return Err(StartError::FileFromFuture(ahead));
             }
         }
+        Ok(())
+    }
+
+    /// Finds what would keep a node from starting, as far as that is possible without its data folder.
+    pub fn check(network: &Network, settings: &Settings) -> Result<(), StartError> {
+        Self::check_network(network, settings)?;
         let addr = settings.listen;
         // Port 0 is never taken. The sockets are bound for good once the store is open.
         if addr.port() != 0 {
@@ -225,6 +231,11 @@ impl Node {
         let handle = thread.thread().clone();
         self.threads.lock().push(thread);
         Ok(handle)
+    }
+
+    /// Has a node that has stopped report that it is stuck, and `why` none can be started in its place.
+    pub fn report_failed_start(&self, why: &str) {
+        *self.shared.start_failure.lock() = Some(why.to_owned());
     }
 
     /// Disconnects, writes a last checkpoint, and returns when the store is closed.

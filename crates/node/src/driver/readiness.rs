@@ -27,6 +27,9 @@ const UNSERVED: Duration = Duration::from_secs(5);
 const SLOW_LINK: Duration = Duration::from_secs(2);
 
 pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
+    if let Some(why) = shared.start_failure.lock().clone() {
+        return Reason::StartFailed(why);
+    }
     if let Some(reason) = disk_trouble(shared).or_else(|| trust_trouble(shared)) {
         return reason;
     }

@@ -48,6 +48,8 @@ pub(super) struct Shared {
     pub forks: Forks,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
+    /// Why no node can be started in place of this one, which has stopped.
+    pub start_failure: Mutex<Option<String>>,
     /// A head of the root source that may not descend from the engine's. Only the roots that
     /// are known to lead to it are read.
     pub awaited_head: Mutex<Option<B256>>,
@@ -92,6 +94,7 @@ impl Shared {
             peer_clocks: Mutex::default(),
             forks: Forks::default(),
             source_trouble: Mutex::default(),
+            start_failure: Mutex::default(),
             awaited_head: Mutex::default(),
             linking_since: Mutex::default(),
             head_moved: watch::Sender::new(()),

@@ -40,11 +40,6 @@ impl Probes {
         *self.site.write() = Some(site);
     }
 
-    /// From now on they answer as they do before a node has started.
-    pub fn detach(&self) {
-        *self.site.write() = None;
-    }
-
     fn site(&self) -> Option<Arc<Site>> {
         self.site.read().clone()
     }

@@ -1,6 +1,7 @@
 //! Getting a halted network going again, and giving a running node a new network file.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -39,11 +40,16 @@ fn follow_the_manual(place: &Place) {
 fn hand_over(place: &Place, node: &Running, ago: Duration) {
     let [alice, bob] = ["alice", "bob"].map(|name| place.output(&format!("key new {name}.key")));
     make_block(place, &json!([]), &format!("--next-validator {alice} --next-validator {bob}"));
+    submit_dated(place, node, Now::unix_ms() - ago.as_millis() as u64);
+}
+
+/// Has `node` apply the block that was just made, with this date and the first validators' signatures.
+fn submit_dated(place: &Place, node: &Running, timestamp_ms: u64) {
     let file: Value = serde_json::from_slice(&fs::read(place.path("block.json")).unwrap()).unwrap();
     let [header, block] = ["header", "block"]
         .map(|name| serde_json::from_value::<Bytes>(file[name].clone()).unwrap());
     let SignedHeader { header, next_validators, .. } = alloy_rlp::decode_exact(header).unwrap();
-    let header = Header { timestamp_ms: Now::unix_ms() - ago.as_millis() as u64, ..header };
+    let header = Header { timestamp_ms, ..header };
     let keys = ["a.key", "b.key"]
         .map(|name| fs::read_to_string(place.path(name)).unwrap().trim().parse().unwrap());
     let reply = node.submit(&SignedHeader::sign_handover(header, next_validators, &keys), &block);
@@ -169,6 +175,73 @@ fn sighup_has_the_network_file_read_again_and_a_wrong_one_stops_nothing() {
     extend(&place, "data", "ab", None);
     node.stop();
     assert!(!place.path("data/state/RUNNING").exists());
+}
+
+#[test]
+fn a_file_that_comes_before_its_date_is_taken_once_that_has_passed() {
+    let (place, node) = network();
+    node.wait_for("no_peers");
+    write_edited(&place, "network.toml", |network| {
+        network.root_interval = Duration::from_millis(400);
+        network.trust_period = Some(2 * DAY);
+        network.epoch = Some(Epoch { timestamp_ms: Now::unix_ms() + 9_000, ..Epoch::default() });
+    });
+    node.wait_until("the new period", |status| status["trust_period_seconds"] == 172_800.0);
+    assert_eq!(node.log().matches("taking the new network file").count(), 1);
+}
+
+#[test]
+fn a_node_whose_head_is_from_the_future_takes_a_restarted_networks_file() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", None);
+    first.stop();
+    write_edited(&place, "network.toml", |it| it.root_interval = Duration::from_millis(400));
+    place.output("backup --datadir data --to second");
+    // It takes a header from minutes ahead, as a node with the validator's wrong clock does.
+    let first = place.start(&format!("{RUN} --fresh-intervals 1000"));
+    let second = start_beside(&place, "second", &first);
+    second.wait_for("no_fresh_root");
+    make_block(&place, &json!([]), "");
+    submit_dated(&place, &first, Now::unix_ms() + 300_000);
+    second.wait_for("clock_off");
+
+    place.output("network restart --network network.toml --datadir second --to network.toml");
+    second.wait_until("the new epoch", |status| status["epoch"] == 1);
+}
+
+#[test]
+fn a_node_that_cannot_start_again_under_a_new_file_says_that_it_is_stuck() {
+    let (place, node) = network();
+    node.stop();
+    fs::create_dir(place.path("logs")).unwrap();
+    let node = place.start(&format!("{RUN} --request-log logs/requests"));
+    fs::remove_dir_all(place.path("logs")).unwrap();
+    write_edited(&place, "network.toml", |network| network.trust_period = Some(2 * DAY));
+    node.signal(Signal::HUP);
+    node.wait_for_log("keeps trying to start again");
+
+    let status = node.status();
+    assert_eq!(status["reason_code"], "start_failed");
+    assert!(status["reason"].as_str().unwrap().contains("request log"), "{status}");
+    let metrics = node.metrics();
+    assert!(metrics.contains("larkspur_stuck 1") && metrics.contains("larkspur_synced 0"));
+    assert_eq!([node.get("/health"), node.get("/ready")], [200, 503]);
+
+    fs::create_dir(place.path("logs")).unwrap();
+    assert_eq!(node.wait_for("no_peers")["trust_period_seconds"], 172_800.0);
+}
+
+#[test]
+fn a_network_file_that_is_replaced_keeps_its_mode_and_owner() {
+    let (place, _node) = network();
+    let path = place.path("network.toml");
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o660)).unwrap();
+    // Only root may give a file away.
+    chown(&path, Some(12_345), Some(54_321)).ok();
+    let access = || fs::metadata(&path).map(|it| (it.mode(), it.uid(), it.gid())).unwrap();
+    let before = access();
+    place.output("network restart --network network.toml --datadir data --to network.toml");
+    assert_eq!(access(), before);
 }
 
 #[test]

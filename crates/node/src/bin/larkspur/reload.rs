@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use larkspur::Reason;
+use larkspur::driver::{Node, StartError};
+use larkspur::{Reason, Settings};
 use larkspur_chain::Network;
 use tracing::{info, warn};
 
@@ -12,16 +13,24 @@ pub(crate) struct NetworkFile {
     path: PathBuf,
     /// The text at the last poll, and whether it has been parsed already.
     last: Option<(Vec<u8>, bool)>,
+    /// What it had when it was last parsed, if that was dated too far ahead to be taken yet.
+    early: Option<Network>,
+    settings: Settings,
 }
 
 impl NetworkFile {
-    pub(crate) fn new(path: PathBuf) -> Self {
-        Self { path, last: None }
+    pub(crate) fn new(path: PathBuf, settings: Settings) -> Self {
+        Self { path, last: None, early: None, settings }
     }
 
     /// The new network, if the node is stuck for a `reason` that a file can cure and the file has
     /// changed. The text must be the same at two polls in a row, since half a file may parse too.
+    /// A file that has only waited for its date is taken in any state.
     pub(crate) fn poll(&mut self, reason: &Reason, running: &Network) -> Option<Network> {
+        if self.early.as_ref().is_some_and(|it| Node::check_network(it, &self.settings).is_ok()) {
+            let early = self.early.take();
+            return self.read().filter(|it| Some(it) == early.as_ref() && it != running);
+        }
         if !reason.may_need_network_file() {
             return None;
         }
@@ -40,7 +49,7 @@ impl NetworkFile {
     }
 
     /// The new network, if the file has changed, for an operator who has asked for it.
-    pub(crate) fn on_request(&self, running: &Network) -> Option<Network> {
+    pub(crate) fn on_request(&mut self, running: &Network) -> Option<Network> {
         let network = self.read()?;
         if network == *running {
             info!("the network file has not changed");
@@ -49,8 +58,18 @@ impl NetworkFile {
         Some(network)
     }
 
-    fn read(&self) -> Option<Network> {
-        let network = crate::network::read(&self.path);
-        network.inspect_err(|error| warn!("{error:#}; the node keeps the one that it has")).ok()
+    fn read(&mut self) -> Option<Network> {
+        self.early = None;
+        let network = crate::network::read(&self.path)
+            .inspect_err(|error| warn!("{error:#}; the node keeps the one that it has"))
+            .ok()?;
+        if let Err(error @ StartError::FileFromFuture(_)) =
+            Node::check_network(&network, &self.settings)
+        {
+            warn!("{error}; the node keeps the network file that it had until then");
+            self.early = Some(network);
+            return None;
+        }
+        Some(network)
     }
 }

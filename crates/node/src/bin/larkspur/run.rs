@@ -116,12 +116,11 @@ pub(crate) fn main(args: Args) -> Result<()> {
         warn!("the variable {name} is not a setting, and is ignored");
     }
 
-    let mut file = NetworkFile::new(args.network);
+    let mut file = NetworkFile::new(args.network, launcher.settings.clone());
     while let Some(network) = running.watch(&mut display, &mut file, &mut signals) {
         info!("taking the new network file");
-        probes.detach();
         running.node.stop();
-        let Some((node, network)) = launcher.restart(network, &running.network, &signals) else {
+        let Some((node, network)) = launcher.restart(network, &running, &signals) else {
             break;
         };
         running = launcher.serve(node, network)?;
@@ -193,9 +192,10 @@ impl Launcher {
         }
     }
 
-    /// Starts a node under the `new` file, or under the `old` one if the new is at fault. It gives up
+    /// Starts a node under the `new` file, or under the `old` node's if the new is at fault. It gives up
     /// only when the process is to stop: anything else is the machine's trouble, and may pass.
-    fn restart(&self, new: Network, old: &Network, signals: &Signals) -> Option<(Node, Network)> {
+    fn restart(&self, new: Network, old: &Running, signals: &Signals) -> Option<(Node, Network)> {
+        let unlocked_by = Instant::now() + UNLOCK_TIMEOUT;
         let mut logged = String::new();
         while !signals.is_stopping() {
             let error = match self.start_node(&new) {
@@ -203,14 +203,16 @@ impl Launcher {
                 Err(error) => error,
             };
             // Reads that were under way keep the store locked for a moment.
-            let is_locked = matches!(error, StartError::Store(_, Error::Locked));
+            let is_locked = matches!(error, StartError::Store(_, Error::Locked))
+                && Instant::now() < unlocked_by;
             let is_files_fault = error.is_of_network_file();
             let why = format!("{:#}", anyhow!(error));
-            if is_files_fault && let Ok(node) = self.start_node(old) {
+            if is_files_fault && let Ok(node) = self.start_node(&old.network) {
                 warn!("{why}; the node keeps the network file that it had");
-                return Some((node, old.clone()));
+                return Some((node, old.network.clone()));
             }
             if !is_locked && why != logged {
+                old.node.report_failed_start(&why);
                 warn!("{why}; the node keeps trying to start again");
                 logged = why;
             }
