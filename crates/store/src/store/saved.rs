@@ -107,10 +107,10 @@ impl Store {
         self.block_log().floor().declared.filter(|declared| Some(declared.number) > base)
     }
 
-    /// No longer misses its [lost base](Self::lost_base) if that has this `hash`. Call it when the network file
-    /// contradicts that header, and the store has just gone on under that file.
+    /// No longer misses the header that it has [gone back from](Self::gone_back_from), if that has this `hash`. Call it
+    /// when the network file contradicts that header, and the store has just gone on under that file.
     pub fn give_up_lost(&self, hash: B256) -> Result<()> {
-        let Some((lost, base)) = self.lost_base().zip(self.base()) else { return Ok(()) };
+        let Some((lost, base)) = self.gone_back_from()?.zip(self.base()) else { return Ok(()) };
         // A file that is out of date contradicts the chain too, but only leads to earlier blocks.
         if lost.hash() != hash || base.timestamp_ms <= lost.timestamp_ms {
             return Ok(());

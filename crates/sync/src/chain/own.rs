@@ -38,6 +38,9 @@ impl Chain {
         let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
         self.known.standing.lost = resume.lost.iter().map(judged).collect();
         self.recover_handovers(&resume.handovers);
+        let mut own = resume.lost.iter().chain(resume.submitted.as_ref().map(|it| &it.header));
+        let given_up = own.find(|it| self.known.validators.verdict(it) == Verdict::Contradicted);
+        self.known.standing.given_up = given_up.map(TrustedHeader::hash);
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
@@ -149,10 +152,9 @@ impl Chain {
         self.known.standing.lost.iter().filter_map(vouched)
     }
 
-    /// The hash of such a header that the network file contradicts.
+    /// The hash of a header that the store had declared or confirmed, and that the network file contradicts.
     pub(crate) fn given_up_lost(&self) -> Option<B256> {
-        let mut lost = self.known.standing.lost.iter();
-        lost.find(|(_, verdict)| *verdict == Verdict::Contradicted).map(|(lost, _)| lost.hash())
+        self.known.standing.given_up
     }
 
     pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_chain::{TrustedHeader, Verdict};
 
 use super::reader::Snapshot;
@@ -20,6 +21,8 @@ pub(super) struct Standing {
     pub base_since_ms: u64,
     /// The headers that it had declared until damage set it back, and what the network file says of each.
     pub lost: Vec<(TrustedHeader, Verdict)>,
+    /// See [`Chain::given_up_lost`](super::Chain::given_up_lost).
+    pub given_up: Option<B256>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
     /// The headers that it has only from its own disk.
