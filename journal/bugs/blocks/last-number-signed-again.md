@@ -26,3 +26,4 @@ Not caught: a copy that was taken between `block` and `submit`, and a block whos
 
 `the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_signed_again_after_a_crash` and
 `no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_from_them` in `crates/node/tests/cli/votes.rs`.
+Three tests in `handovers.rs` and `trust.rs` there sign two histories on purpose, and now delete the record first.

@@ -185,6 +185,7 @@ fn two_histories_leave_a_node_syncing_over_a_restart_until_it_is_given_a_newer_n
     place.output("backup --datadir data --to other");
     let other = place.start(&format!("{RUN} --datadir other"));
     for (datadir, heir) in [("data", "c"), ("other", "d")] {
+        place.forget_what_was_signed();
         extend(&place, datadir, "ab", Some(heir));
         extend(&place, datadir, heir, None);
     }
@@ -233,6 +234,7 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
     place.output("backup --datadir data --to loser");
     let loser = place.start(&format!("{RUN} --datadir loser"));
     set_balance(&place, "data", KEPT, 111);
+    place.forget_what_was_signed();
     set_balance(&place, "loser", KEPT, 666);
     // A node confirms its first block a moment before it begins to answer reads.
     loser.wait_for("following");

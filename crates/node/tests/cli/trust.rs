@@ -88,6 +88,7 @@ fn a_node_that_has_said_equivocation_says_so_after_a_crash_with_or_without_a_tru
         place.output(&format!("backup --datadir thief --to {file}.thief"));
         let thief = place.start(&format!("{RUN} --datadir {file}.thief"));
         thief.wait_until("its root", |status| status["number"] == 2);
+        place.forget_what_was_signed();
         extend(&place, &format!("{file}.thief"), "ab", None);
         let line = format!("{RUN} --datadir {file}.data --network {file}");
         let node = place.start(&format!("{line} --peer {}", thief.enode()));
