@@ -58,7 +58,7 @@ impl Voter {
     }
 
     /// Whether the node of `datadir` has run, and named another when it last started.
-    pub fn was_given_peers(datadir: &DataDir) -> bool {
+    fn was_given_peers(datadir: &DataDir) -> bool {
         datadir.vote_lock().metadata().is_ok_and(|file| file.len() != ALONE_BYTES)
     }
 }

@@ -12,7 +12,9 @@ The record beside the key allowed its highest number again, since a refused bloc
 
 ## Fix
 
-`block --key` lists what it signs in `state/made.json`, which goes back in time with the store. A store that lists the first block, and is still at its parent, never confirmed it. From any other store of a node with no peers, the number is refused.
+`block --key` lists what it signs in `state/made.json`, which goes back in time with the store. A store that lists the first block, and is still at its parent, never confirmed it. From any other store, the number is refused.
+At first that held only for a node with no peers. A tester of the clients' record then showed four ways in which one with peers wrongly counts as caught up: a peer that is repairing, an empty joiner, a `--go-on-from` that was left in a unit, and a pause.
+The same tester found that a second draft of a handover's number cut the record's link to the next epoch. The record now keeps every handover that the key has signed.
 A backup of a node that has peers is refused like the stopped node itself.
 
 Not chosen: to refuse the same number always, as Tendermint does, would halt `block | submit` after each failed `submit`. To have `submit` note its success would miss those who use RPC. The folder's inode is the same after a snapshot is rolled back.
@@ -20,10 +22,12 @@ Not chosen: to refuse the same number always, as Tendermint does, would halt `bl
 ## Cost
 
 Two more syncs for each signature, and `block --key` writes one small file in the node's folder. If it cannot, it warns and signs.
-Not caught: a copy that was taken between `block` and `submit`, and a block whose signatures all come from `sign`, which sees no store.
+A validator whose node dies between `block` and `submit` must submit that same block elsewhere, or delete the record.
+Not caught: a block that was made from this store and confirmed by another node, a copy that was taken between `block` and `submit`, and a block whose signatures all come from `sign`, which sees no store.
 
 ## Test
 
 `the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_signed_again_after_a_crash` and
 `no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_from_them` in `crates/node/tests/cli/votes.rs`.
+Also `a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer` and `a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch`.
 Three tests in `handovers.rs` and `trust.rs` there sign two histories on purpose, and now delete the record first.

@@ -210,3 +210,26 @@ fn no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_
     place.output("backup --datadir copy --to restored");
     place.refuses("block changes.json --datadir restored", 1, &["its peers may have gone past"]);
 }
+
+#[test]
+fn a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer() {
+    let (place, peer) = network();
+    set_balance(&place, "data", KEPT, 10);
+    let node = place.start(&format!("{RUN} --datadir own --peer {}", peer.enode()));
+    node.wait_for_block(1);
+    make_block(&place, &json!([]), "--key a.key");
+    place.refuses("block changes.json --datadir own --key a.key", 1, &["has signed block 2"]);
+}
+
+#[test]
+fn a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch() {
+    let (place, _node) = network();
+    make_block(&place, &json!([]), "");
+    fs::rename(place.path("block.json"), place.path("old.json")).unwrap();
+    let heir = place.output("key address a.key");
+    make_block(&place, &json!([]), &format!("--key a.key --key b.key --next-validator {heir}"));
+    place.output(&format!("{BLOCK} --key a.key"));
+    place.output(SUBMIT);
+    extend(&place, "data", "a", None);
+    place.refuses("sign old.json --key a.key", 1, &["has signed block 2"]);
+}

@@ -8,10 +8,10 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
-use larkspur::{DataDir, Voter, units};
+use larkspur::{DataDir, units};
 use larkspur_chain::{
     ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
     SignedHeader, address_of,
@@ -19,7 +19,6 @@ use larkspur_chain::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::signed::Origin;
 use crate::store::Source;
 use crate::vote::{ensure_may_vote, wait_for_node};
 
@@ -109,23 +108,22 @@ pub(crate) fn main(args: Args) -> Result<()> {
     };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     if !keys.is_empty() {
-        let origin = list_as_made(&signed.header, &args.source.datadir());
-        crate::signed::record(&signed.header, &args.keys, &origin)?;
+        let made = list_as_made(&signed.header, &args.source.datadir());
+        crate::signed::record(&signed.header, &args.keys, &made)?;
     }
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
 }
 
 /// A full disk, or a folder that is mounted for reading, keeps no validator from signing.
-fn list_as_made(header: &Header, datadir: &DataDir) -> Origin {
-    let made = crate::made::add(datadir, header.hash()).unwrap_or_else(|error| {
+fn list_as_made(header: &Header, datadir: &DataDir) -> Vec<B256> {
+    crate::made::add(datadir, header.hash()).unwrap_or_else(|error| {
         note!(
             "warning: cannot note the block in the node's folder: {error}. Nothing keeps its number \
              from being signed again from an older copy of that"
         );
         Vec::new()
-    });
-    Origin { made, is_alone: !Voter::was_given_peers(datadir) }
+    })
 }
 
 fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {

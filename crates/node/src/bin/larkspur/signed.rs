@@ -1,10 +1,11 @@
 //! The record, beside a validator's key, of how far it has signed.
 //!
 //! A node that has nobody to ask cannot tell that its disk is an old copy. The record can: a key signs no number
-//! below the highest that it has signed in the same epoch. It may have to sign that number again, after a refusal. From
-//! such a node's folder it does so only if the store [shows](crate::made) that it never took the first block. Another
+//! below the highest that it has signed in the same epoch. It may have to sign that number again, after a refusal. It does so
+//! only from a store that [shows](crate::made) that it never took the first block. Another
 //! network, and a restarted one, have epochs of their own.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -27,29 +28,24 @@ struct Signed {
     /// Whether the store that it was made from lists it.
     #[serde(default)]
     is_listed: bool,
-}
-
-/// What is known of the store that a header was made from.
-#[derive(Default)]
-pub(crate) struct Origin {
-    /// Its [list](crate::made), with that header. It is empty if it could not be kept.
-    pub made: Vec<B256>,
-    /// Whether its node has nobody to ask where the network is.
-    pub is_alone: bool,
+    /// The hashes of all handovers that it has signed in this epoch. Any of them may have begun the next.
+    #[serde(default)]
+    handovers: BTreeSet<B256>,
 }
 
 /// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it.
-pub(crate) fn record(header: &Header, keys: &[PathBuf], origin: &Origin) -> Result<()> {
+/// `made` is the [list](crate::made) of the store that it was made from, if that is known.
+pub(crate) fn record(header: &Header, keys: &[PathBuf], made: &[B256]) -> Result<()> {
     for key in keys {
         // A key that comes through a pipe has no place for a record.
         if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
-            record_beside(&key, header, origin)?;
+            record_beside(&key, header, made)?;
         }
     }
     Ok(())
 }
 
-fn record_beside(key: &Path, header: &Header, origin: &Origin) -> Result<()> {
+fn record_beside(key: &Path, header: &Header, made: &[B256]) -> Result<()> {
     let mut path = key.as_os_str().to_owned();
     path.push(".signed");
     let path = PathBuf::from(path);
@@ -62,10 +58,12 @@ fn record_beside(key: &Path, header: &Header, origin: &Origin) -> Result<()> {
         read(&path).with_context(|| format!("cannot read {name}; restore or delete it"))?;
     let is_same = |it: &Signed| (it.genesis, it.handover) == (header.genesis, header.handover);
     let hash = header.hash();
-    let mut is_listed = origin.made.contains(&hash);
+    let mut is_listed = made.contains(&hash);
+    let mut handovers = BTreeSet::new();
     if let Some(last) = epochs.iter().find(|it| is_same(it)) {
-        let next_epoch = epochs.iter().find(|it| it.handover == last.hash);
-        let highest = next_epoch.unwrap_or(last).number;
+        handovers.clone_from(&last.handovers);
+        let next_epochs = epochs.iter().filter(|it| handovers.contains(&it.handover));
+        let highest = next_epochs.map(|it| it.number).fold(last.number, u64::max);
         if header.number < highest {
             bail!(
                 "the key in {} has signed block {highest}, and this is block {}, so it was made from an \
@@ -75,20 +73,23 @@ fn record_beside(key: &Path, header: &Header, origin: &Origin) -> Result<()> {
                 header.number
             );
         }
-        let may_be_old_copy = is_listed && last.is_listed && !origin.made.contains(&last.hash);
-        if header.number == last.number && origin.is_alone && may_be_old_copy {
+        let may_be_old_copy = is_listed && last.is_listed && !made.contains(&last.hash);
+        if header.number == last.number && may_be_old_copy {
             bail!(
                 "the key in {} has signed block {highest} already, and this store has no record of that, so \
-                 it may be an old copy. Submit that block, or give the node a --peer to catch up from. If \
+                 it may be behind, or an old copy. Submit that block, or let the node catch up. If \
                  you know that no node has taken that block, delete {name}",
                 key.display()
             );
         }
         is_listed |= last.is_listed && last.hash == hash;
     }
+    if header.is_handover() {
+        handovers.insert(hash);
+    }
     epochs.retain(|it| !is_same(it));
     let Header { genesis, handover, number, .. } = *header;
-    epochs.insert(0, Signed { genesis, handover, number, hash, is_listed });
+    epochs.insert(0, Signed { genesis, handover, number, hash, is_listed, handovers });
     epochs.truncate(MAX_EPOCHS);
     match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
         Err(error)
