@@ -14,7 +14,7 @@ A validator's node came back on an old disk, and the tutorial's `block | submit`
   later than the highest header, and than the node's start. While a peer offers that number, the submitted block first waits 5 s for it. A block that was too late once stays so when a newer head comes.
   The price: a real block that is dated after the highest header is held up, and a false one that is dated back is taken.
 - **A submitted header without its parent** counts only for that parent. The first design counted its own number, but a validator may sign that again after the refusal.
-- **The step for a person** is `--go-on-from N`. It names the block, so that a flag which is left in a unit file does nothing at later starts. `network restart` alone would have done, but it needs a new file on every node for one dead peer.
+- **The step for a person** is `--go-on-from N`. It names the block, so that a flag which is left in a unit file does nothing at later starts, unless a backup of that very block is restored. `network restart` alone would have done, but it needs a new file on every node for one dead peer.
 
 ## Telling another process
 

@@ -10,6 +10,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
+| [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
+| [A node can count as caught up on the word of a peer that holds nothing](blocks/last-number-signed-again.md) | `known_issue_a_peer_that_holds_nothing_counts_as_word_of_the_network` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` |
 | [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
@@ -39,6 +41,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](blocks/block-confirmed-over-pieces.md)
 - [A block that did not fit undid every heal, as long as it was submitted again](blocks/block-without-room-undoes-heals.md)
 - [A block in pieces was confirmed before it was declared](blocks/confirmed-before-declared.md)
+- [A node that had heard from no peer confirmed any block from before its start](blocks/confirmed-before-hearing.md)
 - [A confirmed block was never passed on if its node restarted first](blocks/confirmed-block-not-passed-on.md)
 - [The loss of the mark and of the last files could take a node back behind a confirmed block](blocks/confirmed-block-only-in-the-log.md)
 - [A confirmed block was not passed on if the node knew its number in another form](blocks/confirmed-twin-not-passed-on.md)
@@ -98,6 +101,7 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [An older network file of the same chain cost confirmed blocks](trust/older-file-costs-blocks.md)
 - [A restart made a node forget an equivocation](trust/proof-forgotten.md)
 - [The proof of an equivocation hardly spread](trust/proof-not-passed-on.md)
+- [A refused handover that was sent again halted the network](trust/refused-handover-halts.md)
 - [The blocks of a rehearsed restart counted under the real one](trust/rehearsed-restart-counts.md)
 - [One failed read made a node give up a good network file](trust/reload-blames-the-file.md)
 - [A restart of the network did not give up a block that damage had cost](trust/restart-did-not-give-up-a-lost-block.md)
@@ -198,6 +202,7 @@ Crashes, bit rot and lost files in the store.
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
 - [The store's fuzzer once opened without the root that it had held](damage/fuzzer-lost-a-held-root.md)
 - [A repair cut off sound pages that no saved block could bring back](damage/going-back-with-no-way-forward.md)
+- [After a repair, a node denied blocks that it had confirmed](damage/going-back-denies-confirmed-blocks.md)
 - [The loss of the snapshot and of both inventories costs the root](damage/index-and-inventories-lost.md)
 - [Damage to the last commit cost a root whose pages were all sound](damage/last-commit-costs-the-root.md)
 - [The loss of a file of the log could cost more than that file had](damage/lost-file-costs-more.md)

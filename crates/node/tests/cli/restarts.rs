@@ -200,7 +200,10 @@ fn a_node_whose_head_is_from_the_future_takes_a_restarted_networks_file() {
     // It takes a header from minutes ahead, as a node with the validator's wrong clock does.
     let first = place.start(&format!("{RUN} --fresh-intervals 1000"));
     let second = start_beside(&place, "second", &first);
-    second.wait_for("no_fresh_root");
+    // Beside a fresh head, a header from the future is dropped.
+    second.wait_until("its root is stale", |status| {
+        status["root_age_seconds"].as_f64() > status["root_max_age_seconds"].as_f64()
+    });
     make_block(&place, &json!([]), "");
     submit_dated(&place, &first, Now::unix_ms() + 300_000);
     second.wait_for("clock_off");

@@ -78,6 +78,18 @@ impl Chain {
         self.headers().contains(header) || self.shown_hash(header.number) == Some(header.hash())
     }
 
+    /// Whether the block of `header`, which is the next or one of the store's own, may be confirmed.
+    pub(crate) fn may_confirm(&self, header: &TrustedHeader) -> bool {
+        self.catch_up() != CatchUp::NotHeard
+            || (self.headers().contains(header) && !self.known.is_unheard(header))
+    }
+
+    /// For how long the store has been open without a word from a peer, if one is needed.
+    pub(crate) fn unheard_for(&self) -> Option<Duration> {
+        let opened_ms = self.hearing.opened_ms.filter(|_| self.catch_up() == CatchUp::NotHeard)?;
+        Some(Duration::from_millis(self.known.unix_ms.saturating_sub(opened_ms)))
+    }
+
     /// The hash that a header after the base shows block `number` to have.
     pub(crate) fn shown_hash(&self, number: u64) -> Option<B256> {
         let lost = || self.vouched_lost().find_map(|lost| self.hash_at(number, &lost));
@@ -192,6 +204,11 @@ impl Chain {
         if self.known.equivocations.has_parent_of(header) {
             self.raise_highest(Highest { header: **header, is_refused: false });
         }
+    }
+
+    /// Whether `header` is the last that was refused for its root, or for an ancestor's.
+    pub(crate) fn has_wrong_root(&self, header: &TrustedHeader) -> bool {
+        self.hearing.wrong == Some(header.hash())
     }
 
     /// Notes a submitted `header` with a wrong root. What was signed on top of it is not in the chain either.

@@ -171,6 +171,16 @@ impl Chain {
         self.freshness.is_from_future(header, self.known.unix_ms)
     }
 
+    /// Whether `header` is dated earlier than its parent by more than clocks within the limit explain.
+    pub(crate) fn is_long_before_its_parent(&self, header: &Header) -> bool {
+        let parent = header.number.checked_sub(1).and_then(|number| self.headers().get(number));
+        parent.is_some_and(|parent| {
+            parent.hash() == header.parent
+                && header.timestamp_ms < parent.timestamp_ms
+                && self.freshness.are_far_apart(header, parent)
+        })
+    }
+
     /// Whether validators have given `header` a time that no successor of `base` can have.
     pub(crate) fn is_misdated(&self, header: &TrustedHeader, base: &Header) -> bool {
         header.is_signed() && !self.has_time_after(header, base)

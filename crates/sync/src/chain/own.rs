@@ -125,6 +125,11 @@ impl Chain {
         last.is_some_and(|(last, _)| last.hash() == header.hash())
     }
 
+    /// The number of the newest such block, or zero.
+    pub(crate) fn confirmed_number(&self) -> u64 {
+        self.known.standing.confirmed
+    }
+
     /// Whether `header` is before the newest such block.
     pub(crate) fn has_confirmed_after(&self, header: &TrustedHeader) -> bool {
         header.number < self.known.standing.confirmed

@@ -40,6 +40,13 @@ pub enum Rejection {
          whose parent's state it has had whole, so it needs block {0} next"
     )]
     Unchecked(u64),
+    /// The node has not heard from a peer, and nothing shows that the block is the network's. It is applied durably, and
+    /// the one with this number is needed next.
+    #[error(
+        "this node is still syncing: it has applied the block, but has heard from no peer, and cannot tell \
+         whether the network has another of that number, so it needs block {0} next"
+    )]
+    Unlinked(u64),
     /// The store is at this number, and the block is not the next.
     #[error("its parent is missing: this node is at block {0}, and needs the next one first")]
     MissingParent(u64),
@@ -144,6 +151,7 @@ impl Submission {
                 chain.insert_block(self.header.clone(), self.block.clone());
                 chain.on_confirmed(self.header, self.block);
             }
+            Err(Rejection::Unlinked(_)) => chain.insert_own(self.header, self.block),
             Err(Rejection::Equivocation(_)) => {
                 if let Some(own) = self.own_header {
                     chain.insert_own(own, Bytes::new());
@@ -168,6 +176,21 @@ impl Submission {
         self.answer.send(outcome).ok();
     }
 
+    /// Why it would have been refused in its turn, if it is a handover. Validators sign the number of a refused
+    /// block again. To take such a handover for a second history would halt the network for good.
+    fn fault_of_handover(&self, chain: &Chain) -> Option<Rejection> {
+        let header = &self.header;
+        if !header.is_handover() {
+            None
+        } else if chain.has_wrong_root(header) {
+            Some(Rejection::WrongRoot)
+        } else if chain.is_from_future(header) {
+            Some(Rejection::FromFuture)
+        } else {
+            chain.is_long_before_its_parent(header).then_some(Rejection::ImpossibleTime)
+        }
+    }
+
     /// Its outcome, unless it is still to be applied to `target`.
     fn settle(&self, target: &Target<'_>, chain: &Chain) -> Option<Result<(), Rejection>> {
         let header = &self.header;
@@ -179,7 +202,9 @@ impl Submission {
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
-            Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
+            Some(hash) if hash != header.hash() => {
+                self.fault_of_handover(chain).unwrap_or(Rejection::Equivocation(hash))
+            }
             _ if number <= base.number && !target.has_base => Rejection::NoState,
             _ if target.has_checked(header, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),
@@ -258,6 +283,15 @@ impl<'a> Target<'a> {
         }
     }
 
+    /// The answer to the block of `header`, once that is known to give its root. That it was made before this
+    /// node started is enough to apply it, but not to confirm it.
+    fn vote(&self, header: &TrustedHeader, chain: &Chain) -> Result<(), Rejection> {
+        if chain.may_confirm(header) {
+            return Ok(());
+        }
+        Err(Rejection::Unlinked(header.number.max(self.base.number).saturating_add(1)))
+    }
+
     /// The answer to a later block that follows neither the base nor the tip. One that may have been taken is not refused.
     fn lacks_parent(&self, header: &TrustedHeader) -> Rejection {
         if self.waiting.contains(&header.hash()) {
@@ -278,7 +312,8 @@ impl<'a> Target<'a> {
 pub(crate) struct Submissions {
     /// Each with the time at which it came.
     waiting: Vec<(Submission, Duration)>,
-    writing: Option<Submission>,
+    /// With the answer that it gets if its root is right.
+    writing: Option<(Submission, Result<(), Rejection>)>,
     /// The hash of the last header whose block did not fit.
     without_room: Option<B256>,
     finished: Vec<(Submission, Result<(), Rejection>)>,
@@ -324,12 +359,21 @@ impl Submissions {
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
             let is_saved = chain.has_confirmed_after(&submission.header)
                 || chain.is_last_confirmed(&submission.header);
+            let vote = target.vote(&submission.header, chain);
+            let may_hear_soon = now < came + PARENT_WAIT
+                && chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
             match submission.settle(target, chain) {
+                None | Some(Ok(())) if !is_saved && vote.is_err() && may_hear_soon => {
+                    self.waiting.push((submission, came))
+                }
+                Some(Ok(())) if !is_saved && vote.is_err() => {
+                    self.finished.push((submission, vote))
+                }
                 // No block is confirmed that only the log knows of, since the end of that can be lost.
                 Some(Ok(())) if !is_saved => {
                     if self.writing.is_none() {
                         is_applied = true;
-                        self.writing = Some(submission);
+                        self.writing = Some((submission, vote));
                     } else {
                         self.waiting.push((submission, came));
                     }
@@ -340,11 +384,11 @@ impl Submissions {
                 }
                 None if self.writing.is_none() && is_next => {
                     match target.bars_vote(&submission.header, chain) {
-                        None => self.writing = Some(submission),
+                        None => self.writing = Some((submission, vote)),
                         // A peer's block of that number settles it better than a date does.
                         Some(_) if may_wait() => self.waiting.push((submission, came)),
                         Some(_) if chain.may_be_replayed(&submission.header) => {
-                            self.writing = Some(submission)
+                            self.writing = Some((submission, vote))
                         }
                         Some(Rejection::NotHeard(_)) if now < came + PARENT_WAIT => {
                             self.waiting.push((submission, came))
@@ -361,11 +405,11 @@ impl Submissions {
                 }
             }
         }
-        let Submission { block, header, .. } = self.writing.as_ref()?;
+        let (Submission { block, header, .. }, vote) = self.writing.as_ref()?;
         let change = if is_applied {
             Change::Confirmed(block.clone(), header.clone())
         } else {
-            let is_newest = !chain.has_confirmed_after(header);
+            let is_newest = vote.is_ok() && !chain.has_confirmed_after(header);
             Change::Submitted { block: block.clone(), header: header.clone(), is_newest }
         };
         Some((change, header.clone()))
@@ -373,17 +417,17 @@ impl Submissions {
 
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
     pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
-        let Some(submission) = self.writing.take() else { return false };
+        let Some((submission, vote)) = self.writing.take() else { return false };
         if outcome == Err(Rejection::NoRoom) {
             self.without_room = Some(submission.header.hash());
         }
-        self.finished.push((submission, outcome));
+        self.finished.push((submission, outcome.and(vote)));
         true
     }
 
     /// Has the block that was being written wait until the store has been opened again.
     pub(super) fn try_again(&mut self, now: Duration) {
-        if let Some(submission) = self.writing.take() {
+        if let Some((submission, _)) = self.writing.take() {
             self.waiting.push((submission, now));
         }
     }

@@ -288,3 +288,16 @@ fn a_saved_winner_keeps_its_block_when_the_store_leaves_the_loser_again() {
     });
     assert_eq!(joiner.store().submitted().unwrap().unwrap().block, winner.block);
 }
+
+#[test]
+fn confirmed_blocks_that_are_applied_again_after_damage_are_still_confirmed() {
+    let (mut joiner, chain) = left_behind();
+    joiner.crash();
+    let kept = log_files(&joiner.disk);
+    (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    lose_the_end_of_the_log(&mut joiner, &kept);
+    joiner.run(&chain, |_| false, |joiner| joiner.store().head().as_ref() == Some(chain.head()));
+    for number in 1..=4 {
+        assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+    }
+}

@@ -83,7 +83,8 @@ fn a_node_that_was_given_peers_votes_once_it_has_heard_from_one_or_from_its_oper
         joiner.config.was_given_peers = true;
         joiner.config.go_on_from = Some(1);
         come_back(&mut joiner, &chain);
-        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()), "it is from before the start");
+        let applied = Err(Rejection::Unlinked(2));
+        assert_eq!(submit_real(&mut joiner, &chain, 1), applied, "it is from before the start");
         let new = signed_again(&joiner, &chain, 2);
         assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
         if is_told_by_operator {
@@ -109,7 +110,14 @@ fn a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_
         }
         for number in 1..=3 {
             assert_eq!(joiner.synced_at(), None);
-            assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+            let expected =
+                if was_given_peers { Err(Rejection::Unlinked(number as u64 + 1)) } else { Ok(()) };
+            let answer = if was_given_peers {
+                submit_and_wait(&mut joiner, &chain, &chain.headers[number])
+            } else {
+                submit_real(&mut joiner, &chain, number)
+            };
+            assert_eq!(answer, expected);
         }
         assert_eq!(joiner.synced_at().is_none(), was_given_peers);
     }
@@ -184,4 +192,75 @@ fn a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written
     assert_eq!(submit(&mut joiner, &chain, retired), Err(Rejection::OutOfOffice));
     let next = handover.child(joiner.unix_ms, chain.headers[2].root, &chain.blocks[2]);
     assert_eq!(submit(&mut joiner, &chain, trusted(SignedHeader::sign(next, &[heir]))), Ok(()));
+}
+
+#[test]
+fn a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_a_peer() {
+    let (mut joiner, chain) = left_behind();
+    joiner.config.was_given_peers = true;
+    for _ in 0..2 {
+        come_back(&mut joiner, &chain);
+        for _ in 0..2 {
+            assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unlinked(2)));
+        }
+    }
+    hear_of(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+}
+
+/// Nothing tells it from the real one, which a node without peers must be able to take. A later date is refused.
+#[test]
+fn known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[1_000, 2_000, 3_000, 4_000]);
+    joiner.unix_ms = 4_000;
+    hear_of(&mut joiner, &chain, chain.head());
+    come_back(&mut joiner, &chain);
+    for (timestamp_ms, answer) in [(4_001, Err(Rejection::Behind(4))), (1_500, Ok(()))] {
+        let second = chain.sign(Header { timestamp_ms, ..*chain.headers[1] });
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &second), answer);
+    }
+}
+
+/// A peer that has restarted on a halted chain says just the same. Only the keys' records guard against this.
+#[test]
+fn known_issue_a_peer_that_holds_nothing_counts_as_word_of_the_network() {
+    let (mut joiner, chain) = left_behind();
+    joiner.config.was_given_peers = true;
+    come_back(&mut joiner, &chain);
+    joiner.connect_quietly(5);
+    joiner.run_for(&chain, A_WHILE, |_| false);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: None, state_bytes: None });
+    joiner.run_for(&chain, A_WHILE, |_| false);
+    joiner.disconnect(5);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+}
+
+#[test]
+fn a_refused_handover_that_is_sent_again_halts_nothing() {
+    for has_wrong_root in [false, true] {
+        let (mut joiner, mut chain) = left_behind();
+        chain.network.trust_period = Some(Duration::from_secs(1_000_000));
+        joiner.config.network = chain.network.clone().into();
+        date(&mut chain, &[900_000; 4]);
+        joiner.unix_ms = 900_000;
+        joiner.crash();
+        submit_real(&mut joiner, &chain, 1).unwrap();
+        let stray = if has_wrong_root {
+            Header { root: B256::repeat_byte(1), ..*chain.headers[2] }
+        } else {
+            Header { timestamp_ms: 1_000, ..*chain.headers[2] }
+        };
+        let heirs = vec![address_of(&SecretKey::from_secret_bytes([9; 32]).unwrap())];
+        let signed = SignedHeader::sign_handover(stray, heirs, &[chain.validator]);
+        let stray = TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
+        for number in 2..=4 {
+            let expected =
+                if has_wrong_root { Rejection::WrongRoot } else { Rejection::ImpossibleTime };
+            assert_eq!(submit(&mut joiner, &chain, stray.clone()), Err(expected));
+            assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+        }
+        assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    }
 }

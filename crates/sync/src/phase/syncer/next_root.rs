@@ -157,7 +157,11 @@ impl Syncer {
             return Some(submitted);
         }
         let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
-        let blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
+        let mut blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
+        // Only a block that is applied by itself can be confirmed again.
+        if self.is_complete() && blocks.first()?.0.number <= chain.confirmed_number() {
+            blocks.truncate(1);
+        }
         let (last, _) = blocks.last()?.clone();
         let gives_up_roots = self.readiness.is_ready() && self.follower.has_caught_up();
         Some((Change::Blocks { blocks, gives_up_roots }, last))
