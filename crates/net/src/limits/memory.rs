@@ -140,7 +140,6 @@ impl PeerMemory {
         }
     }
 
-    #[cfg(test)]
     pub(super) fn is_evicted(&self) -> bool {
         self.evicted.initialized()
     }

@@ -4,7 +4,8 @@
 //! evict another and none would end. There is a line for each direction and service, and the first of a line never
 //! waits for another line. So blocks do not wait for state, and two nodes cannot wait for each other.
 //!
-//! A transfer that has begun is left alone, unless it keeps others waiting and its whole line hardly moves.
+//! A transfer that has begun is left alone, unless it keeps others waiting, and either its whole line hardly moves or
+//! its subnet has more than its share.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -132,7 +133,9 @@ impl Transfers {
                 }
             }
         }
-        waiting.into_iter().any(|id| table.evict_hoarders_for(id, best_rate))
+        waiting
+            .into_iter()
+            .any(|id| table.evict_surplus_for(id) || table.evict_hoarders_for(id, best_rate))
     }
 }
 
@@ -175,6 +178,29 @@ impl Table {
         (self.holders(line).next().is_none() || first.bytes <= self.free_bytes()).then_some(*id)
     }
 
+    /// If the subnet of `id` has no transfer in its line, evicts the slowest of a subnet that has several, and puts `id`
+    /// first. Returns whether it did. No subnet loses its last one so.
+    fn evict_surplus_for(&mut self, id: u64) -> bool {
+        let Transfer { line, subnet, .. } = self.transfers[&id];
+        let held_by = |subnet| self.holders(line).filter(|(_, it)| it.subnet == subnet).count();
+        let is_making_room = self.holders(line).any(|(_, it)| it.peer.is_evicted());
+        if held_by(subnet) > 0 || is_making_room {
+            return false;
+        }
+        let surplus = self.holders(line).filter(|(_, it)| held_by(it.subnet) > 1);
+        let slowest = surplus.filter_map(|(id, it)| Some((it.rate()?, *id))).min();
+        let Some((_, slowest)) = slowest else { return false };
+        self.evict(slowest);
+        self.transfer(id).round = 0;
+        true
+    }
+
+    fn evict(&mut self, id: u64) {
+        let transfer = self.transfer(id);
+        transfer.peer.evict();
+        transfer.stage = Stage::WithUs;
+    }
+
     /// If the line of `id` hardly moves, and nobody in it has been faster than `best_rate`, evicts the slowest
     /// to make room for `id`, and puts that first. Returns whether it did.
     fn evict_hoarders_for(&mut self, id: u64, best_rate: u64) -> bool {
@@ -198,10 +224,8 @@ impl Table {
         rates.sort_unstable();
         let mut free_bytes = self.free_bytes();
         for (_, slowest) in rates {
-            let hoard = self.transfer(slowest);
-            hoard.peer.evict();
-            hoard.stage = Stage::WithUs;
-            free_bytes += hoard.bytes;
+            self.evict(slowest);
+            free_bytes += self.transfers[&slowest].bytes;
             if free_bytes >= bytes {
                 break;
             }
@@ -285,8 +309,12 @@ mod tests {
 
     /// Which of two transfers at `rates` are evicted in a minute, while a peer with `best_rate` waits.
     fn evicted(rates: [u64; 2], best_rate: Option<u64>) -> [bool; 2] {
+        evicted_of([1, 2], rates, best_rate)
+    }
+
+    fn evicted_of(subnets: [u8; 2], rates: [u64; 2], best_rate: Option<u64>) -> [bool; 2] {
         let transfers = Transfers::new(20 * MB);
-        let holders = [1, 2].map(|subnet| ask(&transfers, subnet, STATE));
+        let holders = subnets.map(|subnet| ask(&transfers, subnet, STATE));
         let waiter = best_rate.map(|rate| (ask(&transfers, 3, STATE), rate));
         for _ in 0..60 {
             for (holder, rate) in holders.iter().zip(rates) {
@@ -310,6 +338,24 @@ mod tests {
     fn the_slowest_makes_way_if_its_line_trickles_or_is_far_slower_than_a_peer_that_waits() {
         assert_eq!(evicted([100, 0], Some(0)), [false, true]);
         assert_eq!(evicted([20_000, 30_000], Some(1_000_000)), [true, false]);
+    }
+
+    #[test]
+    fn a_subnet_that_holds_a_whole_line_makes_way_for_another_but_not_for_itself() {
+        assert_eq!(evicted_of([1, 1], [20_000, 10_000], Some(0)), [false, true]);
+        assert_eq!(evicted_of([3, 3], [20_000, 10_000], Some(0)), [false, false]);
+    }
+
+    /// It is sent nothing while it waits, so it cannot show that it is fast.
+    #[test]
+    fn known_issue_a_fast_newcomer_does_not_wait_for_slow_transfers() {
+        assert_eq!(evicted([125_000, 125_000], Some(0)), [false, false]);
+    }
+
+    /// A peer that has shown it takes the place of the slowest, however far that has got.
+    #[test]
+    fn known_issue_a_slow_transfer_outlasts_a_fast_peer_that_waits() {
+        assert_eq!(evicted([125_000, 130_000], Some(12_500_000)), [true, false]);
     }
 
     #[test]
