@@ -1,6 +1,6 @@
 # A stop can cost a block that had already been fetched
 
-Open.
+Both seeds pass now, and were never traced: they began to pass while recovery was rewritten. Two bugs with the same sign [were found and fixed](stop-costs-a-waiting-block.md) afterwards.
 
 ## How it showed
 
@@ -19,4 +19,4 @@ Not traced. It may be the node's fault or the simulator's.
 
 ## Test
 
-None but the seeds.
+`a_clean_stop_on_a_nearly_full_disk_with_bad_sectors_costs_no_block` runs both seeds.
