@@ -70,6 +70,7 @@ fn no_command_goes_by_an_earlier_block_when_damage_has_cost_a_confirmed_one() {
 
     place.refuses("block changes.json --datadir data --key a.key", 1, &["block 2", "confirmed"]);
     place.refuses("backup --datadir data --to copy", 1, &["block 2", "confirmed"]);
+    place.refuses("verify --datadir data", 1, &["block 1 is sound", "block 2", "confirmed"]);
     let node = place.start(RUN);
     node.wait_until("block 2", |status| status["number"] == 2);
     assert!(place.output("backup --datadir data --to copy").contains("block 2"));
@@ -108,7 +109,7 @@ fn export_gives_no_earlier_state_when_damage_has_cost_a_confirmed_block() {
     drop(node);
     lose_the_last_run(&place);
 
-    assert!(place.output("verify --datadir data").contains("block 1"));
+    place.refuses("verify --datadir data", 1, &["block 1 is sound"]);
     place.refuses("export --datadir data", 1, &["block 2", "confirmed"]);
     let node = place.start(RUN);
     node.wait_until("block 2", |status| status["number"] == 2);
@@ -173,7 +174,7 @@ fn behind_two_lost_handovers() -> Place {
     extend(&place, "data", "d", None);
     drop(node);
     lose_the_last_run(&place);
-    assert!(place.output("verify --datadir data").contains("block 1"));
+    place.refuses("verify --datadir data", 1, &["block 1 is sound"]);
     place
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use larkspur_store::{Audit, Error, OsFileSystem, Store};
 
 use crate::display::{STEPS, bar};
-use crate::store::{Source, ensure_has_base};
+use crate::store::{Source, ensure_has_base, ensure_has_newest_state};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -16,7 +16,13 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let audit = args.source.with(verify)?;
+    let audit = args.source.with(|store| {
+        let audit = verify(store)?;
+        ensure_has_newest_state(store).with_context(|| {
+            format!("the state of block {} is sound, but is not the newest", audit.header.number)
+        })?;
+        Ok(audit)
+    })?;
     check_device(&args.source.datadir().state())?;
     report(audit)
 }
