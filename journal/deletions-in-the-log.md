@@ -41,7 +41,7 @@ In the case that showed the bug, a copy has 73 bytes, and an inventory had 1,087
 - Whatever says that a page is dead can be damaged too. If `index` and every copy since the deletion are lost, pages come back in a tree that lives on. Just after a snapshot and a cleaning, that can be three records in two files.
   The search then finds 2 dead pages among 256, and not 8, which cost the root until a heal. It takes chosen keys or a deleted range: trees that are gone whole need no copy.
 - The same holds for a folder of format 10 that has lost `index` and both inventories. In `aged` the search finds 1 dead page among the accounts, and not 15 among a tree's 235. The released program loses that root too.
-- A file from a twin of the store may have pages that ours had not. Before its last live record they hide ours in a replay without `index`, which the inventory prevented. This is by reading; the fuzzer has not met it.
+- A file from a twin of the store may have pages that ours had not. Before its last live record they hide ours in a replay without `index`, which the inventory prevented. The fuzzer has not met it, but [a test shows a like case](bugs/damage/file-of-a-twin-hides-pages.md).
 - A delta that a repair dropped in format 10 has no empty delta in its place. That matters only if the page has not been written since.
 
 Each of these is reported, and gives no wrong read.

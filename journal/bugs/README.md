@@ -12,6 +12,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [A node can count as caught up on the word of a peer that holds nothing](blocks/last-number-signed-again.md) | `known_issue_a_peer_that_holds_nothing_counts_as_word_of_the_network` |
+| [A twin store's file that is older than the saved blocks can hide sound pages](damage/file-of-a-twin-hides-pages.md#what-is-left) | `known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` |
 | [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
@@ -200,6 +201,7 @@ Crashes, bit rot and lost files in the store.
 - [The check after a crash missed a base under a large heal](damage/base-not-checked-after-a-crash.md)
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
+- [A file of a twin store hid sound pages](damage/file-of-a-twin-hides-pages.md)
 - [The store's fuzzer once opened without the root that it had held](damage/fuzzer-lost-a-held-root.md)
 - [A repair cut off sound pages that no saved block could bring back](damage/going-back-with-no-way-forward.md)
 - [After a repair, a node denied blocks that it had confirmed](damage/going-back-denies-confirmed-blocks.md)

@@ -21,3 +21,8 @@ The commands open and read the store once more. The check after a crash no longe
 ## Test
 
 `a_check_from_outside_fails_just_if_the_store_would_after_a_reboot_and_keeps_the_cache`, `the_scrub_writes_back_what_only_the_cache_still_has` and `the_check_after_a_crash_writes_back_what_only_the_cache_still_has`.
+
+## A lead that showed no bug
+
+Beside a running node, `verify` copies the mark and the last file of the block log through the cache. With either garbled under the cache it passes, and so it does after a reboot, since the state needs neither.
+`that_holds_for_the_mark_and_the_block_log_of_a_running_store` compares the two.

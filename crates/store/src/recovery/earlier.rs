@@ -76,10 +76,13 @@ impl Reach {
             }
             let stops = log.folder().read_until_sure(|| self.stops_in(log, number, &file))?;
             for Stop { end, base, is_at_base } in stops.into_iter().rev() {
-                if damaged.peek().is_none_or(|place| **place < end) {
-                    continue;
-                }
-                let Some(base) = base else { return Ok(states) };
+                let Some(place) = damaged.peek().filter(|place| end <= ***place) else { continue };
+                let base = match base {
+                    Some(base) => base,
+                    // The damaged file may be another store's, whose commits say nothing of ours.
+                    None if place.file == number => continue,
+                    None => return Ok(states),
+                };
                 if is_at_base {
                     states.push(log.base_mark(end, Some(base)));
                     while damaged.next_if(|place| end <= **place).is_some() {}

@@ -53,6 +53,20 @@ fn a_check_from_outside_fails_just_if_the_store_would_after_a_reboot_and_keeps_t
 }
 
 #[test]
+fn that_holds_for_the_mark_and_the_block_log_of_a_running_store() {
+    let (_, sound) = followed();
+    for is_mark in [true, false] {
+        let disk = sound.copy();
+        let _running = disk.open_store(options()).unwrap();
+        let path =
+            if is_mark { "/state/mark".into() } else { disk.block_log_files().pop().unwrap() };
+        (0..disk.size(&path)).step_by(10).for_each(|at| disk.flip_bit_under_cache(&path, at));
+        let checked = Store::check_device(Arc::new(disk.clone()), Path::new(SimFs::STORE));
+        assert_eq!(checked, verify(&without_unsynced(&disk), SimFs::STORE), "{path:?}");
+    }
+}
+
+#[test]
 fn the_scrub_writes_back_what_only_the_cache_still_has() {
     let (world, sound) = followed();
     places(&sound).par_iter().for_each(|(path, at)| {

@@ -458,3 +458,45 @@ fn the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_i
     let store = disk.open_store(world::options()).unwrap();
     assert!(!store.has_base() && !store.has_lost_records());
 }
+
+/// One whose second file is a twin's, which has replaced pages of the first. Its own had nothing that is still live.
+fn with_a_file_of_a_twin(saves_blocks: bool) -> Validator {
+    let mut world = World::sized(0, 5, 0);
+    world.large_block(1_000, 0, 0);
+    let (mut validator, _) = Validator::new(world, options()).restart();
+    let (world, disk, head) =
+        (validator.world.clone(), validator.disk.copy(), validator.head.clone());
+    let store = disk.open_store(options()).unwrap();
+    let mut twin = Validator { world, disk, options: options(), store, head };
+    twin.confirm(|world| world.large_block(0, 0, 0x80));
+    let path = twin.disk.files().into_iter().filter(|path| is_log(path)).max().unwrap();
+    for at in 0..3 {
+        let state = AccountState { nonce: at, balance: U256::ONE, code_hash: keccak256([]) };
+        let accounts = Vec::from_iter((1..=255).map(|it| (B256::with_last_byte(it), Some(state))));
+        let block = validator.apply(|world| world.set(&accounts, &[]));
+        let block = if saves_blocks { block } else { Bytes::new() };
+        validator
+            .store
+            .save_submitted(&Submitted { header: validator.head.clone(), block })
+            .unwrap();
+        (validator, _) = validator.restart();
+    }
+    validator.disk = validator.disk.copy();
+    validator.disk.replace(&path, Some(twin.disk.read(&path)));
+    validator
+}
+
+#[test]
+fn the_saved_blocks_lead_past_a_file_of_a_twin() {
+    let validator = with_a_file_of_a_twin(true);
+    validator.assert_has_confirmed_root(&recover(&validator.disk, &options(), None));
+}
+
+#[test]
+#[should_panic(expected = "it has lost its confirmed root")]
+fn known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page() {
+    let validator = with_a_file_of_a_twin(false);
+    let store = recover(&validator.disk, &options(), None);
+    assert_has_cut_nothing_off(&store, &validator.head);
+    validator.assert_has_confirmed_root(&store);
+}
