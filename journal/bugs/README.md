@@ -124,6 +124,8 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [An empty block was fetched again after a repair and a power cut](sync/block-fetched-again-after-a-repair.md)
 - [A block was fetched again after several faults in a row](sync/block-fetched-again-after-faults.md)
 - [Chosen keys made a joiner say that the state would not fit its disk](sync/chosen-keys-seem-endless.md)
+- [A crowd that had every code never finished, if there were a few thousand](sync/crowd-forgets-its-codes.md)
+- [Joiners that had met stalled on codes of over 64 KiB](sync/crowd-stalls-on-large-codes.md)
 - [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)
 - [A download was declared at a header before a block that it had applied](sync/declared-below-an-empty-block.md)
 - [A storage root that was wrong in memory outlasted the doubt](sync/doubt-keeps-a-wrong-storage-root.md)

@@ -44,6 +44,10 @@ pub(crate) struct Crowd {
     pub near: Vec<Arc<Stock>>,
     /// How many fellows take part in drawing lots.
     pub traders: usize,
+    /// Whether any credible peer holds a root.
+    pub has_server: bool,
+    /// Whether any peer has lately delivered.
+    pub is_delivering: bool,
     /// How long servers usually take to reply.
     pub server_time: Duration,
     /// Whether they are asked only for what no fellow has or is fetching.

@@ -12,7 +12,7 @@ use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// The size of the replies that are asked of a peer which has just refused. One that has not synced bears only
 /// a few kilobytes a second of requests that it cannot answer.
-const PROBE_BYTES: usize = 8 << 10;
+pub(super) const PROBE_BYTES: usize = 8 << 10;
 
 impl SnapSync {
     /// Whether the pivot is fetched by hash.

@@ -7,7 +7,7 @@
 //! Nothing tells a code's size beforehand. A reply of megabytes that was expected to be small would
 //! be late, and be asked of ever more peers until none could finish. So servers send a very large
 //! code only to a request that has room for it, and a code that is refused again and again is asked
-//! for alone, with that much room.
+//! for alone, with that much room. Such a *suspect* goes before all other codes, so that its refusals add up.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +17,7 @@ use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_trie::Span;
 use larkspur_wire::{Cells, LARGE_ITEM_BYTES};
 
-use super::picker::Picker;
+use super::picker::{Picker, sample_from};
 use crate::crowd::Item;
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
@@ -67,6 +67,8 @@ struct Free {
     count: usize,
     /// Those that are confirmed, each under its pivot.
     requestable: BTreeSet<(Option<Pivot>, B256)>,
+    /// The suspects among those.
+    suspects: BTreeSet<(Option<Pivot>, B256)>,
 }
 
 impl Free {
@@ -81,7 +83,11 @@ impl Free {
         }
         if is_free {
             self.requestable.insert((code.confirmed, hash));
+            if code.is_large || code.refusals > 0 {
+                self.suspects.insert((code.confirmed, hash));
+            }
         } else {
+            self.suspects.remove(&(code.confirmed, hash));
             self.requestable.remove(&(code.confirmed, hash));
         }
     }
@@ -146,8 +152,13 @@ impl ByteCodes {
         let item = |hash: &B256| Item::code(hash, self.missing[hash].owner);
         let (count, _) = self.fit(picker.peer);
         let sample = picker.sample(&self.free.requestable, pivot, count);
-        let offered = sample.filter(|hash| picker.cells(item(hash), pivot) == Cells::ALL);
-        let hashes = Vec::from_iter(offered.take(count));
+        let is_offered = |hash: &B256| picker.cells(item(hash), pivot) == Cells::ALL;
+        let suspects =
+            sample_from(&self.free.suspects, pivot, sample.clone().next()?, 1).filter(is_offered);
+        let suspect =
+            suspects.max_by_key(|hash| (self.missing[hash].is_large, self.missing[hash].refusals));
+        let others = sample.filter(|hash| Some(*hash) != suspect && is_offered(hash));
+        let hashes = Vec::from_iter(suspect.into_iter().chain(others).take(count));
         let pieces = Vec::from_iter(hashes.iter().map(|hash| item(hash).piece(Span::ALL)));
         (!hashes.is_empty()).then(|| self.assign(hashes, pivot, picker.peer).for_pieces(pieces))
     }
@@ -192,6 +203,8 @@ impl ByteCodes {
             let Some(code) = self.missing.get_mut(hash).filter(|code| !code.is_large) else {
                 continue;
             };
+            let is_free = code.is_free;
+            self.free.set(*hash, code, false);
             if self.guesses > 0 {
                 self.guesses -= 1;
                 code.is_large = true;
@@ -199,6 +212,7 @@ impl ByteCodes {
                 code.refusals += 1;
                 code.is_large = code.refusals >= enough;
             }
+            self.free.set(*hash, code, is_free);
         }
     }
 

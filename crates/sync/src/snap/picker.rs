@@ -33,6 +33,8 @@ pub(super) enum Need {
     Lacked,
     /// All that a nearer peer could not send now. So a claim to be fetching something only puts that last.
     Any,
+    /// The trees and codes that no fellow is known to have. Hints name only the last few thousand.
+    Unnamed,
 }
 
 /// One choice for one peer.
@@ -50,6 +52,8 @@ impl Picker<'_> {
     pub(super) fn cells(&self, item: Item, pivot: Pivot) -> Cells {
         let offered = self.peer.offered(item, pivot);
         match self.need {
+            Need::Unnamed if self.crowd.held(item).is_empty() => Cells::ALL,
+            Need::Unnamed => Cells::NONE,
             _ if offered.is_empty() => offered,
             Need::OwnDebts => {
                 let is_own = item.owner.is_some_and(|owner| self.brought.contains(owner));
@@ -77,10 +81,7 @@ impl Picker<'_> {
         pivot: Pivot,
         count: usize,
     ) -> impl Iterator<Item = B256> + Clone + use<'a> {
-        let (pivot, start) = (Some(pivot), B256::from(self.rng.random::<[u8; 32]>()));
-        let after = work.range((pivot, start)..=(pivot, Span::ALL.last));
-        let before = work.range((pivot, B256::ZERO)..(pivot, start));
-        after.chain(before).map(|key| key.1).take(count + SAMPLE)
+        sample_from(work, pivot, B256::from(self.rng.random::<[u8; 32]>()), count)
     }
 
     /// Where joiners should not choose the same, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
@@ -128,6 +129,19 @@ impl Picker<'_> {
         let rarest = owners.unwrap_or_else(|| self.crowd.rarest(item, cells));
         rarest.numbers().nth(self.rng.random_range(0..rarest.len()))
     }
+}
+
+/// Some of the `work` that is confirmed at `pivot`, from the key `start` on, of which to take `count`.
+pub(super) fn sample_from(
+    work: &BTreeSet<(Option<Pivot>, B256)>,
+    pivot: Pivot,
+    start: B256,
+    count: usize,
+) -> impl Iterator<Item = B256> + Clone {
+    let pivot = Some(pivot);
+    let after = work.range((pivot, start)..=(pivot, Span::ALL.last));
+    let before = work.range((pivot, B256::ZERO)..(pivot, start));
+    after.chain(before).map(|key| key.1).take(count + SAMPLE)
 }
 
 /// The parts of `span` that are among `keys`.

@@ -21,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SnapSync;
+use super::by_hash::PROBE_BYTES;
 use super::heal::Scope;
 use super::picker::{Need, Picker, complement, without};
 use super::ranges::Ranges;
@@ -80,6 +81,8 @@ pub(super) struct Sharing {
     /// For how many offers the pass has had nobody to ask.
     offers_stuck: u32,
     was_stuck: bool,
+    /// Whether fellows have been asked without a hint since there last was a server.
+    is_guessing: bool,
     /// Whether any have come since the store last worked out storage roots.
     has_new_ranges: bool,
     lots: Lots,
@@ -110,6 +113,7 @@ impl Sharing {
             offered: None,
             offers_stuck: 0,
             was_stuck: false,
+            is_guessing: false,
             has_new_ranges: false,
             offers_at_pivot: 0,
             lots: Lots(config.seed),
@@ -274,7 +278,28 @@ impl SnapSync {
         {
             return Some(assignment);
         }
-        self.pick(pivot, peer, crowd, Need::Any)
+        self.pick(pivot, peer, crowd, Need::Any).or_else(|| self.guess(pivot, peer, crowd))
+    }
+
+    /// Debts that a fellow may have without having said so, if there is no server to ask. It is no failure to lack them.
+    /// But the fellow then rests, so this begins only once trade has run dry.
+    fn guess(&mut self, pivot: Pivot, peer: &Capacity, crowd: &Crowd) -> Option<Assignment> {
+        self.sharing.is_guessing &= !crowd.has_server;
+        if crowd.has_server
+            || (crowd.is_delivering && !self.sharing.is_guessing)
+            || peer.source == Source::Server
+            || peer.stock.is_none()
+            || !peer.takes_bulk
+        {
+            return None;
+        }
+        let peer = &peer.at_most(PROBE_BYTES);
+        let Sharing { rng, earlier, brought, .. } = &mut self.sharing;
+        let picker = &mut Picker { peer, crowd, need: Need::Unnamed, brought: *brought, rng };
+        let mut pivots = [pivot].into_iter().chain(earlier.iter().copied());
+        let assignment = pivots.find_map(|at| self.debts.pick(picker, at))?;
+        self.sharing.is_guessing = true;
+        Some(Assignment { is_for_any_peer: true, ..assignment })
     }
 
     fn pick(

@@ -246,3 +246,47 @@ fn no_request_for_thousands_of_small_trees_is_larger_than_a_joiner_takes() {
     });
     assert!(trees.max() > Some(2_900), "no request came near the limit");
 }
+
+#[test]
+fn a_joiner_that_has_a_fellow_finds_out_after_a_few_refusals_that_its_codes_are_large() {
+    let chain = Chain::with(|state| {
+        state.values_mut().for_each(|account| account.code = None);
+        state.values_mut().zip(200..=255).for_each(|(account, code)| account.code = Some(code));
+    });
+    let mut joiner = Joiner::with(&chain, 1, |config| config.max_request_bytes = usize::MAX);
+    joiner.run(&chain, |_| true, |joiner| joiner.store().debts().len() >= 56);
+    joiner.config.max_request_bytes = crate::joiner::REQUEST_BYTES;
+    joiner.stop_and_start();
+    joiner.answered.clear();
+    joiner.connect_quietly(1);
+    let have = larkspur_wire::Have { is_joining: true, ..Default::default() };
+    joiner.gossip(1, &Gossip::Have(have));
+    let is_code =
+        |it: &&Exchange| it.peer == 0 && matches!(it.request, Request::GetByteCodes { .. });
+    let has_code = |joiner: &Joiner| {
+        joiner.answered.iter().filter(is_code).any(|it| !it.response.is_refusal())
+    };
+    joiner.run(&chain, |_| true, has_code);
+    let refusals = joiner.answered.iter().filter(is_code).count() - 1;
+    // Three for each request that is open at once.
+    assert!(refusals <= 9, "{refusals} refusals");
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_joiner_without_a_server_gets_the_trees_and_codes_that_its_fellow_has_and_has_not_named() {
+    use larkspur_wire::{Cells, Have, Part};
+    let chain = Chain::with(|state| {
+        state
+            .insert(B256::repeat_byte(0xff), Contents { code: Some(2), ..Contents::contract(900) });
+    });
+    let mut joiner = Joiner::with(&chain, 1, |config| config.max_request_bytes = usize::MAX);
+    joiner.run(&chain, |_| true, |joiner| joiner.store().root() == chain.head().root);
+    assert!(joiner.store().debts().any(|(_, debt)| debt.owes_storage() && debt.code.is_some()));
+    joiner.connect_quietly(1);
+    let cells = vec![(Part::ACCOUNTS, Cells::ALL)];
+    let have = Have { is_joining: true, pivot: Some(0), cells, ..Have::default() };
+    joiner.gossip(1, &Gossip::Have(have));
+    joiner.disconnect(0);
+    joiner.finish(&chain);
+}
