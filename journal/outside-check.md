@@ -726,3 +726,11 @@ Ten minutes of `aged.toml` broke no promise in 29,371 reads, and its three joine
 ## The ring dials one way again
 
 Dialling both neighbours made `upgrade-chunks` easier after it had failed, so that is undone. The story can fail when a node is killed in the middle of a reply, for as long as [that wait](../docs/known-issues.md#nodes-that-stay-behind) stands.
+
+## A replay with no peer
+
+`upgrade-healing` had a node whose only peer was down confirm the 25 blocks that it had missed. That is [now refused](bugs/blocks/confirmed-before-hearing.md), and the story hung at the first.
+It now demands that each is applied, is not confirmed, and is answered with the next number.
+
+That story and `no-room-followed` go on by a crash and `--go-on-from`, so the process that had replayed the blocks never had to confirm one.
+In `upgrade-heard` and `no-room-heard` the peer comes back after the refusal, without the new block, and that same process must confirm it.

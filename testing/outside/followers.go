@@ -185,7 +185,8 @@ func (f *follower) crashAfterHandovers() {
 		f.toSource.isDown.Store(true)
 		f.start()
 		if f.relay == nil {
-			f.extendUnheard((*chain).grow, end)
+			f.extendUnheard((*chain).grow)
+			f.goOnAlone(end)
 		} else {
 			c.extend(1)
 		}

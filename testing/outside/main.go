@@ -98,7 +98,8 @@ func play() {
 		ifLong(story{"subscribers", subscribeInThousands}, story{"pools", crowdOutServers},
 			whileShortOfRoom("no-room-given-up", giveUpConfirmedRoot), whileShortOfRoom("no-room-freed", freeWhatItAsksFor)),
 		{{"extremes", applyExtremes}},
-		slices.Concat(piecewise(), shapes(), []story{{"no-room-confirmed", waitForRoom}, {"no-room-followed", giveUpRoot}}),
+		slices.Concat(piecewise(), shapes(), []story{{"no-room-confirmed", waitForRoom},
+			{"no-room-followed", func() { giveUpRoot("no-room-followed", false) }}, {"no-room-heard", func() { giveUpRoot("no-room-heard", true) }}}),
 	} {
 		var plays []func()
 		for _, s := range act {

@@ -3,10 +3,8 @@ package main
 // Heals to a state that does not fit on the disk beside the one that the node has.
 
 import (
-	"fmt"
 	"regexp"
 	"strconv"
-	"strings"
 )
 
 // outgrow leaves a node down at block 1, or at 2 if it has confirmed that, while its only peer goes on to a large state and keeps its blocks to itself.
@@ -61,10 +59,11 @@ func waitForRoom() {
 	stop(server)
 }
 
-// giveUpRoot has a node that only followed, and so lets the heal replace its root. Its peer then goes for good, and the
+// giveUpRoot has a node that only followed, and so lets the heal replace its root. Its peer then goes, and the
 // validators hand it the blocks since. It can check none of them against its parent, and may confirm only the next.
-func giveUpRoot() {
-	n, server, roomBytes := outgrow("no-room-followed", false)
+// For that it needs its peer back, or else its operator's word.
+func giveUpRoot(name string, peerReturns bool) {
+	n, server, roomBytes := outgrow(name, false)
 	if n == nil {
 		return
 	}
@@ -75,25 +74,27 @@ func giveUpRoot() {
 		n.stuck("disk_full")
 		n.until("heals", "its heal replaces its root", func(status) bool { return n.command("verify").Run() != nil })
 		n.losePower()
-		stop(server)
+		server.terminate()
 	})
 	n.start()
 	for _, b := range c.all()[2:] {
-		n.until("recovers", "it takes a block, and names the next", func(status) bool {
-			got := n.offerWith(patient, c, b)
-			n.expect("refused", got.Result == nil, "block %d is not confirmed without a check", b.Number)
-			return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, fmt.Sprint("needs block ", b.Number+1))
-		})
+		n.takesUnconfirmed(b, "refused", "a check")
 		if b.Number%6 == 0 {
 			n.crashAtRandom()
 			n.start()
 		}
 	}
-	n.extendUnheard(changeOne, n.crashAtRandom)
-	n.hand(c, c.head().Number)
+	n.extendUnheard(changeOne)
+	if peerReturns {
+		server.start()
+	} else {
+		n.goOnAlone(n.crashAtRandom)
+	}
+	n.confirmsHead()
 	n.losePower()
 	n.verify("stored", c.head().Number)
 	n.isRetired.Store(true)
+	stop(server)
 }
 
 // whileShortOfRoom runs a step once a node that has confirmed a block says that it has no room to heal.

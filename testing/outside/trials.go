@@ -81,9 +81,17 @@ func (n *node) hand(c *chain, first uint64) {
 	}
 }
 
-// extendUnheard makes a block that the node must not confirm, since it has heard from none of its peers. The node is then
-// ended, and started with its operator's word to go on.
-func (n *node) extendUnheard(grow func(*chain), end func()) {
+// takesUnconfirmed gives a node a block that it must take, but may not confirm for what it lacks.
+func (n *node) takesUnconfirmed(b block, claim, lack string) {
+	n.until("recovers", "it takes a block, and names the next", func(status) bool {
+		got := n.offerWith(patient, n.chain, b)
+		n.expect(claim, got.Result == nil, "block %d is not confirmed without %s", b.Number, lack)
+		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, fmt.Sprint("needs block ", b.Number+1))
+	})
+}
+
+// extendUnheard makes a block that the node must not confirm, since it has heard from none of its peers.
+func (n *node) extendUnheard(grow func(*chain)) {
 	c, last := n.chain, n.chain.head().Number
 	n.until("kept", "it has the chain's last block", func(s status) bool { return number(s) == last && s.Code != "starting" })
 	sleep(2) // a block that is dated no later than the node's start would pass for one of the chain's own
@@ -94,11 +102,22 @@ func (n *node) extendUnheard(grow func(*chain), end func()) {
 		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "--go-on-from")
 	})
 	n.expect("votes", got.Error != nil && got.Error.Code == -32020, "it confirms no new block before it has heard from a peer: %v", got.Error)
+}
+
+// goOnAlone ends a node that has refused that block, and starts it with its operator's word to go on.
+func (n *node) goOnAlone(end func()) {
 	end()
 	flags := n.flags
-	n.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(last))
+	n.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(n.chain.head().Number-1))
 	n.start()
 	n.flags = flags
+}
+
+// confirmsHead waits until the node confirms the block that it has refused.
+func (n *node) confirmsHead() {
+	n.until("votes", "with word from a peer or from its operator, it confirms the new block", func(status) bool {
+		return n.offerWith(patient, n.chain, n.chain.head()).Result != nil
+	})
 }
 
 // reaches waits until the node is synced at the head of c, or later.

@@ -6,7 +6,6 @@ package main
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"larkspur/outside/rand"
@@ -172,44 +171,74 @@ func upgradeAmongChunks() {
 
 // upgradesAlone leave a folder of the older release in some condition. No peer has its last blocks when the newer one opens it.
 func upgradesAlone() (stories []story) {
-	for name, leave := range map[string]func(*link, *node){
+	for name, leave := range map[string]func(*link){
 		"upgrade-read":     leaveToCommands,
 		"upgrade-full":     leaveOnFullDisk,
-		"upgrade-healing":  leaveHealing,
 		"upgrade-repaired": leaveRepairing,
 	} {
 		stories = append(stories, story{name, func() {
-			c, genesis := newSlowChain(name, slowInterval)
-			l, server := newJoiner(c, name), founder(c, genesis, name+"-server", nil)
-			n := l.joiner.useOlder()
-			n.found(genesis)
-			n.load()
-			last := c.extend(epochSize + 2)
-			n.hand(c, 1)
-			leave(l, server)
-			n.upgrade()
-			for range 5 {
-				n.stumble()
-			}
-			n.start()
-			n.until("kept", "it has its last block after its upgrade", func(s status) bool { return number(s) == last.Number })
-			n.hand(c, last.Number+1)
-			if slices.Contains(n.flags, "--peer") {
-				n.extendUnheard((*chain).grow, n.crashAtRandom)
-			} else {
-				c.extend(1)
-			}
-			n.hand(c, c.head().Number)
-			n.losePower()
-			n.audit(c, c.head().Number)
-			stop(n)
-			stop(server)
+			t := newOlderTrial(name)
+			leave(t.link)
+			t.upgradeAt(t.chain.head())
+			t.hand(t.chain, t.chain.extend(1).Number)
+			t.keepsHead()
 		}})
 	}
-	return stories
+	return append(stories, upgradeInHeal("upgrade-healing", false), upgradeInHeal("upgrade-heard", true))
 }
 
-func leaveToCommands(l *link, _ *node) {
+// upgradeInHeal leaves a heal unfinished, and its only peer down. To confirm a new block, the node needs that peer back,
+// or else its operator's word.
+func upgradeInHeal(name string, peerReturns bool) story {
+	return story{name, func() {
+		t := newOlderTrial(name)
+		last := t.chain.head()
+		t.leaveHealing()
+		t.upgradeAt(last)
+		for _, b := range t.chain.all()[last.Number+1:] {
+			t.takesUnconfirmed(b, "votes", "word from a peer")
+			t.until("recovers", "it has applied a block whose parent it has", func(s status) bool { return s.Root != nil && *s.Root == b.Root })
+		}
+		t.extendUnheard((*chain).grow)
+		if peerReturns {
+			t.relay.isDown.Store(false)
+		} else {
+			t.goOnAlone(t.crashAtRandom)
+		}
+		t.confirmsHead()
+		t.keepsHead()
+	}}
+}
+
+// newOlderTrial has a node of the older release confirm blocks past a handover.
+func newOlderTrial(name string) *trial {
+	c, genesis := newSlowChain(name, slowInterval)
+	t := &trial{link: newJoiner(c, name), behind: founder(c, genesis, name+"-server", nil)}
+	t.node = t.link.joiner.useOlder()
+	t.found(genesis)
+	t.load()
+	c.extend(epochSize + 2)
+	t.hand(c, 1)
+	return t
+}
+
+func (t *trial) upgradeAt(last block) {
+	t.upgrade()
+	for range 5 {
+		t.stumble()
+	}
+	t.start()
+	t.until("kept", "it has its last block after its upgrade", func(s status) bool { return number(s) == last.Number })
+}
+
+func (t *trial) keepsHead() {
+	t.losePower()
+	t.audit(t.chain, t.chain.head().Number)
+	stop(t.node)
+	stop(t.behind)
+}
+
+func leaveToCommands(l *link) {
 	n := l.joiner
 	n.crashAtRandom()
 	before := contents(n.folder())
@@ -219,7 +248,7 @@ func leaveToCommands(l *link, _ *node) {
 	n.expect("tools", maps.Equal(before, contents(n.folder())), "they leave it as it is")
 }
 
-func leaveOnFullDisk(l *link, _ *node) {
+func leaveOnFullDisk(l *link) {
 	n := l.joiner
 	n.crashAtRandom()
 	n.onFullDisk(func() {
@@ -234,22 +263,22 @@ func leaveOnFullDisk(l *link, _ *node) {
 	})
 }
 
-func leaveHealing(l *link, server *node) {
-	n := l.joiner
+func (t *trial) leaveHealing() {
+	n, l, server := t.node, t.link, t.behind
 	l.chain.extend(2 * retained)
 	l.chain.make(func(d *draft) { d.write(keccak(address(0).Bytes()), noise(100), nil) }) // a code, without which the heal cannot end
 	server.hand(l.chain, 1)
 	l.barCode(true)
 	l.barred[getBlocks].Store(true)
-	r := l.oneWay(server)
+	t.relay = l.oneWay(server)
 	n.restart()
 	n.until("heals", "it heals", func(status) bool { return l.answers[getDiffs].Load() > 0 })
 	sleep(2500) // until a checkpoint has made part of that durable
 	n.crashAtRandom()
-	r.isDown.Store(true)
+	t.relay.isDown.Store(true)
 }
 
-func leaveRepairing(l *link, _ *node) {
+func leaveRepairing(l *link) {
 	n := l.joiner
 	n.terminate()
 	n.damage(lostMark.what)
