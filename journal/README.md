@@ -86,6 +86,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### The chain
 
+- [Catching up before voting](catching-up-before-voting.md)
+- [A root source is many machines](many-backends.md)
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Where a store stands](where-a-store-stands.md) (partly replaced)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md) (partly replaced)
@@ -106,6 +108,9 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### Hashing and the store
 
+- [One sequence for all damage](one-recovery.md)
+- [Checks read the device, and write back what only the cache has](reading-the-device.md)
+- [Damaged nodes mend each other by comparing their copies](mending-each-other.md)
 - [One hasher, many nodes at a time](hashing-in-batches.md) (partly replaced)
 - [Hashing by the depths at which keys part](hashing-by-depth.md) (replaced)
 - [Ten gigabits: one write for many replies, packed on all cores, past the page cache](ten-gigabits.md) (partly replaced)
@@ -179,6 +184,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### Running a node
 
+- [One list of heads for filters and subscriptions](a-log-of-heads.md)
 - [Each node is one process with a whole copy](one-process-one-copy.md)
 - [Ordinary tools: what a block must have, and a WebSocket of our own](ordinary-tools.md)
 - [A network from the command line, and a pinned state that is not a node](command-line-and-pinning.md) (partly replaced)

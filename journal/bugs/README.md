@@ -9,21 +9,25 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 | bug | test |
 |---|---|
+| [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
+| [Rot in a block that a full disk serves past its torn mark passes for a torn write](damage/rotted-mark-holds-a-block-back.md) | `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported` |
+| [A backend that is far behind denies an old transaction](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers` |
+| [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, `known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` |
+| [Slow peers delay others' large answers, and fast ones get them dropped](connections/reservations-hold-others-up.md) | `known_issue_a_fast_newcomer_does_not_wait_for_slow_transfers`, `known_issue_a_slow_transfer_outlasts_a_fast_peer_that_waits` |
+| A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [A node can count as caught up on the word of a peer that holds nothing](blocks/last-number-signed-again.md) | `known_issue_a_peer_that_holds_nothing_counts_as_word_of_the_network` |
 | [A twin store's file that is older than the saved blocks can hide sound pages](damage/file-of-a-twin-hides-pages.md#what-is-left) | `known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
-| [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_a_validators_node_that_heals_keeps_within_a_slack_of_140_kilobytes` |
+| [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
 | [Unchecked blocks pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit`, `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
-| [A stop can cost a block that had already been fetched](sync/stop-costs-a-block-in-two-seeds.md) | None: two seeds of the simulator show it. |
 | [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md) | None: it takes a real scheduler and minutes. |
 | [A crowd whose last server dies may rarely not finish, though it has every piece](../outliving-the-servers.md) | `known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from` |
-| [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md) | `known_issue_nodes_that_get_no_blocks_settle_near_the_head` |
 | [Nodes that all heal at once are slow to come back](../one-rule-for-healing.md#copies-of-a-heals-requests) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
@@ -71,6 +75,13 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [The winning block of a number was dropped and fetched again](blocks/winning-block-dropped.md)
 - [A peer's block with a wrong root could replace the last complete state](blocks/wrong-block-replaces-the-base.md)
 - [A peer's block with a wrong root could still replace the state before it](blocks/wrong-block-takes-the-base.md)
+- [A block that had been confirmed was called refused](blocks/confirmed-block-called-refused.md)
+- [A handover of over 32 KiB from `block --key` was refused](blocks/large-handover-refused.md)
+- [A node that was shown the winner and its child confirmed the loser's child](blocks/losers-child-confirmed.md)
+- [A node that had not caught up signed and confirmed a number again](blocks/old-disk-votes.md)
+- [The upgrade made a stray unchecked block final](blocks/upgrade-makes-a-stray-block-final.md)
+- [A node that was upgraded in a large heal refused the blocks that it asked for](blocks/upgraded-heal-refuses-its-blocks.md)
+- [Wrong blocks that had to be written unchecked stayed until a peer healed them](blocks/wrong-unchecked-blocks-stay.md)
 
 ## Trust
 
@@ -113,6 +124,10 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [Trust ended two roots too early](trust/trust-ends-early.md)
 - [One flipped bit lost the handovers, and a full disk could not take one](trust/validators-damaged.md)
 - [A wrong network file, used once, was trusted for ever](trust/wrong-network-file.md)
+- [Under a current network file, saved blocks were never applied again](trust/current-file-strands-saved-blocks.md)
+- [`finalized` went back to an ancestor that was dated ahead](trust/misdated-ancestor-takes-finalized-back.md)
+- [A retired key's block was confirmed on top of its heirs' chain](trust/retired-key-confirmed.md)
+- [Just after a restart, a second header for a number was ignored](trust/second-header-ignored-after-a-restart.md)
 
 ## Sync
 
@@ -157,6 +172,8 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [One near peer could void all of a heal's guesses](sync/voided-guesses.md)
 - [Blocks that wait had to be sent again after a repair had led back to the base](sync/waiting-blocks-sent-again.md)
 - [A flipped bit in the store's own copy of a debt was never doubted](sync/wrong-debt-never-doubted.md)
+- [A stop can cost a block that had already been fetched](sync/stop-costs-a-block-in-two-seeds.md)
+- [A stop cost blocks that waited for an earlier one](sync/stop-costs-a-waiting-block.md)
 
 ## Following
 
@@ -193,6 +210,9 @@ Keeping up with the head, and passing blocks on.
 - [A jam on thin uplinks could turn a network to healing for good](following/trailing-offers-end-the-wait.md)
 - [Where chunks are not signed, a gang that fetches every block kept followers on thin uplinks behind](following/unsigned-chunks-on-thin-uplinks.md)
 - [A node whose heals were late waited for blocks before each of them](following/vain-waits-for-blocks.md)
+- [A node on an old disk answered from an old block](following/old-disk-answers.md)
+- [A restart hid held roots, and denied confirmed blocks, from before a gap](following/restart-cuts-the-chain-at-a-gap.md)
+- [After an outage of all nodes, sound peers repaired nobody](following/restarted-peers-serve-nothing.md)
 
 ## Damage
 
@@ -230,6 +250,20 @@ Crashes, bit rot and lost files in the store.
 - [Beside a running node, a command missed the last block if two copies of the mark had rotted](damage/two-rotten-copies-of-the-mark.md)
 - [A full disk served a block, and held it back after a power cut](damage/unsynced-mark-on-a-full-disk.md)
 - [A bad sector in the padding of `validators.rlp` failed `backup`](damage/validators-padding-fails-backup.md)
+- [One bad sector in a live page costs the root](damage/bad-sector-in-a-live-page.md)
+- [`verify`, `backup` and the scrub checked the kernel's cache](damage/checks-read-the-cache.md)
+- [Damage to the end of a heal cost the root under it](damage/end-of-a-heal.md)
+- [A start on a full disk skipped the saved blocks for good](damage/full-disk-skips-saved-blocks.md)
+- [A repair kept half of the last write, and that cost the confirmed root](damage/half-a-write-is-kept.md)
+- [The root that is kept under a large heal was not scrubbed](damage/kept-root-not-scrubbed.md)
+- [Losing only the snapshot barred the way back by blocks](damage/lost-index-bars-blocks.md)
+- [One bad sector on each node ended the network](damage/one-bad-sector-each.md)
+- [A code that over 100,000 accounts named was not restored from the block log](damage/popular-code-not-restored.md)
+- [A repair logged "lost 0 pages" when it had lost one](damage/repair-says-it-lost-nothing.md)
+- [A power cut emptied a node that was restored by a plain copy](damage/restored-copy-not-durable.md)
+- [Rot in code that nothing named cost the root under a heal, and held roots otherwise](damage/rot-in-dead-code.md)
+- [A running node did not use its saved blocks](damage/running-node-ignores-its-blocks.md)
+- [The scrub crawled through small codes](damage/scrub-crawls-through-small-codes.md)
 
 ## Room
 
@@ -272,6 +306,7 @@ The limits on disk and memory, and a full disk.
 - [The files of a block that was taken back kept their room, and a full disk did not open](room/taken-back-files-kept-their-room.md)
 - [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](room/unchecked-blocks-take-room.md)
 - [Codes that nothing names took memory in proportion to the disk](room/unnamed-codes-take-memory.md)
+- [A restored validator's node gave up its confirmed root](room/restored-validator-gives-up-its-root.md)
 
 ## Connections
 
@@ -307,6 +342,8 @@ Peer slots, dialling, and what a connection may cost.
 - [Two bad nodes could take every dial of a node that was behind](connections/turned-away-on-purpose.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](connections/two-slots-among-many.md)
 - [A peer could send unfinished messages without ever being charged](connections/unfinished-messages.md)
+- [One stranger could make a joiner's serving threads spin for ever](connections/padded-proof-hangs-serving.md)
+- [Slow peers that hold every reservation delay others' large answers](connections/reservations-hold-others-up.md)
 
 ## Discovery
 
@@ -371,6 +408,41 @@ Root sources, other clients, and forks of a pinned state.
 - [A brief rate limit closed the connection of every subscriber to logs](ethereum/rate-limit-closes-subscribers.md)
 - [A root source that lagged took the node back](ethereum/source-lags.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](ethereum/synced-at-an-ancestor.md)
+- [One late answer brought back a head that the node had seen abandoned](ethereum/abandoned-head-followed-again.md)
+- [With `--evm-fork`, one failed `eth_config` gave calls a wrong price of blob gas](ethereum/blob-fee-guessed.md)
+- [The block of a receipt was denied](ethereum/block-of-a-receipt-is-null.md)
+- [Every call failed while the source was down](ethereum/calls-need-the-source.md)
+- [A `logs` subscriber lost whole blocks to a source that was still making their receipts](ethereum/empty-logs-believed.md)
+- [ethers got no events over HTTP](ethereum/ethers-gets-no-events.md)
+- [A failover undid a reorganisation that the node had heard of](ethereum/failover-undoes-a-reorganisation.md)
+- [A field in another case of letters was dropped](ethereum/field-in-another-case.md)
+- [A filter or a slow subscriber lost heads without a word](ethereum/filter-loses-heads.md)
+- [`finalized` and `safe` went back](ethereum/finalized-goes-back.md)
+- [A block that the node had just given was `null`](ethereum/given-block-is-null.md)
+- [A heal from a peer that admits requests as reth does never ended](ethereum/heal-from-reth.md)
+- [One access list of over 10 MiB stopped a node for a whole window](ethereum/large-list-stalls-the-node.md)
+- [A late backend took the node back to the abandoned branch](ethereum/late-backend-brings-back-a-branch.md)
+- [A late backend made the node deny a transaction of its own newest block](ethereum/late-backend-denies-a-transaction.md)
+- [The list of heads passed `--memory`](ethereum/list-of-heads-passes-memory.md)
+- [`eth_getLogs` gave too few logs, or an abandoned block's](ethereum/logs-of-a-late-backend.md)
+- [`eth_getLogs` by hash answered from an abandoned block](ethereum/logs-of-an-abandoned-hash.md)
+- [A subscriber that came while the node was syncing lost logs](ethereum/logs-while-syncing.md)
+- [A long search for logs failed](ethereum/long-search-for-logs-fails.md)
+- [One late answer stopped reads, if its block was from before the node's start](ethereum/one-late-answer-stops-reads.md)
+- [Behind a source that allowed five calls a second, a node never joined](ethereum/rate-limit-keeps-peers-away.md)
+- [A receipt came from the abandoned branch](ethereum/receipt-above-the-common-ancestor.md)
+- [A provider that sent its errors with HTTP 400 stopped every call](ethereum/refusals-under-http-400.md)
+- [A reload took `finalized` back](ethereum/reload-takes-finalized-back.md)
+- [A restart forgot a reorganisation](ethereum/restart-forgets-a-reorganisation.md)
+- [Without access lists, a restart cost every held root](ethereum/restart-without-lists-loses-roots.md)
+- [A peer's restart cost a node all access lists](ethereum/restarted-peer-serves-no-lists.md)
+- [Backends that took turns led a node to an orphan](ethereum/round-robin-leads-to-an-orphan.md)
+- [After a restart, a shorter branch of the same second was taken for a source that lags](ethereum/shorter-branch-taken-for-lag.md)
+- [A block that a heal had skipped was given from the abandoned branch](ethereum/skipped-block-of-another-branch.md)
+- [A node that waited for a slow source said that there was no fresh root](ethereum/slow-link-called-no-fresh-root.md)
+- [A node asked its root source for the way to a signed header](ethereum/source-asked-for-a-signed-header.md)
+- [A client that subscribed as the node started got the whole window again](ethereum/subscriber-at-a-start.md)
+- [A transaction that timed out at the source was called refused](ethereum/timed-out-transaction-refused.md)
 
 ## Operating
 
@@ -416,6 +488,12 @@ Commands, backups, RPC and `/status`.
 - [One start with a wrong network file bound an upgraded join to it](operating/upgraded-join-keeps-a-wrong-genesis.md)
 - [`verify` passed a store that damage had set back](operating/verify-passes-a-store-that-has-gone-back.md)
 - [A WebSocket was closed while it was reading](operating/websocket-closed-while-reading.md)
+- [A backup of a backup lost its block's transactions and fees](operating/backup-of-a-backup.md)
+- [The backup of a damaged node succeeded, and had no root](operating/backup-without-a-root.md)
+- [After damage, `export` and `backup` gave an earlier state](operating/export-and-backup-go-back.md)
+- [An unfinished join was taken under another genesis](operating/join-under-another-genesis.md)
+- [HAProxy's default probe took a syncing node and a pinned backup for ready](operating/options-says-ready.md)
+- [For two seconds after a reload, open connections were told ready and refused](operating/reload-leaves-connections-behind.md)
 
 ## Tests
 

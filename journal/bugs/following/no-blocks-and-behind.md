@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`known_issue_nodes_that_get_no_blocks_settle_near_the_head` in `testing/simulator/src/tests.rs`.
+`nodes_that_get_no_blocks_settle_near_the_head` in `testing/simulator/src/tests.rs`. The seed passes now, though no cause was found.
