@@ -195,3 +195,28 @@ Three changes were looser. No promise in `docs/design/promises.md` or `testing/o
 
 The audit also asked for these, which had not been done: the whole folder in `unchecked_blocks_that_change_every_page…`, a gauntlet that keeps the default number of blocks,
 a simulation of unsigned chunks under jitter, and a count of allocations in `block_memory.rs`.
+
+## A review of the later changes
+
+A review, by a model that wrote none of them, read every existing test, story, judge and harness that changed from `ce6a2421` to `1b05b3c7`, two adapted reproducers, and one new test that was lengthened.
+It ran nothing. Three changes were looser.
+
+| test | change | verdict |
+|---|---|---|
+| `slow_readers_do_not_hold_a_fast_newcomer_to_their_rate` | It got 69% of the link where 70% is asked, and now measures 120 s in place of 30. | **Looser.** The longer mean can hide a slow start. The first 30 s should be judged too, as a known issue if need be. |
+| `no_sector_of_a_heal_that_has_just_ended…` | It is a known issue. | **Looser.** What it asked for is no bug, though the way it was met was one. Any number of sectors may now cost both roots, and a lost end is sure to be rolled back only in a stopped store. |
+| The judge of `no_fresh_root` | It accepts a stale head on a branch that the source has left. | **Looser.** That holds for any length of time beside a healthy source, and the one failure did not need it. The excuse should go. |
+| `upgrade-healing`; two tests in `traps/votes.rs` | A replayed block is applied, but not confirmed until a peer is heard. | Right: the old ones demanded a vote before hearing. |
+| Three tests in `cli/handovers.rs` and `cli/trust.rs` | They delete the keys' records before they sign twice. | Right: the old ones needed the bug. |
+| `verify` in `cli/standing.rs` | It must fail on a store that has gone back. | Right. |
+| `accounts_that_have_lost_the_slots…` | It opens with one root. | Right: the old one needed an opening to forget the largest recent size. The limit is the same. |
+| The lab's checker, promise 5 | A dropped root may be served only if a held block shares it. | Right, and stricter where no node had named the blocks between. |
+| The reproducers of a heal that cut off held blocks, and of a stranger who took every descriptor | One adds `--go-on-from` and reads `oldest_served`. The other takes all the slots that there now are. | As strict: their verdicts are unchanged. |
+| Two known issues in `cli/`; `upgrade-heard`, `no-room-heard`, `no-room-followed`; plain crashes in heals; the gauntlet; `dump.rs`; `packaging/test` | They assert the fix, or add cases. | Stricter. |
+| The wait in `source_faults/heads.rs`; the simulator's validator; new signatures and shared functions | They follow the code. | As strict. |
+
+Of the three looser changes before these, `no-room-followed` and `upgrade-healing` are made good. `upgrade-chunks` still needs `-long`.
+The plain crash is back in three tests, one of them a new known issue; the other tests that share those two functions still erase the head.
+
+No promise but P83 became weaker. P10 and P65 now name the shared memory, as their sources did. The results of P29 and P37 name new exceptions.
+`docs/running/rpc.md` now lets a filter leave out blocks that were applied together, which P28 does not.
