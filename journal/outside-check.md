@@ -734,3 +734,13 @@ It now demands that each is applied, is not confirmed, and is answered with the 
 
 That story and `no-room-followed` go on by a crash and `--go-on-from`, so the process that had replayed the blocks never had to confirm one.
 In `upgrade-heard` and `no-room-heard` the peer comes back after the refusal, without the new block, and that same process must confirm it.
+
+## The ring is always played
+
+`upgrade-chunks` had been put behind `-long`, since a released node's wait of 90 s made it fail at times. That left blocks in chunks between the versions unchecked in CI.
+To excuse every failure of the story would have hidden as much, and the wait cannot be sat out: the standing chain is stale after 32 s.
+
+So when a block has not reached everyone within an interval, the check looks for gaps: a node that restarted in the last 95 s and has no connection to the released node that it dials.
+If there are two or more, it records the known issue and submits the block once on the far side of each. Every node must still be synced at that block. One gap excuses nothing.
+
+Six plain runs, three with each release, at a load of 100 to 250, passed and met no such gaps. A copy that killed two callers in the middle of their replies recorded the issue 16 times with 0.1.0 and 5 times with 0.2.0, and all else held.

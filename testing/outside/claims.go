@@ -91,8 +91,10 @@ type knownIssue struct {
 	why        string
 }
 
-// Each of these has a line under "Known issues" in the README.
-var knownIssues = []knownIssue{}
+// Each of these has a line under "Known issues" in the README, or in docs/known-issues.md.
+var knownIssues = []knownIssue{
+	{"upgrade-chunks", takesCallerBack, []string{"chunks"}, "a released node turns away for 90 s a caller that has died in the middle of a large reply"},
+}
 
 func knownIssueOf(node, claim, what string) *knownIssue {
 	for i, issue := range knownIssues {

@@ -15,9 +15,7 @@ func upgrades() []story {
 	if *older == "" {
 		return nil
 	}
-	stories := append(upgradesAlone(), story{"upgrade", upgradeNetwork}, story{"upgrade-crowd", upgradeCrowd})
-	// This one fails at times: a released node turns away for 90 s a peer that has died in the middle of a large reply.
-	return append(stories, ifLong(story{"upgrade-chunks", upgradeAmongChunks})...)
+	return append(upgradesAlone(), story{"upgrade", upgradeNetwork}, story{"upgrade-crowd", upgradeCrowd}, story{"upgrade-chunks", upgradeAmongChunks})
 }
 
 func (n *node) useOlder() *node {
@@ -151,6 +149,7 @@ func upgradeAmongChunks() {
 			n.loadLark2()
 		}
 	}
+	r := ring{nodes, map[*node]int64{}}
 	for round := range 4 * epochSize {
 		c.rewriteSlots(pick(520, 4500, 15_000))
 		pick(nodes...).hand(c, c.head().Number)
@@ -160,11 +159,9 @@ func upgradeAmongChunks() {
 			n.upgrade()
 			n.start()
 		} else {
-			pick(nodes...).restart()
+			r.restart(pick(nodes...))
 		}
-		for _, n := range nodes {
-			n.reaches(c, "chunks", "a large block among both releases")
-		}
+		r.reaches(c)
 	}
 	auditAll(c, nodes)
 }

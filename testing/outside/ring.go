@@ -1,0 +1,71 @@
+package main
+
+// A ring of both releases, and the one way in which it may fall apart: a released node turns away a caller that has
+// died in the middle of a large reply. Nothing in this version can prevent that.
+
+import (
+	"encoding/json"
+	"slices"
+)
+
+const (
+	takesCallerBack = "the released node takes back a caller that has restarted"
+	turnedAwayMs    = 95_000 // the wait of 90 s, and time for the caller to dial again
+)
+
+// In a ring each node dials the next.
+type ring struct {
+	nodes       []*node
+	restartedMs map[*node]int64
+}
+
+func (r ring) restart(n *node) {
+	n.restart()
+	r.restartedMs[n] = now()
+}
+
+// reaches waits until every node is synced at the head of c.
+func (r ring) reaches(c *chain) {
+	before, due := c.await(c.head().Number-1), now()+c.intervalMs
+	for _, n := range r.nodes {
+		n.until("chunks", "it is synced after a large block among both releases", func(s status) bool {
+			isThere := s.isPast(c, before)
+			if !isThere && now() > due {
+				r.bridge(c)
+				due = now() + hearingMs
+			}
+			return isThere
+		})
+	}
+}
+
+// bridge carries the head of c over the gaps that released nodes leave, and records each as a failure.
+// One gap is no excuse, since the block can go the other way round.
+func (r ring) bridge(c *chain) {
+	type gap struct{ caller, released *node }
+	var gaps []gap
+	for i, caller := range r.nodes {
+		next := r.nodes[(i+1)%len(r.nodes)]
+		if next.isOlder.Load() && now() < r.restartedMs[caller]+turnedAwayMs && caller.lacksPeer(next) {
+			gaps = append(gaps, gap{caller, next})
+		}
+	}
+	if len(gaps) < 2 {
+		return
+	}
+	head := c.head()
+	for _, g := range gaps {
+		lacking := slices.DeleteFunc([]*node{g.caller, g.released}, func(n *node) bool { return n.held() == head.Number })
+		if len(lacking) == 1 {
+			g.released.expect("chunks", false, "%s: block %d", takesCallerBack, head.Number)
+			lacking[0].offerWith(patient, c, head)
+		}
+	}
+}
+
+func (n *node) lacksPeer(other *node) bool {
+	type listed struct{ Addr string }
+	var s struct{ Peers []listed }
+	code, answer := n.fetch("/status", nil)
+	return code == 200 && json.Unmarshal(answer, &s) == nil && !slices.Contains(s.Peers, listed{other.addr()})
+}
