@@ -49,6 +49,7 @@ fn a_root_source_replaces_the_validators_and_the_data_folder_serves_with_and_wit
     }
     let other = place.start(&format!("{RUN} --datadir other"));
     set_balance(&place, "data", KEPT, 111);
+    place.forget_what_was_signed();
     (0..3).for_each(|_| set_balance(&place, "other", KEPT, 666));
 
     // The source is polled ten times in a root interval.
