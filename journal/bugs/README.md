@@ -9,6 +9,13 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 | bug | test |
 |---|---|
+| [Seconds of read errors can cost a confirmed root](damage/probe-misses-the-device.md) | `known_issue_an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline`, `known_issue_a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing` |
+| [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
+| [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
+| [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | None yet |
+| [A restart forgets an abandoned head](ethereum/abandoned-head-followed-again.md) | None yet |
+| [A batch of receipts times out](ethereum/batch-of-receipts-times-out.md) | None yet |
+| A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Rot in a block that a full disk serves past its torn mark passes for a torn write](damage/rotted-mark-holds-a-block-back.md) | `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported` |
 | [A backend that is far behind denies an old transaction](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers` |
@@ -82,6 +89,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [The upgrade made a stray unchecked block final](blocks/upgrade-makes-a-stray-block-final.md)
 - [A node that was upgraded in a large heal refused the blocks that it asked for](blocks/upgraded-heal-refuses-its-blocks.md)
 - [Wrong blocks that had to be written unchecked stayed until a peer healed them](blocks/wrong-unchecked-blocks-stay.md)
+- [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md)
 
 ## Trust
 
@@ -264,6 +272,7 @@ Crashes, bit rot and lost files in the store.
 - [Rot in code that nothing named cost the root under a heal, and held roots otherwise](damage/rot-in-dead-code.md)
 - [A running node did not use its saved blocks](damage/running-node-ignores-its-blocks.md)
 - [The scrub crawled through small codes](damage/scrub-crawls-through-small-codes.md)
+- [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)
 
 ## Room
 

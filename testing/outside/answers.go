@@ -60,12 +60,6 @@ func (h *history) isTrueReason(e event, head place) bool {
 		if head.chain == nil || h.mayChangeChain(e) || h.during(e, "misdated") {
 			return true
 		}
-		// A node that has not linked a new branch yet still has its own block for its head. If a slow source is
-		// why, it must say that.
-		own, isKnown := h.named(e)
-		if isKnown && h.node.isSourced && own.number == head.number && own.isStaleAt(e.Got) && !h.during(e, "slow source") {
-			return true
-		}
 		// The head may have come just after the reason was chosen.
 		return head.isStaleAt(e.Got) || h.hasJustHeard(e)
 	case "root_source":

@@ -1,7 +1,7 @@
 //! `eth_estimateGas`: a search for the least gas with which a call succeeds.
 //!
 //! The gas that a run used is not enough for it: refunds come at the end, and each inner call is given
-//! only 63/64 of what is left. It is too much if an inner call has failed and burnt all that it was given.
+//! only 63/64 of what is left.
 
 use alloy_eips::eip7825::MAX_TX_GAS_LIMIT_OSAKA;
 use alloy_primitives::U256;
@@ -9,7 +9,6 @@ use revm::Database;
 use revm::context::Transaction;
 use revm::interpreter::gas::CALL_STIPEND;
 
-use crate::effects::Effects;
 use crate::{Call, Error, Failure, Fork, GAS_CAP, State};
 
 /// What a plain transfer takes at most, unless it makes an account after Amsterdam.
@@ -22,43 +21,25 @@ impl<S: State> Call<S> {
     /// Gas with which the call succeeds, and not much more than it needs.
     pub fn estimate_gas(mut self) -> Result<u64, Error<S::Error>> {
         self.keep_precompiles()?;
-        let most = self.most_gas()?;
-        self.transaction.gas_limit = most;
-        let mut effects = Effects::default();
-        let gas =
-            match self.run_with(&mut effects).and_then(|run| Ok(run.output.map(|_| run.gas)?)) {
-                Err(Error::Call(Failure::OutOfGas | Failure::IntrinsicGas(_))) => {
-                    let complaint = format!("gas required exceeds allowance ({most})");
-                    return Err(Failure::Invalid(complaint).into());
-                }
-                outcome => outcome?,
-            };
+        let mut enough = self.most_gas()?;
+        self.transaction.gas_limit = enough;
+        let gas = match self.run().and_then(|run| Ok(run.output.map(|_| run.gas)?)) {
+            Err(Error::Call(Failure::OutOfGas | Failure::IntrinsicGas(_))) => {
+                let complaint = format!("gas required exceeds allowance ({enough})");
+                return Err(Failure::Invalid(complaint).into());
+            }
+            outcome => outcome?,
+        };
         let used = gas.tx_gas_used();
-        if used <= TRANSFER_GAS && self.is_transfer()? && self.effects_with(used)?.is_some() {
+        if used <= TRANSFER_GAS && self.is_transfer()? && self.succeeds_with(used)? {
             return Ok(used);
         }
+        let mut too_little = used.saturating_sub(1);
         // Most calls need only this, which then ends the search in a step or two.
-        let likely = (used.max(gas.total_gas_spent()) + CALL_STIPEND) * 64 / 63;
-        let enough = self.search(used.saturating_sub(1), likely, most, |_| true)?;
-        // With less gas than it used, a call may also succeed by giving up on an inner call that could.
-        let less = (enough as f64 * (1.0 - TOLERANCE)) as u64;
-        if effects.has_burnt_gas && self.effects_with(less)?.as_ref() == Some(&effects) {
-            return self.search(0, TRANSFER_GAS, less, |other| other == effects);
-        }
-        Ok(enough)
-    }
-
-    /// About the least gas with which it succeeds and has effects that `will_do`. `next` is tried first.
-    fn search(
-        &mut self,
-        mut too_little: u64,
-        mut next: u64,
-        mut enough: u64,
-        will_do: impl Fn(Effects) -> bool,
-    ) -> Result<u64, Error<S::Error>> {
+        let mut next = (used.max(gas.total_gas_spent()) + CALL_STIPEND) * 64 / 63;
         loop {
             if next < enough {
-                if self.effects_with(next)?.is_some_and(&will_do) {
+                if self.succeeds_with(next)? {
                     enough = next;
                 } else {
                     too_little = next;
@@ -96,15 +77,12 @@ impl<S: State> Call<S> {
         Ok(self.transaction.data.is_empty() && !has_code)
     }
 
-    /// What it does with `gas`, if it succeeds.
-    ///
     /// A contract that is short of gas may fail in any way, so every failure of its own counts alike.
-    fn effects_with(&mut self, gas: u64) -> Result<Option<Effects>, Error<S::Error>> {
+    fn succeeds_with(&mut self, gas: u64) -> Result<bool, Error<S::Error>> {
         self.transaction.gas_limit = gas;
-        let mut effects = Effects::default();
-        match self.run_with(&mut effects) {
-            Ok(run) => Ok(run.output.is_ok().then_some(effects)),
-            Err(Error::Call(Failure::IntrinsicGas(_))) => Ok(None),
+        match self.run() {
+            Ok(run) => Ok(run.output.is_ok()),
+            Err(Error::Call(Failure::IntrinsicGas(_))) => Ok(false),
             Err(error) => Err(error),
         }
     }

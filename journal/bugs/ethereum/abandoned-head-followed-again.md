@@ -17,3 +17,7 @@ Such a head is followed only once the source shows, for 0.8 root intervals, that
 ## Test
 
 `a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second`, which fails without the fix.
+
+## Still open
+
+A tester of the fix restarted the node once it was at B5, and one late answer took it back to A6. The abandoned heads are rebuilt from the held roots, which no longer have A6. They would have to be saved beside the floor.

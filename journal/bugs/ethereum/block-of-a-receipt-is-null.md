@@ -12,7 +12,7 @@ A block that was fetched by hash was denied if it was above the node's newest.
 
 ## Fix
 
-A running node gives it if it descends from our chain. A pinned state does not.
+A running node gives it, and its logs, if it descends from our chain. A pinned state does not.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # An estimate was 700 times too high
 
-Fixed.
+Open: the fix below was undone. Its tester had a contract work while its gas lasted and store how far it got. The estimate was 51,187 where go-ethereum gives 858,658, so the call did one round of 20,000. The effects were counted, and their values were not compared. Too high an estimate is the smaller harm. The test is now a known issue.
 
 **How it showed.** A tester of clients got 16,646,328 gas for a call that needs 23,620. Its contract ignores an inner call that ends in an invalid opcode. go-ethereum gives the same.
 

@@ -12,7 +12,7 @@ The unchecked head left no trace, so the old head was the same as ever.
 
 ## Fix
 
-The watcher remembers that such a head is owed, and takes its own head for a late one until it has followed another. To follow the unchecked head on a later backend's chain id was rejected: it may be another chain's.
+The watcher remembers that such a head is owed, and until it has followed another takes its own head, and any that is dated before the owed one, for late. A tester of the fix found that the latter was missing, and that after a restart the store's own head could be owed, which stopped reads until the next block. To follow the unchecked head on a later backend's chain id was rejected: it may be another chain's.
 
 ## Test
 

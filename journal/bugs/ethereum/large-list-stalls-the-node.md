@@ -12,7 +12,7 @@ What a failure showed was forgotten with the connection.
 
 ## Fix
 
-`CutLists` remembers it with the block. A request for lists that has ended two connections is not made again of a peer that can serve a heal. Peers with only snap/2 are still asked, since two crashes must not stall a node that has no other way. It costs a heal where two peers crash in one request. The two peers are still dropped for the message.
+`CutLists` remembers it with the block. A request for lists that has ended two connections is not made again. At first peers with snap/2 were still asked, in the wrong belief that they serve no heal. A tester of the fix so stalled a node whose peers had all dialled it. It costs a heal where two peers crash in one request. The two peers are still dropped for the message.
 
 ## Test
 

@@ -12,7 +12,7 @@ The witness, which shows that a backend has the end of a range, was sought over 
 
 ## Fix
 
-If the source refuses the wider search, the witness is sought in the last eighth of the range, at most 128 blocks, and so on. One step to 128 blocks was not enough: the tester's 45 blocks had 45,000 logs. A log there that the first answer lacked is an error. Headers are fetched as for a denial: 16 near the head, and one below any reorganisation. So an empty answer for a range that is both old and quiet is the source's word. A node that has just joined can still meet a limit of 25 calls a second in its first search near the head. It keeps the headers, so the next one needs fewer.
+If the wider search has too many logs (at first any failure counted, and a tester of the fix got `[]` after one HTTP 502), the witness is sought in the last eighth of the range, at most 128 blocks, and so on. One step to 128 blocks was not enough: the tester's 45 blocks had 45,000 logs. A log there that the first answer lacked is an error. Headers are fetched as for a denial: 16 near the head, and one below any reorganisation. So an empty answer for a range that is both old and quiet is the source's word. A node that has just joined can still meet a limit of 25 calls a second in its first search near the head. It keeps the headers, so the next one needs fewer.
 
 ## Test
 

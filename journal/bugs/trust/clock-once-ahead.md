@@ -1,6 +1,8 @@
 # A clock that was once ahead lengthened trust, and spoiled `network current`
 
-Fixed. A tester of validators found it.
+Open: the fix below was undone. On a validator's machine a header's date comes from that same clock, so a fresh header does not show that the clock is right. Its tester set the clock back for one block, and the node lost all trust for good, at once or at a restart weeks later. `one_block_under_a_clock_that_is_behind_shortens_no_trust` guards against that.
+
+A tester of validators found it.
 
 ## How it showed
 

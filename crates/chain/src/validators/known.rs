@@ -152,18 +152,6 @@ impl Known {
         self.first_since_ms.saturating_add(margin_ms)
     }
 
-    /// Takes back the times that were noted while our clock was over `drift` ahead of `now_ms`, which is right.
-    pub(super) fn take_back_future(&mut self, now_ms: u64, drift: Duration) {
-        if super::age(now_ms, self.seen_ms) <= drift {
-            return;
-        }
-        let retired = Arc::make_mut(&mut self.retired_ms).iter_mut();
-        for noted_ms in retired.chain([&mut self.seen_ms, &mut self.first_since_ms]) {
-            *noted_ms = now_ms.min(*noted_ms);
-        }
-        self.latest = None;
-    }
-
     /// Notes that the node takes in headers whose times differ from its own by up to `drift`.
     pub(super) fn allow_for(&mut self, drift: Duration) {
         self.skew_ms = self.skew_ms.max(drift.as_millis().try_into().unwrap_or(u64::MAX));

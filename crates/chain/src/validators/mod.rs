@@ -7,7 +7,7 @@
 //! the operator gives a newer network file.
 //!
 //! Validators' clocks can be wrong, and anybody can replay what they once signed. So a header's time
-//! counts only if it is not in the future, and takes back nothing but what a clock that was ahead has noted.
+//! counts only if it is not in the future, and never takes back what is already known.
 
 mod earlier;
 mod known;
@@ -238,12 +238,6 @@ impl ValidatorHistory {
 
     /// Takes in a header of the epoch that has not ended.
     fn record_of_newest(&mut self, header: &TrustedHeader, now_ms: u64, drift: Duration) -> bool {
-        // Our clock may be behind, and the header a replayed one. But if the chain has gone on to it, the
-        // validators' clock agrees with ours.
-        let is_next = self.known.latest.as_ref().is_none_or(|last| last.number < header.number);
-        if is_next && is_fresh(header, now_ms, drift) {
-            self.known.take_back_future(now_ms, drift);
-        }
         let is_early = age(now_ms, header.timestamp_ms) > drift;
         if !is_early {
             self.known.seen_ms = self.known.seen_ms.max(header.timestamp_ms.min(now_ms));

@@ -72,9 +72,11 @@ impl SourceChain {
         number.abs_diff(self.head.number) <= LINKED_BLOCKS
     }
 
-    /// Whether it goes on past our block, as a running node's does and a pinned state's does not.
-    pub(crate) fn goes_on(&self) -> bool {
-        self.source.own.heard_head().is_some()
+    /// Whether `block` is given to a client that names its hash. That may be from a receipt of a block which a running
+    /// node has yet to reach. A pinned state gives none after its own.
+    pub(crate) fn gives(&self, block: &Outline) -> Result<bool, SourceError> {
+        let may_give = block.number() <= self.head.number || self.source.own.heard_head().is_some();
+        Ok(may_give && self.has(block.number(), block.hash)?)
     }
 
     /// Whether this block leads to ours, or descends from it on the branch that the node has last heard of.

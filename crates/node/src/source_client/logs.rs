@@ -171,7 +171,10 @@ impl SourceChain {
             let before = loop {
                 match self.logs_before(first..=number, witness(&all, filter), filter) {
                     // The witness's contract may have too many logs. The range's end is where backends differ.
-                    Err(error) if !error.may_be_late() && number - first > 1 => {
+                    Err(
+                        SourceError::TooLarge(_)
+                        | SourceError::Objects { words: "query returned more than", .. },
+                    ) if number - first > 1 => {
                         first = number - (number - first).div_ceil(8).min(LINKED_BLOCKS);
                     }
                     found => break found?,

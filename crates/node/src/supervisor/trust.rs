@@ -150,7 +150,7 @@ impl Trust {
     }
 
     /// Saves the history if there is a new epoch or a new proof, or if the validators are known to
-    /// have been in office for over `slack` longer than the file says, or for less long.
+    /// have been in office for over `slack` longer than the file says.
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {
         if !self.needs_saving(&chain.validators(), slack) {
             return Ok(());
@@ -220,7 +220,6 @@ impl Trust {
         let longer_ms = epoch.timestamp_ms.saturating_sub(saved.epoch.timestamp_ms);
         saved.is_due
             || epoch.number != saved.epoch.number
-            || epoch.timestamp_ms < saved.epoch.timestamp_ms
             || proofs(history) != saved.proofs
             || Duration::from_millis(longer_ms) > slack
     }

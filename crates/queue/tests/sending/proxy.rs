@@ -169,16 +169,26 @@ fn a_slow_peer_with_the_largest_share_costs_the_others_about_a_tenth_at_most() {
 
 #[test]
 fn slow_readers_do_not_hold_a_fast_newcomer_to_their_rate() {
-    for (read_rate, subnets) in [(40_000, 6), (6000, 1)] {
+    let shares = shares_of_a_newcomer(120);
+    assert!(shares.iter().all(|share| *share >= 70), "{shares:?}");
+}
+
+#[test]
+fn known_issue_that_newcomer_has_70_percent_in_its_first_half_minute() {
+    assert_eq!(shares_of_a_newcomer(30).into_iter().min(), Some(69));
+}
+
+/// Its percentage of the link over so many `seconds`, beside each of two groups of slow readers.
+fn shares_of_a_newcomer(seconds: usize) -> [usize; 2] {
+    [(40_000, 6), (6000, 1)].map(|(read_rate, subnets)| {
         let slow = (0..6).map(|n| Peer { read_rate, ..peer(1 + n % subnets) });
         let follower = Peer { class: Class::Block, read_rate, ..peer(1) };
         let mut proxy = Proxy::new(slow.chain([follower]));
         proxy.run(60);
         proxy.add(peer(0));
         proxy.run(10);
-        let (newcomer, _) = proxy.run(120);
-        assert!(newcomer >= 70, "{newcomer}% beside readers of {read_rate} bytes a second");
-    }
+        proxy.run(seconds).0
+    })
 }
 
 #[test]

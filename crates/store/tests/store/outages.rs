@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, keccak256};
 use larkspur_simfs::{Errno, SimFs};
 use larkspur_store::{Error, Options};
 use larkspur_trie::Proven;
@@ -21,6 +21,39 @@ fn followed() -> (SimFs, Summary) {
 
 #[test]
 fn reads_that_fail_for_a_while_cost_nothing_whenever_that_begins_and_ends() {
+    check_that_no_outage_costs_anything(|_, _| false);
+}
+
+/// As btrfs does, which has them in memory with its metadata.
+#[test]
+#[should_panic = "reads from read"]
+fn known_issue_an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline() {
+    check_that_no_outage_costs_anything(|_, file_bytes| file_bytes <= 2048);
+}
+
+#[test]
+#[should_panic = "from read"]
+fn known_issue_a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing() {
+    let sound = SimFs::default();
+    let mut store = sound.open_store(options()).unwrap();
+    store.write(&Proven::from_codes(vec![Bytes::from(vec![1; 6_000])])).unwrap();
+    store.close().unwrap();
+    (0..100).into_par_iter().for_each(|first| {
+        let disk = sound.copy();
+        let mut store = disk.open_store(options()).unwrap();
+        disk.spare_reads(|read, _| keccak256(read.to_be_bytes())[0] < 32);
+        disk.fail_reads(first..u64::MAX);
+        for _ in 0..20 {
+            store.reader().scrub(|| true).ok();
+            store.mend().ok();
+        }
+        drop(store);
+        disk.fail_reads(0..0);
+        assert_eq!(open_checked(&disk).unwrap().stored_bytes(), 6_000, "from read {first}");
+    });
+}
+
+fn check_that_no_outage_costs_anything(is_spared: fn(u64, usize) -> bool) {
     let (sound, summary) = followed();
     let counted = sound.copy();
     counted.repair_store(options()).unwrap();
@@ -28,6 +61,7 @@ fn reads_that_fail_for_a_while_cost_nothing_whenever_that_begins_and_ends() {
         for len in [1, 2, 10, 100, u64::MAX - first] {
             in_case(format_args!("{len} reads from read {first}"), || {
                 let disk = sound.copy();
+                disk.spare_reads(is_spared);
                 disk.fail_reads(first..first + len);
                 drop(disk.open_store(options()));
                 disk.fail_reads(first..first + len);

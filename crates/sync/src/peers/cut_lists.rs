@@ -24,7 +24,7 @@ impl CutLists {
         }
     }
 
-    /// The last block whose list is not asked of a peer that can serve a heal.
+    /// The last block whose list is not asked for again.
     pub(crate) fn given_up(&self) -> Option<&TrustedHeader> {
         self.given_up.as_ref()
     }

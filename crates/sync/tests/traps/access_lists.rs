@@ -657,7 +657,11 @@ fn a_peer_without_eth_71_is_not_asked_for_lists_whatever_it_announces() {
 
 #[test]
 fn a_list_that_ends_every_connection_on_which_it_is_asked_for_is_healed_over() {
-    let mut network = Network::following(1);
+    assert_heals_over_a_cut_list(Network::following(1));
+    assert_heals_over_a_cut_list(Network::following(1).with_only_snap_2());
+}
+
+fn assert_heals_over_a_cut_list(mut network: Network) {
     network.mine();
     let mut lost = 0;
     for _ in 0..STUCK_TURNS {

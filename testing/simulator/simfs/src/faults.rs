@@ -32,6 +32,8 @@ pub(crate) struct Faults {
     /// All reads of a file's bytes so far, and the numbers of those that fail with `EIO`.
     pub reads: u64,
     pub failing_reads: Range<u64>,
+    /// Which of those succeed all the same, by their number and the size of their file.
+    pub is_spared: Option<fn(u64, usize) -> bool>,
 }
 
 /// Whether a call takes effect, and whether it then says so.

@@ -168,6 +168,11 @@ impl SimFs {
         faults.failing_reads = faults.reads + reads.start..faults.reads.saturating_add(reads.end);
     }
 
+    /// Lets some of the [failing reads](Self::fail_reads) succeed, by their number and the size of their file.
+    pub fn spare_reads(&self, is_spared: fn(u64, usize) -> bool) {
+        self.0.lock().faults.is_spared = Some(is_spared);
+    }
+
     /// How many reads of a file's bytes it has had.
     pub fn reads(&self) -> u64 {
         self.0.lock().faults.reads
@@ -417,7 +422,10 @@ impl SimFile {
         self.fs.call(Call::Read, |State { disk, faults, traffic, .. }| {
             faults.reads += 1;
             traffic.read_bytes += buffer.len() as u64;
-            if faults.failing_reads.contains(&(faults.reads - 1)) {
+            let number = faults.reads - 1;
+            let file_bytes = disk.contents(self.file).bytes().len();
+            let is_spared = faults.is_spared.is_some_and(|is_spared| is_spared(number, file_bytes));
+            if faults.failing_reads.contains(&number) && !is_spared {
                 return Err(Errno::IO.into());
             }
             read(disk.contents(self.file), offset as usize, buffer)

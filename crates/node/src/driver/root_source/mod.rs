@@ -139,8 +139,8 @@ struct Watcher {
     late_since: Option<Instant>,
     /// Since when every answer has said that the source has left our head for an older branch.
     left_since: Option<Instant>,
-    /// The number of a newer head that may be of another branch, if the source failed before that was checked.
-    unchecked: Option<u64>,
+    /// A newer head that may be of another branch, if the source failed before that was checked.
+    unchecked: Option<TrustedHeader>,
 }
 
 impl Watcher {
@@ -160,8 +160,10 @@ impl Watcher {
         let is_dated_right =
             |ours: &&TrustedHeader| !self.shared.freshness.is_from_future(ours, Now::unix_ms());
         let sort = self.seen.sort(&head);
-        if let (Sort::Same, Some(before)) = (sort, self.unchecked) {
-            return Err(SourceError::Behind { now: head.number, before });
+        if let Some(newer) = self.unchecked.as_ref().filter(is_dated_right)
+            && (sort == Sort::Same || head.timestamp_ms < newer.timestamp_ms)
+        {
+            return Err(SourceError::Behind { now: head.number, before: newer.number });
         }
         let ours = match self.seen.head().filter(is_dated_right) {
             Some(ours) if !matches!(sort, Sort::Same | Sort::New) => ours.clone(),
@@ -238,7 +240,7 @@ impl Watcher {
             checked
         };
         *self.shared.linking_since.lock() = Some(Instant::now());
-        let number = head.number;
+        let newer = Some(head.clone()).filter(|it| !is_next && self.seen.sort(it) != Sort::Same);
         let (checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
             let branch = self.branch(head);
@@ -246,7 +248,7 @@ impl Watcher {
         });
         *self.shared.linking_since.lock() = None;
         let is_settled = matches!(checked, Ok(()) | Err(SourceError::OtherChain { .. }));
-        self.unchecked = if is_settled || is_next { None } else { Some(number) };
+        self.unchecked = if is_settled { None } else { newer };
         checked?;
         self.tell(branch);
         Ok(())

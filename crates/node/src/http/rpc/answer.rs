@@ -39,8 +39,6 @@ pub(super) enum Answer {
         newest: u64,
     },
     PassedOn(Question),
-    /// The same for a call that changes what the source answers to others, and so keeps its place among them.
-    Sent(Question),
 }
 
 impl Answer {

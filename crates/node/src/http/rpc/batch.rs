@@ -2,15 +2,12 @@
 //!
 //! Handing a call to another thread costs more than most reads do. So the calls that follow each other and need
 //! the same kind of thread go there together. A call that has to wait for the root source, or for a
-//! block, comes back, and waits without a thread or a turn. Those for the root source wait together, since each
-//! takes several round trips.
+//! block, comes back, and waits without a thread or a turn.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use jsonrpsee_types::error::{
     OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_big_batch_response,
 };
@@ -37,22 +34,9 @@ const SLICE: Duration = Duration::from_millis(2);
 /// hear of a 12 s block up to 1.2 s apart.
 const ARRIVAL_TIME: Duration = Duration::from_secs(2);
 
-/// As many as one client has turns for by default. Each may hold the list of a block's transactions.
-const MAX_PUT_OFF: usize = 16;
-
-/// Where in the reply the answer to a call belongs.
-struct Place {
-    call: Call,
-    started: Instant,
-    offset: usize,
-}
-
 /// What a call needs before it can be answered.
 enum Need {
-    /// The answers to those that have been put off.
-    Source,
-    /// The same, and then this one's.
-    Send(Question),
+    Source(Question),
     /// The block that the root source has under this name.
     Tag(BlockId),
     /// A block that is about to come.
@@ -62,11 +46,10 @@ enum Need {
 pub(super) struct Batch {
     rpc: Arc<Rpc>,
     caller: Caller,
-    /// Those that have not been run yet.
+    /// Those that have no answer yet.
     calls: VecDeque<Call>,
     /// When the first of them came to be first.
     started: Instant,
-    put_off: Vec<(Place, Question)>,
     tags: Tags,
     arrival_time_left: Duration,
     reply: String,
@@ -84,7 +67,6 @@ impl Batch {
             caller,
             calls: calls.into(),
             started: Instant::now(),
-            put_off: Vec::new(),
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
             reply: if is_batch { "[" } else { "" }.into(),
@@ -97,9 +79,6 @@ impl Batch {
             };
             if let Some(need) = need {
                 Box::pin(batch.provide(need)).await;
-            }
-            if batch.calls.is_empty() && !batch.put_off.is_empty() {
-                Box::pin(batch.ask_source()).await;
             }
             if is_batch && batch.is_too_large() {
                 return Some(refusal(&reject_too_big_batch_response(MAX_RESPONSE_BYTES)));
@@ -196,22 +175,19 @@ impl Batch {
             source.read_failed(error);
         }
         match answer {
-            Ok(Answer::PassedOn(question)) => self.put_off(question),
-            Ok(Answer::Sent(question)) => return Some(Need::Send(question)),
+            Ok(Answer::PassedOn(question)) => return Some(Need::Source(question)),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
             Err(error) => self.finish_call(Err(error)),
         }
-        (self.put_off.len() == MAX_PUT_OFF).then_some(Need::Source)
+        None
     }
 
     async fn provide(&mut self, need: Need) {
         match need {
-            Need::Source => self.ask_source().await,
-            Need::Send(question) => {
-                self.ask_source().await;
-                self.put_off(question);
-                self.ask_source().await;
+            Need::Source(question) => {
+                let answer = pass_on(question, &self.caller).await;
+                self.finish_call(answer);
             }
             Need::Tag(tag) => {
                 if let Err(error) = self.tags.learn(tag, &*self.rpc.source, &self.caller).await {
@@ -231,62 +207,21 @@ impl Batch {
         }
     }
 
-    /// Leaves a place in the reply for the next call, which the root source will answer.
-    fn put_off(&mut self, question: Question) {
-        if let Some(place) = self.take_place() {
-            self.put_off.push((place, question));
-        }
-    }
-
-    /// Asks the root source all that has been put off, at once.
-    async fn ask_source(&mut self) {
-        let caller = &self.caller.clone();
-        let (mut places, questions): (Vec<_>, Vec<_>) = self.put_off.drain(..).unzip();
-        let mut answers = FuturesUnordered::new();
-        for (index, question) in questions.into_iter().enumerate() {
-            answers.push(async move { (index, pass_on(question, caller).await) });
-        }
-        while !self.is_too_large()
-            && let Some((index, answer)) = answers.next().await
-        {
-            let bytes = self.fill(&places[index], answer);
-            for later in &mut places[index + 1..] {
-                later.offset += bytes;
-            }
-        }
-    }
-
+    /// An answer counts against the listener's budget at once, because a batch's reply grows for as long
+    /// as its calls take. If that closes the connection, the rest are not run.
     fn finish_call(&mut self, answer: Result<String, Error>) {
-        if let Some(place) = self.take_place() {
-            self.fill(&place, answer);
-        }
-    }
-
-    fn take_place(&mut self) -> Option<Place> {
-        let call = self.calls.pop_front()?;
+        let Some(call) = self.calls.pop_front() else { return };
         let started = std::mem::replace(&mut self.started, Instant::now());
-        let offset = self.reply.len();
+        if let Some(method) = self.rpc.methods.find(&call) {
+            self.rpc.metrics.record(method.name, answer.as_ref().err(), self.started - started);
+        }
+        let answer = within_limit(answer);
+        let before = self.reply.len();
+        write_reply(&mut self.reply, &call.id, answer.as_deref());
         if !self.calls.is_empty() {
             self.reply.push(',');
         }
-        Some(Place { call, started, offset })
-    }
-
-    /// Writes an answer into the reply, and returns its size.
-    ///
-    /// It counts against the listener's budget at once, because a batch's reply grows for as long
-    /// as its calls take. If that closes the connection, the rest are not run.
-    fn fill(&mut self, place: &Place, answer: Result<String, Error>) -> usize {
-        if let Some(method) = self.rpc.methods.find(&place.call) {
-            self.rpc.metrics.record(method.name, answer.as_ref().err(), place.started.elapsed());
-        }
-        let later = self.reply[place.offset..].to_owned();
-        self.reply.truncate(place.offset);
-        write_reply(&mut self.reply, &place.call.id, within_limit(answer).as_deref());
-        let bytes = self.reply.len() - place.offset;
-        self.reply += &later;
-        self.caller.add_unsent(bytes);
-        bytes
+        self.caller.add_unsent(self.reply.len() - before);
     }
 }
 

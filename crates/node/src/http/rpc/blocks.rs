@@ -146,10 +146,7 @@ impl UnheldBlock {
                 .ensure_none(|it| it.hash == hash || (it.parent_hash == hash && it.number() > 0))?;
             return Ok(None);
         };
-        // A client may have been given a receipt of a block that the node has yet to reach.
-        let is_given = block.number() <= chain.head.number || chain.goes_on();
-        let is_ours = is_given && chain.has(block.number(), hash)?;
-        Ok(is_ours.then_some(block))
+        Ok(chain.gives(&block)?.then_some(block))
     }
 }
 

@@ -131,11 +131,7 @@ pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answe
 /// A source also gives the logs of blocks that the chain has left, and of those after ours.
 fn in_block(chain: &SourceChain, hash: B256, filter: &Filter) -> Result<Vec<Log>, SourceError> {
     match chain.source.outline(hash)? {
-        Some(block)
-            if block.number() <= chain.head.number && chain.has(block.number(), hash)? =>
-        {
-            chain.logs_in_block(&block, filter)
-        }
+        Some(block) if chain.gives(&block)? => chain.logs_in_block(&block, filter),
         _ => Err(UNKNOWN_BLOCK),
     }
 }

@@ -79,7 +79,7 @@ pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answ
             Err(failure) => Err(Error::MaybeSent(failure)),
         }
     };
-    Ok(Answer::Sent(Question::new(AnswerSize::Small, ask)))
+    Ok(Answer::PassedOn(Question::new(AnswerSize::Small, ask)))
 }
 
 pub(super) fn count(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {

@@ -171,6 +171,9 @@ fn a_reorganisation_is_not_undone_if_the_backend_that_named_it_fails_at_once() {
     });
     it.node.wait_until("the polls", |_| polls.load(SeqCst) > 4);
     assert_eq!(it.latest()["error"]["code"], -32002);
+    it.name_as_latest(&dated(&it, 0xc3, 0xa2, now), 4);
+    assert_eq!(it.latest()["error"]["code"], -32002);
+    it.source.set_fault(|_, _| None);
     it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
 }
 
@@ -194,4 +197,17 @@ fn a_backend_at_an_orphan_that_takes_every_second_call_costs_no_read() {
         assert_eq!(it.latest()["result"]["hash"], b2["hash"]);
         calls.load(SeqCst) > 60
     });
+}
+
+#[test]
+fn one_failed_check_of_the_stores_own_head_after_a_restart_does_not_stop_reads() {
+    let it = Sourced::start();
+    it.reach(0xa2, 0xa1);
+    it.node.stop();
+    let checks = AtomicUsize::new(0);
+    it.source.set_fault(move |method, _| {
+        (method == "eth_chainId" && checks.fetch_add(1, SeqCst) == 0)
+            .then(|| json!({ "error": { "code": -32603 } }))
+    });
+    Sourced::run(&it.place, &it.source).wait_for_block(2);
 }

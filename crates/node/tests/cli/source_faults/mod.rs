@@ -1,7 +1,6 @@
 //! A root source that is slow, refuses, skips blocks or is on another chain.
 
 mod backends;
-mod batches;
 mod forks;
 mod forwarding;
 mod heads;
