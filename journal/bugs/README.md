@@ -12,8 +12,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Seconds of read errors can cost a confirmed root](damage/probe-misses-the-device.md) | `known_issue_an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline`, `known_issue_a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing` |
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
-| [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | None yet |
-| [A restart forgets an abandoned head](ethereum/abandoned-head-followed-again.md) | None yet |
+| [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` |
+| [A restart forgets an abandoned head](ethereum/abandoned-head-followed-again.md) | `known_issue_nor_does_it_after_a_restart` |
 | [A batch of receipts times out](ethereum/batch-of-receipts-times-out.md) | None yet |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |

@@ -219,6 +219,8 @@ fn a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_
     node.wait_for_block(1);
     make_block(&place, &json!([]), "--key a.key");
     place.refuses("block changes.json --datadir own --key a.key", 1, &["has signed block 2"]);
+    place.output("sign block.json --key b.key");
+    place.refuses("block changes.json --datadir own --key b.key", 1, &["has signed block 2"]);
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub(super) struct Hearing {
     wrong: Option<B256>,
     /// That of the last one whose date was too late. A newer head does not make it any older.
     barred: Option<B256>,
+    /// That of the last handover that was refused for a date in the future, which may have come since.
+    too_early: Option<B256>,
 }
 
 impl Hearing {
@@ -56,6 +58,7 @@ impl Hearing {
             highest: None,
             wrong: None,
             barred: None,
+            too_early: None,
         }
     }
 }
@@ -204,6 +207,15 @@ impl Chain {
         if self.known.equivocations.has_parent_of(header) {
             self.raise_highest(Highest { header: **header, is_refused: false });
         }
+    }
+
+    /// Notes a submitted handover that was dated in the future.
+    pub(crate) fn on_too_early(&mut self, handover: &TrustedHeader) {
+        self.hearing.too_early = Some(handover.hash());
+    }
+
+    pub(crate) fn was_too_early(&self, handover: &TrustedHeader) -> bool {
+        self.hearing.too_early == Some(handover.hash())
     }
 
     /// Whether `header` is the last that was refused for its root, or for an ancestor's.

@@ -165,6 +165,9 @@ impl Submission {
             Err(Rejection::MissingParent(_)) => chain.on_parent_missing(&self.header),
             Err(Rejection::WrongParent(_)) => chain.on_other_parent(&self.header),
             Err(Rejection::Behind(_) | Rejection::NotHeard(_)) => chain.on_barred(&self.header),
+            Err(Rejection::FromFuture) if self.header.is_handover() => {
+                chain.on_too_early(&self.header)
+            }
             Err(Rejection::WrongRoot) => chain.on_wrong_root(&self.header),
             // The store has been declared at it, so the node must know that somebody else has it.
             Err(Rejection::Unchecked(_) | Rejection::Passed(_)) if chain.is_base(&self.header) => {
@@ -184,7 +187,7 @@ impl Submission {
             None
         } else if chain.has_wrong_root(header) {
             Some(Rejection::WrongRoot)
-        } else if chain.is_from_future(header) {
+        } else if chain.is_from_future(header) || chain.was_too_early(header) {
             Some(Rejection::FromFuture)
         } else {
             chain.is_long_before_its_parent(header).then_some(Rejection::ImpossibleTime)

@@ -264,3 +264,33 @@ fn a_refused_handover_that_is_sent_again_halts_nothing() {
         assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
     }
 }
+
+#[test]
+fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
+    let (mut joiner, mut chain) = left_behind();
+    chain.network.trust_period = Some(Duration::from_secs(1_000_000));
+    joiner.config.network = chain.network.clone().into();
+    date(&mut chain, &[900_000; 4]);
+    joiner.unix_ms = 900_000;
+    joiner.crash();
+    let early = Header { timestamp_ms: 1_900_000, ..*chain.headers[1] };
+    let heirs = vec![address_of(&SecretKey::from_secret_bytes([9; 32]).unwrap())];
+    let signed = SignedHeader::sign_handover(early, heirs, &[chain.validator]);
+    let early = TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
+    assert_eq!(submit(&mut joiner, &chain, early.clone()), Err(Rejection::FromFuture));
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.unix_ms = 1_900_000;
+    assert_eq!(submit(&mut joiner, &chain, early), Err(Rejection::FromFuture));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers() {
+    let (mut joiner, chain) = left_behind();
+    joiner.config.was_given_peers = true;
+    let draft = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
+    come_back(&mut joiner, &chain);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(2)));
+    hear_of(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
+}

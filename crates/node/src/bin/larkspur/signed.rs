@@ -25,9 +25,6 @@ struct Signed {
     handover: B256,
     number: u64,
     hash: B256,
-    /// Whether the store that it was made from lists it.
-    #[serde(default)]
-    is_listed: bool,
     /// The hashes of all handovers that it has signed in this epoch. Any of them may have begun the next.
     #[serde(default)]
     handovers: BTreeSet<B256>,
@@ -58,7 +55,6 @@ fn record_beside(key: &Path, header: &Header, made: &[B256]) -> Result<()> {
         read(&path).with_context(|| format!("cannot read {name}; restore or delete it"))?;
     let is_same = |it: &Signed| (it.genesis, it.handover) == (header.genesis, header.handover);
     let hash = header.hash();
-    let mut is_listed = made.contains(&hash);
     let mut handovers = BTreeSet::new();
     if let Some(last) = epochs.iter().find(|it| is_same(it)) {
         handovers.clone_from(&last.handovers);
@@ -73,7 +69,7 @@ fn record_beside(key: &Path, header: &Header, made: &[B256]) -> Result<()> {
                 header.number
             );
         }
-        let may_be_old_copy = is_listed && last.is_listed && !made.contains(&last.hash);
+        let may_be_old_copy = made.contains(&hash) && !made.contains(&last.hash);
         if header.number == last.number && may_be_old_copy {
             bail!(
                 "the key in {} has signed block {highest} already, and this store has no record of that, so \
@@ -82,14 +78,13 @@ fn record_beside(key: &Path, header: &Header, made: &[B256]) -> Result<()> {
                 key.display()
             );
         }
-        is_listed |= last.is_listed && last.hash == hash;
     }
     if header.is_handover() {
         handovers.insert(hash);
     }
     epochs.retain(|it| !is_same(it));
     let Header { genesis, handover, number, .. } = *header;
-    epochs.insert(0, Signed { genesis, handover, number, hash, is_listed, handovers });
+    epochs.insert(0, Signed { genesis, handover, number, hash, handovers });
     epochs.truncate(MAX_EPOCHS);
     match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
         Err(error)

@@ -124,16 +124,32 @@ fn a_head_that_grows_stale_while_a_slow_source_links_the_next_is_put_down_to_the
     assert!(status["reason"].to_string().contains("slow"), "{status}");
 }
 
-#[test]
-fn a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second() {
+/// A node that has left a higher head of the same second, and that head.
+fn after_a_shorter_branch() -> (Sourced, Value) {
     let it = Sourced::start();
     let now = Now::unix_ms() / 1_000;
     let (a3, b2) = (dated(&it, 0xa3, 0xa2, now), dated(&it, 0xb2, 0xa1, now));
     it.reach_block(dated(&it, 0xa2, 0xa1, now));
     it.reach_block(a3.clone());
     it.reach_block(b2);
+    (it, a3)
+}
+
+#[test]
+fn a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second() {
+    let (it, a3) = after_a_shorter_branch();
     it.name_as_latest(&a3, 4);
     assert_ne!(it.latest()["result"]["hash"], a3["hash"]);
+}
+
+#[test]
+fn known_issue_nor_does_it_after_a_restart() {
+    let (it, a3) = after_a_shorter_branch();
+    let it = it.restart();
+    it.name_as_latest(&a3, 4);
+    it.node.wait_until("the abandoned head", |_| it.latest()["result"]["hash"] == a3["hash"]);
+    it.source.set_fault(|_, _| None);
+    it.reach_block(dated(&it, 0xb3, 0xb2, Now::unix_ms() / 1_000 + 1));
 }
 
 #[test]
