@@ -220,3 +220,15 @@ The plain crash is back in three tests, one of them a new known issue; the other
 
 No promise but P83 became weaker. P10 and P65 now name the shared memory, as their sources did. The results of P29 and P37 name new exceptions.
 `docs/running/rpc.md` now lets a filter leave out blocks that were applied together, which P28 does not.
+
+## After three fixes were undone
+
+A review read the changes from `1b05b3c7` on. It found four looser, and all others as strict, stricter or rightly changed.
+
+| test | verdict | since |
+|---|---|---|
+| a clock that was once ahead | It had lost its checks of trust and of a handover. | They are back, as the known issue's bounds. |
+| the two tests of batches | They had been deleted with the fix. | One is back unchanged, and the other as a known issue. |
+| `upgrade-chunks` | Its excuse for a released node's wait also covers clean stops, and callers that never dial again. | Unchanged. |
+
+Nobody has read the tests that were put back.

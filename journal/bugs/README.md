@@ -14,7 +14,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
 | [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` |
 | [A restart forgets an abandoned head](ethereum/abandoned-head-followed-again.md) | `known_issue_nor_does_it_after_a_restart` |
-| [A batch of receipts times out](ethereum/batch-of-receipts-times-out.md) | None yet |
+| [A batch of receipts times out](ethereum/batch-of-receipts-times-out.md) | `known_issue_the_calls_of_a_batch_wait_for_the_source_together` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Rot in a block that a full disk serves past its torn mark passes for a torn write](damage/rotted-mark-holds-a-block-back.md) | `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported` |

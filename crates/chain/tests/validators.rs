@@ -100,14 +100,22 @@ fn a_header_that_is_ahead_by_less_than_clocks_may_differ_is_trusted_from_now_and
     assert!(history.distrust(60 + PERIOD_MS).is_some());
 }
 
-/// The file should be dated 11. It is wrong by no more than the clock was.
+/// All should count from 11, and counts from 70. So it is wrong by no more than the clock was.
 #[test]
 fn known_issue_a_clock_that_was_once_ahead_lengthens_no_trust() {
-    let early = dated(&header(Header::default(), 10, 1, None), 70);
-    let mut known = history(network(), &[]);
-    take(&mut known, &early, 70);
-    take(&mut known, &header(early.header, 11, 1, None), 11);
-    assert_eq!(known.current_network().epoch().timestamp_ms, 70);
+    for heir in [None, Some(2)] {
+        let early = dated(&header(Header::default(), 10, 1, heir), 70);
+        let mut known = history(network(), &[]);
+        take(&mut known, &early, 70);
+        let mut known = restored(&known, network());
+        take(&mut known, &header(early.header, 11, heir.unwrap_or(1), None), 11);
+        assert_eq!(known.current_network().epoch().timestamp_ms, 70);
+        assert!(known.distrust(11 + PERIOD_MS).is_none());
+        assert!(known.distrust(70 + PERIOD_MS).is_some());
+
+        take(&mut known, &header(early.header, 90, heir.unwrap_or(1), None), 90);
+        assert_eq!(known.oldest_trusted_epoch(70 + PERIOD_MS), Some(known.newest_epoch()));
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 # A batch of 100 receipts got HTTP 408
 
-Open: the fix below was undone, with its test. Its tester's source allowed 25 calls a second, and every receipt of a batch of 20 then failed, where 0.2.0 answered all. Each call checked the source's head for itself. A batch should share that check.
+Open: the fix below was undone. Its tester's source allowed 25 calls a second, and every receipt of a batch of 20 then failed, where 0.2.0 answered all. Each call checked the source's head for itself. A batch should share that check.
 
 **How it showed.** A tester sent one to a node with a root source. ethers makes batches of that size by itself.
 

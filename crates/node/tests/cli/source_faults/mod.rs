@@ -1,6 +1,7 @@
 //! A root source that is slow, refuses, skips blocks or is on another chain.
 
 mod backends;
+mod batches;
 mod forks;
 mod forwarding;
 mod heads;
