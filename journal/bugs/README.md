@@ -503,6 +503,7 @@ Commands, backups, RPC and `/status`.
 - [An unfinished join was taken under another genesis](operating/join-under-another-genesis.md)
 - [HAProxy's default probe took a syncing node and a pinned backup for ready](operating/options-says-ready.md)
 - [For two seconds after a reload, open connections were told ready and refused](operating/reload-leaves-connections-behind.md)
+- [A node said `no_fresh_root` while it held a fresh one](operating/reason-from-an-old-report.md)
 
 ## Tests
 

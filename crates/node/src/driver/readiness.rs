@@ -40,7 +40,9 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     {
         return Reason::RootSource(format!("it {}", SourceError::Behind { now, before }));
     }
-    let stale = report.head.as_ref().filter(|head| !shared.is_fresh(head));
+    // The report may be from before the last header came.
+    let head = shared.chain.heard_head();
+    let stale = head.as_ref().filter(|head| !shared.is_fresh(head));
     if let Some(reason) = stale.and_then(|head| newer_head_coming(shared, head)) {
         return reason;
     }
@@ -50,10 +52,10 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     if report.peers.is_empty() {
         return without_peers(net.close_reasons(), report.rejected_header);
     }
-    if report.unknown_validators > 0 && (report.head.is_none() || stale.is_some()) {
+    if report.unknown_validators > 0 && (head.is_none() || stale.is_some()) {
         return Reason::UnknownValidators(shared.chain.validators().newest_epoch());
     }
-    if report.head.is_none() {
+    if head.is_none() {
         let unheard = Reason::NoFreshRoot { age: None };
         return report.rejected_header.map_or(unheard, Reason::HeadersRejected);
     }

@@ -104,6 +104,11 @@ impl ChainReader {
         head.into_iter().chain(synced).map(|header| header.number).max()
     }
 
+    /// The newest trusted header that somebody else has shown us.
+    pub fn heard_head(&self) -> Option<TrustedHeader> {
+        self.snapshot.read().heard_head().cloned()
+    }
+
     /// The hash of the newest trusted header.
     pub fn head_hash(&self) -> Option<B256> {
         self.snapshot.read().headers.newest().map(TrustedHeader::hash)
