@@ -9,7 +9,8 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use crab_nat::{GatewayAddress, InternetProtocol, PortMappingOptions, natpmp};
-use igd_next::aio::tokio::search_gateway;
+use igd_next::aio::Gateway;
+use igd_next::aio::tokio::{Tokio, search_gateway};
 use igd_next::{AddPortError, PortMappingProtocol, SearchOptions};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -37,6 +38,19 @@ type Failure = Box<dyn Error + Send + Sync>;
 struct Lease {
     outside: Endpoint,
     seconds: u32,
+}
+
+impl Lease {
+    /// A router whose line is down reports success all the same.
+    fn new(outside: Endpoint, seconds: u32) -> Result<Self, Failure> {
+        if outside.udp.ip().is_unspecified() {
+            return Err("the router has no outside address".into());
+        }
+        if seconds == 0 || outside.udp.port() == 0 || outside.tcp_port == 0 {
+            return Err("the router has granted no port".into());
+        }
+        Ok(Self { outside, seconds })
+    }
 }
 
 /// Keeps our port mapped, if the `config` says so. The receiver gets the outcome of each try.
@@ -78,8 +92,7 @@ async fn keep_mapped(
 }
 
 async fn by_nat_pmp(listen: SocketAddr, outside_port: u16) -> Result<Lease, Failure> {
-    let routes = std::fs::read_to_string("/proc/net/route")?;
-    let router = GatewayAddress::IpV4(default_gateway(&routes).ok_or("there is no default route")?);
+    let router = GatewayAddress::IpV4(router_address()?);
     let port = NonZeroU16::try_from(listen.port())?;
     let options = PortMappingOptions {
         external_port: NonZeroU16::new(outside_port),
@@ -89,17 +102,30 @@ async fn by_nat_pmp(listen: SocketAddr, outside_port: u16) -> Result<Lease, Fail
     let ip = natpmp::external_address(router, None).await?;
     let tcp = natpmp::port_mapping(router, InternetProtocol::Tcp, port, options).await?;
     let udp = natpmp::port_mapping(router, InternetProtocol::Udp, port, options).await?;
-    Ok(Lease {
-        outside: Endpoint {
-            udp: (ip, udp.external_port().get()).into(),
-            tcp_port: tcp.external_port().get(),
-        },
-        seconds: tcp.lifetime().min(udp.lifetime()),
-    })
+    let outside = Endpoint {
+        udp: (ip, udp.external_port().get()).into(),
+        tcp_port: tcp.external_port().get(),
+    };
+    Lease::new(outside, tcp.lifetime().min(udp.lifetime()))
+}
+
+/// A search of all devices waits for the first that replies, which may hang. Not every router
+/// answers one that is sent to it alone. So both are made.
+async fn find_upnp_router() -> Result<Gateway<Tokio>, Failure> {
+    let of_the_router = async {
+        let mut options = SearchOptions::default();
+        options.broadcast_address.set_ip(router_address()?.into());
+        Ok::<_, Failure>(search_gateway(options).await?)
+    };
+    tokio::select! {
+        Ok(router) = search_gateway(SearchOptions::default()) => Ok(router),
+        Ok(router) = of_the_router => Ok(router),
+        else => Err("no router has answered a search".into()),
+    }
 }
 
 async fn by_upnp(listen: SocketAddr, outside_port: u16) -> Result<Lease, Failure> {
-    let router = search_gateway(SearchOptions::default()).await?;
+    let router = find_upnp_router().await?;
     let inside: IpAddr = if listen.ip().is_unspecified() {
         source_toward(router.addr.ip()).ok_or("there is no route to the router")?
     } else {
@@ -122,7 +148,12 @@ async fn by_upnp(listen: SocketAddr, outside_port: u16) -> Result<Lease, Failure
         }
     }
     let outside = Endpoint::at((router.get_external_ip().await?, outside_port).into());
-    Ok(Lease { outside, seconds: LEASE_SECONDS })
+    Lease::new(outside, LEASE_SECONDS)
+}
+
+fn router_address() -> Result<Ipv4Addr, Failure> {
+    let routes = std::fs::read_to_string("/proc/net/route")?;
+    Ok(default_gateway(&routes).ok_or("there is no default route")?)
 }
 
 /// The router of the first default route in Linux's table of `routes`.
@@ -134,4 +165,19 @@ fn default_gateway(routes: &str) -> Option<Ipv4Addr> {
         let gateway = u32::from_str_radix(gateway, 16).ok()?;
         (gateway != 0).then(|| gateway.to_ne_bytes().into())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_needs_an_address_a_port_and_some_time() {
+        let is_lease =
+            |at: &str, seconds| Lease::new(Endpoint::at(at.parse().unwrap()), seconds).is_ok();
+        assert!(is_lease("192.0.2.1:7", 1));
+        assert!(!is_lease("192.0.2.1:7", 0));
+        assert!(!is_lease("192.0.2.1:0", 1));
+        assert!(!is_lease("0.0.0.0:7", 1));
+    }
 }

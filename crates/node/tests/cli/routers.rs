@@ -15,6 +15,8 @@ use crate::namespaces::{Bridge, Machine};
 
 const ROUTER: Ipv4Addr = Ipv4Addr::new(192, 168, 1, 1);
 const OUTSIDE: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
+/// Where a UPnP search reaches every device.
+const EVERYONE: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 250);
 
 /// Starts a node with `flags` behind a router that gives each outgoing flow a random port, and then does `its_part`.
 /// The node must come to announce `outside_port`, and a newcomer must find it there.
@@ -65,24 +67,7 @@ fn a_forwarded_port_is_kept_behind_a_router_that_changes_ports() {
 #[test]
 fn a_router_opens_a_port_of_its_own_choice_by_nat_pmp() {
     assert_is_reached("--map-port", 40404, |router| {
-        let socket = UdpSocket::bind((ROUTER, 5351)).unwrap();
-        let mut asked = BTreeMap::new();
-        while asked.len() < 2 {
-            let mut request = [0; 12];
-            let (_, from) = socket.recv_from(&mut request).unwrap();
-            let operation = request[1];
-            // The version, the operation, success, and the seconds since the router started.
-            let mut answer = vec![0, 128 + operation, 0, 0, 0, 0, 0, 1];
-            if operation == 0 {
-                answer.extend(OUTSIDE.octets());
-            } else {
-                let inside = u16::from_be_bytes([request[4], request[5]]);
-                asked.insert(if operation == 1 { "udp" } else { "tcp" }, inside);
-                answer.extend([&request[4..6], &40404_u16.to_be_bytes(), &request[8..]].concat());
-            }
-            socket.send_to(&answer, from).unwrap();
-        }
-        for (protocol, inside) in asked {
+        for (protocol, inside) in serve_nat_pmp(OUTSIDE, 1200) {
             router.forward(protocol, 40404, inside);
         }
     });
@@ -90,21 +75,77 @@ fn a_router_opens_a_port_of_its_own_choice_by_nat_pmp() {
 
 #[test]
 fn a_router_opens_the_port_by_upnp() {
+    assert_is_reached("--map-port", 30303, |router| serve_upnp(router, &hear_searches(EVERYONE)));
+}
+
+#[test]
+fn upnp_is_tried_if_nat_pmp_gives_no_address() {
     assert_is_reached("--map-port", 30303, |router| {
-        let web = TcpListener::bind((ROUTER, 5000)).unwrap();
-        let search = UdpSocket::bind("0.0.0.0:1900").unwrap();
-        search.join_multicast_v4(&Ipv4Addr::new(239, 255, 255, 250), &ROUTER).unwrap();
-        let (_, from) = search.recv_from(&mut [0; 1500]).unwrap();
-        let found = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{ROUTER}:5000/device\r\n\r\n");
-        search.send_to(found.as_bytes(), from).unwrap();
-        // Two descriptions, two mappings and the address.
-        for stream in web.incoming().take(5) {
-            let mut stream = stream.unwrap();
-            let body = answer_upnp(router, &read_request(&stream));
-            write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())
-                .unwrap();
-        }
+        let searches = hear_searches(EVERYONE);
+        serve_nat_pmp(Ipv4Addr::UNSPECIFIED, 1200);
+        serve_upnp(router, &searches);
     });
+}
+
+#[test]
+fn a_device_that_replies_to_the_search_first_and_then_hangs_does_not_hide_the_router() {
+    assert_is_reached("--map-port", 30303, |router| {
+        let (of_everyone, of_the_router) = (hear_searches(EVERYONE), hear_searches(ROUTER));
+        let _never_answers = TcpListener::bind((ROUTER, 5001)).unwrap();
+        reply_to_search(&of_everyone, &[5001, 5000]);
+        serve_upnp(router, &of_the_router);
+    });
+}
+
+/// Names the `outside` address, and leases port 40404 for so many `seconds`. Returns each protocol's inside port.
+fn serve_nat_pmp(outside: Ipv4Addr, seconds: u32) -> BTreeMap<&'static str, u16> {
+    let socket = UdpSocket::bind((ROUTER, 5351)).unwrap();
+    let mut asked = BTreeMap::new();
+    while asked.len() < 2 {
+        let mut request = [0; 12];
+        let (_, from) = socket.recv_from(&mut request).unwrap();
+        let operation = request[1];
+        // The version, the operation, success, and the seconds since the router started.
+        let mut answer = vec![0, 128 + operation, 0, 0, 0, 0, 0, 1];
+        if operation == 0 {
+            answer.extend(outside.octets());
+        } else {
+            let inside = u16::from_be_bytes([request[4], request[5]]);
+            asked.insert(if operation == 1 { "udp" } else { "tcp" }, inside);
+            answer.extend(inside.to_be_bytes());
+            answer.extend(40404_u16.to_be_bytes());
+            answer.extend(seconds.to_be_bytes());
+        }
+        socket.send_to(&answer, from).unwrap();
+    }
+    asked
+}
+
+/// A socket that gets the UPnP searches that are sent to this address.
+fn hear_searches(to: Ipv4Addr) -> UdpSocket {
+    let socket = UdpSocket::bind((to, 1900)).unwrap();
+    socket.join_multicast_v4(&EVERYONE, &ROUTER).unwrap();
+    socket
+}
+
+/// Replies to one search, as the devices whose descriptions are at these `ports`.
+fn reply_to_search(searches: &UdpSocket, ports: &[u16]) {
+    let (_, from) = searches.recv_from(&mut [0; 1500]).unwrap();
+    for port in ports {
+        let found = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{ROUTER}:{port}/device\r\n\r\n");
+        searches.send_to(found.as_bytes(), from).unwrap();
+    }
+}
+
+fn serve_upnp(router: &Machine, searches: &UdpSocket) {
+    let web = TcpListener::bind((ROUTER, 5000)).unwrap();
+    reply_to_search(searches, &[5000]);
+    // Two descriptions, two mappings and the address.
+    for stream in web.incoming().take(5) {
+        let mut stream = stream.unwrap();
+        let body = answer_upnp(router, &read_request(&stream));
+        write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+    }
 }
 
 fn read_request(stream: impl Read) -> String {
