@@ -9,6 +9,7 @@ mod chain;
 mod forks;
 mod logs;
 mod outline;
+mod refusals;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,59 +25,15 @@ pub use self::forks::Forks;
 pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
 pub(crate) use self::outline::Outline;
 use self::outline::{Outlines, outlines};
+use self::refusals::refusal;
 use crate::{CallError, RpcClient};
 
 /// How often a call is made whose answer is a late backend's. A load balancer gives the next to another.
 pub(crate) const ATTEMPTS: usize = 3;
 
-/// The codes with which nodes and providers say that they lack a method, and the words of those that use another.
-const NO_METHOD_CODES: [i64; 3] = [-32601, -32600, -32004];
-const NO_METHOD_WORDS: [&str; 7] = [
-    "no such",
-    "not found",
-    "does not exist",
-    "not supported",
-    "unsupported",
-    "not allowed",
-    "not whitelisted",
-];
-
 /// go-ethereum's refusal of the logs of a block that it lacks.
 pub(crate) const UNKNOWN_BLOCK: SourceError =
     SourceError::Objects { code: -32000, words: "unknown block" };
-
-/// The refusals of a transaction or of a search for logs that clients know by their words, and act on.
-const OBJECTIONS: [&str; 26] = [
-    "already known",
-    "nonce too low",
-    "nonce too high",
-    "replacement transaction underpriced",
-    "transaction underpriced",
-    "gas price below minimum",
-    "insufficient funds",
-    "intrinsic gas too low",
-    "floor data gas",
-    "exceeds block gas limit",
-    "gas limit too high",
-    "max fee per gas less than block base fee",
-    "max priority fee per gas higher than max fee per gas",
-    "exceeds the configured cap",
-    "only replay-protected",
-    "invalid sender",
-    "transaction type not supported",
-    "oversized data",
-    "max initcode size exceeded",
-    "txpool is full",
-    "typed transaction too short",
-    "rlp:",
-    "unknown block",
-    "block range",
-    "query returned more than",
-    "pruned history",
-];
-
-/// The methods whose refusals are searched for those.
-const MAY_BE_OBJECTED_TO: [&str; 2] = ["eth_sendRawTransaction", "eth_getLogs"];
 
 /// Why the source gave nothing. Each message continues a sentence whose subject is the source.
 #[derive(Debug, thiserror::Error)]
@@ -261,20 +218,4 @@ impl SourceClient {
             _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
         }
     }
-}
-
-fn refusal(method: &'static str, code: Option<i64>, message: &str) -> SourceError {
-    let message = message.to_lowercase();
-    if MAY_BE_OBJECTED_TO.contains(&method)
-        && let Some(words) = OBJECTIONS.into_iter().find(|words| message.contains(words))
-        && let Some(code) = code.and_then(|code| code.try_into().ok())
-    {
-        return SourceError::Objects { code, words };
-    }
-    if code.is_some_and(|code| NO_METHOD_CODES.contains(&code))
-        || (message.contains("method") && NO_METHOD_WORDS.iter().any(|it| message.contains(it)))
-    {
-        return SourceError::NoMethod(method, code);
-    }
-    SourceError::Refused(method, code)
 }

@@ -66,6 +66,22 @@ fn the_price_of_blob_gas_is_never_guessed_and_once_known_outlasts_the_source() {
 }
 
 #[test]
+fn other_clients_objections_are_passed_on_in_go_ethereums_words() {
+    let it = Sourced::start();
+    for (code, theirs, ours) in [
+        (-32010, "AlreadyKnown", "already known"),
+        (-32000, "Known transaction", "already known"),
+        (-32010, "OldNonce, Current nonce: 4, nonce of rejected tx: 3", "nonce too low"),
+        (-32004, "Upfront cost exceeds account balance", "insufficient funds"),
+    ] {
+        let refusal = json!({ "error": { "code": code, "message": theirs } });
+        it.source.reply_to("eth_sendRawTransaction", refusal);
+        let answer = it.node.call("eth_sendRawTransaction", json!(["0x02c0"]));
+        assert_eq!(answer["error"], json!({ "code": code, "message": ours }));
+    }
+}
+
+#[test]
 fn a_refusal_is_read_under_http_400_too() {
     let refusal =
         |code, message| json!({ "status": 400, "error": { "code": code, "message": message } });
