@@ -383,6 +383,7 @@ Finding nodes, and a node's own address.
 - [Nodes that were cut off together forgot all other peers](discovery/saved-peers-forgotten.md)
 - [A gang that had all the first places could get every dial, for good](discovery/servers-passed-over.md)
 - [A stranger could have a node send UDP to its own loopback](discovery/udp-to-own-machine.md)
+- [`--map-port` missed the router, or believed one that had opened nothing](discovery/router-is-missed.md)
 
 ## Ethereum
 
@@ -452,6 +453,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A node asked its root source for the way to a signed header](ethereum/source-asked-for-a-signed-header.md)
 - [A client that subscribed as the node started got the whole window again](ethereum/subscriber-at-a-start.md)
 - [A transaction that timed out at the source was called refused](ethereum/timed-out-transaction-refused.md)
+- [Only go-ethereum's refusals were understood](ethereum/other-clients-refusals.md)
 
 ## Operating
 
@@ -504,6 +506,8 @@ Commands, backups, RPC and `/status`.
 - [HAProxy's default probe took a syncing node and a pinned backup for ready](operating/options-says-ready.md)
 - [For two seconds after a reload, open connections were told ready and refused](operating/reload-leaves-connections-behind.md)
 - [A node said `no_fresh_root` while it held a fresh one](operating/reason-from-an-old-report.md)
+- [The unit hid the interfaces, and an early reload ended the service](operating/gaps-in-the-unit.md)
+- [`memory.high` was not read](operating/memory-high-ignored.md)
 
 ## Tests
 

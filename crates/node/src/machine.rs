@@ -17,13 +17,13 @@ const AMPLE_DESCRIPTORS: usize = 8_192;
 /// The machine's memory or the container's, whichever is less.
 pub(crate) fn memory_bytes() -> Option<u64> {
     static BYTES: LazyLock<Option<u64>> = LazyLock::new(|| {
-        let limit = |group: &PathBuf| {
-            ["memory.max", "memory.limit_in_bytes"]
-                .iter()
-                .find_map(|file| numbers(group, file).pop())
-        };
         let installed = Meminfo::current().ok()?.mem_total;
-        Some(control_groups("memory").iter().filter_map(limit).fold(installed, u64::min))
+        Some(
+            control_groups("memory")
+                .iter()
+                .filter_map(|it| memory_limit(it))
+                .fold(installed, u64::min),
+        )
     });
     *BYTES
 }
@@ -59,6 +59,12 @@ fn cpu_wait(name_prefixes: &[&str]) -> Duration {
         .filter(|thread| thread.stat().is_ok_and(|stat| is_counted(&stat.comm)))
         .filter_map(|thread| Some(Duration::from_nanos(thread.schedstat().ok()?.run_delay)))
         .sum()
+}
+
+/// Above `memory.high` a process is not killed, but nearly stopped.
+fn memory_limit(group: &Path) -> Option<u64> {
+    let files = ["memory.high", "memory.max", "memory.limit_in_bytes"];
+    files.iter().flat_map(|file| numbers(group, file)).min()
 }
 
 fn quota(group: &Path) -> Option<f64> {
@@ -136,6 +142,21 @@ mod tests {
             3 0\n\
             4 0 0:4 / /sys/fs/cgroup rw - cgroup2  rw\n";
         assert_eq!(mounts(table).last().unwrap().fs_type, "cgroup2");
+    }
+
+    #[test]
+    fn the_lower_of_a_groups_two_limits_on_memory_counts() {
+        let group = tempfile::tempdir().unwrap();
+        for (high, max, limit) in [
+            ("5", "max", Some(5)),
+            ("5", "9", Some(5)),
+            ("max", "9", Some(9)),
+            ("max", "max", None),
+        ] {
+            fs::write(group.path().join("memory.high"), high).unwrap();
+            fs::write(group.path().join("memory.max"), max).unwrap();
+            assert_eq!(memory_limit(group.path()), limit);
+        }
     }
 
     #[test]
