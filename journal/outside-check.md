@@ -742,5 +742,6 @@ To excuse every failure of the story would have hidden as much, and the wait can
 
 So when a block has not reached everyone within an interval, the check looks for gaps: a node that restarted in the last 95 s and has no connection to the released node that it dials.
 If there are two or more, it records the known issue and submits the block once on the far side of each. Every node must still be synced at that block. One gap excuses nothing.
+A review noted that this also excused a caller that never dials again, so the ring must be closed at the end.
 
 Six plain runs, three with each release, at a load of 100 to 250, passed and met no such gaps. A copy that killed two callers in the middle of their replies recorded the issue 16 times with 0.1.0 and 5 times with 0.2.0, and all else held.

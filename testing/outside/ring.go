@@ -6,6 +6,7 @@ package main
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 )
 
 const (
@@ -63,9 +64,18 @@ func (r ring) bridge(c *chain) {
 	}
 }
 
+// closes waits until every node has its connection to the next, so that no gap is excused that a caller leaves by not dialling.
+func (r ring) closes() {
+	for i, caller := range r.nodes {
+		next := r.nodes[(i+1)%len(r.nodes)]
+		caller.until("chunks", "it has dialled the next node again", func(status) bool { return !caller.lacksPeer(next) })
+	}
+}
+
 func (n *node) lacksPeer(other *node) bool {
 	type listed struct{ Addr string }
 	var s struct{ Peers []listed }
 	code, answer := n.fetch("/status", nil)
-	return code == 200 && json.Unmarshal(answer, &s) == nil && !slices.Contains(s.Peers, listed{other.addr()})
+	isOther := func(peer listed) bool { return strings.HasPrefix(peer.Addr, other.ip+":") }
+	return code == 200 && json.Unmarshal(answer, &s) == nil && !slices.ContainsFunc(s.Peers, isOther)
 }

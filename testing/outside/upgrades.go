@@ -163,6 +163,7 @@ func upgradeAmongChunks() {
 		}
 		r.reaches(c)
 	}
+	r.closes()
 	auditAll(c, nodes)
 }
 
