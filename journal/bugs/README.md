@@ -20,7 +20,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Rot in a block that a full disk serves past its torn mark passes for a torn write](damage/rotted-mark-holds-a-block-back.md) | `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported` |
 | [A backend that is far behind denies an old transaction](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, `known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` |
-| [Slow peers delay others' large answers, and fast ones get them dropped](connections/reservations-hold-others-up.md) | `known_issue_a_fast_newcomer_does_not_wait_for_slow_transfers`, `known_issue_a_slow_transfer_outlasts_a_fast_peer_that_waits` |
 | A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
@@ -352,7 +351,7 @@ Peer slots, dialling, and what a connection may cost.
 - [A node with two slots can be slow to find the one honest peer among dozens](connections/two-slots-among-many.md)
 - [A peer could send unfinished messages without ever being charged](connections/unfinished-messages.md)
 - [One stranger could make a joiner's serving threads spin for ever](connections/padded-proof-hangs-serving.md)
-- [Slow peers that hold every reservation delay others' large answers](connections/reservations-hold-others-up.md)
+- [Slow peers that held every reservation delayed others' large answers](connections/reservations-hold-others-up.md)
 
 ## Discovery
 

@@ -17,10 +17,10 @@ use crate::close_reasons::CloseReason;
 use crate::config::{Config, Error};
 use crate::discovery::Discovery;
 use crate::event::{Event, PeerInfo};
+use crate::handle::Refill;
 use crate::helpers::Helpers;
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{Direction, Reservation};
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::waking::Waking;
@@ -42,7 +42,6 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct NetworkHandle {
     hub: Arc<Hub>,
     discovery: Discovery,
-    runtime: runtime::Handle,
     threads: Arc<Threads>,
     waking: Arc<Waking>,
 }
@@ -83,7 +82,7 @@ impl NetworkHandle {
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
         tokio::spawn(hub.uplink.clone().run());
-        Ok(Self { hub, discovery, runtime: handle.clone(), threads, waking })
+        Ok(Self { hub, discovery, threads, waking })
     }
 
     /// Closes every socket, and returns when the threads have ended. No event follows.
@@ -101,30 +100,12 @@ impl NetworkHandle {
         }
     }
 
-    /// Puts an answer of `bytes` that [cannot be cut](Request::may_have_large_answer) in line for its memory, unless it
-    /// is too small to need that. Until the reservation is granted the answer must not be kept. `waker` is woken then,
-    /// on one of the network's threads.
-    pub fn reserve(
-        &self,
-        peer: PeerId,
-        service: Service,
-        bytes: usize,
-        waker: &Waker,
-    ) -> Option<Reservation> {
-        let handle = self.hub.handle(peer).filter(|_| bytes > self.hub.max_answer_bytes())?;
-        let reservation = handle.budget.reserve(Direction::Out, service, bytes);
-        let granted = reservation.granted();
-        let waker = waker.clone();
-        self.runtime.spawn(async move {
-            granted.await;
-            waker.wake();
-        });
-        Some(reservation)
-    }
-
     /// [Sends](Self::send) `answer` to the `request` that came under `id` and in `encoding`. A server
     /// should answer so, or new blocks do not go before state, and a peer that asks for very small codes is read
-    /// as slowly as a flood. A `reservation` must have been granted.
+    /// as slowly as a flood.
+    ///
+    /// Of a large answer that [cannot be cut](Request::may_have_large_answer), only as much is kept as there is room for.
+    /// `ask_again` is called whenever more is needed, on one of the network's threads, and must not block.
     pub fn answer(
         &self,
         peer: PeerId,
@@ -132,7 +113,7 @@ impl NetworkHandle {
         encoding: Encoding,
         request: &Request,
         answer: Answer,
-        reservation: Option<Reservation>,
+        ask_again: impl Fn(Refill) + Send + Sync + 'static,
     ) {
         let Some(handle) = self.hub.handle(peer) else { return };
         if request.is_for_leaves_by_hash() {
@@ -144,7 +125,14 @@ impl NetworkHandle {
             handle.bonus_bytes.fetch_add(bonus_bytes, Ordering::Relaxed);
             class = self.hub.uplink.queue().classify(peer, response);
         }
-        handle.send_answer(class, answer.into_outgoing(id, encoding), reservation);
+        let is_large =
+            request.may_have_large_answer(encoding) && answer.bytes() > self.hub.max_answer_bytes();
+        let answer = answer.into_outgoing(id, encoding);
+        if is_large {
+            handle.send_large_answer(class, answer, id, encoding, Box::new(ask_again));
+        } else {
+            handle.send_answer(class, answer);
+        }
     }
 
     /// The bytes queued for `peer` that its socket has not taken yet.

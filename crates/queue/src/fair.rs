@@ -161,6 +161,15 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
+    /// Adds a message before all others of `peer`, however many those are. Returns whether the peer is connected.
+    pub(crate) fn push_first(&mut self, peer: PeerId, message: T) -> bool {
+        let Some(lane) = self.lanes.get_mut(&peer) else {
+            return self.push(peer, 0, message).is_ok();
+        };
+        lane.waiting.push_front((0, message));
+        true
+    }
+
     /// Takes the next message of the peers that are `ready`. A server passes over those that have
     /// not read their last answers.
     pub fn pop(&mut self, mut ready: impl FnMut(PeerId) -> bool) -> Option<(Turn, T)> {

@@ -3,7 +3,7 @@
 //! Most wait for as long as it takes. One that [allows `Busy`](Raw::allows_busy) could be answered by other nodes
 //! too, so it waits only briefly. Those wait apart, and hold up no other request of the same peer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Raw};
@@ -61,6 +61,8 @@ pub struct Requests<T> {
     arrivals: VecDeque<(Duration, PeerId)>,
     /// Whether the last that was taken allowed it. The two queues take turns.
     last_allowed_busy: bool,
+    /// The peers whose first request is for the rest of an answer.
+    unfinished: BTreeSet<PeerId>,
 }
 
 impl<T> Requests<T> {
@@ -71,6 +73,7 @@ impl<T> Requests<T> {
             queues: [FairQueue::bounded(), FairQueue::bounded()],
             arrivals: VecDeque::new(),
             last_allowed_busy: false,
+            unfinished: BTreeSet::new(),
         }
     }
 
@@ -82,6 +85,7 @@ impl<T> Requests<T> {
     /// Forgets a peer that has disconnected, and drops its requests.
     pub fn remove(&mut self, peer: PeerId) {
         self.queues.iter_mut().for_each(|queue| queue.remove(peer));
+        self.unfinished.remove(&peer);
     }
 
     /// Adds a request of `bytes`. One beyond its peer's share of the queue is dropped. It is not refused, because
@@ -100,6 +104,14 @@ impl<T> Requests<T> {
         }
     }
 
+    /// Adds a request for the rest of the answer that `peer` is being sent. It waits for the peer's turn, but not for
+    /// room or for its other requests, since those wait for it.
+    pub fn push_unfinished(&mut self, peer: PeerId, request: T) {
+        if self.queues[0].push_first(peer, (Duration::ZERO, request)) {
+            self.unfinished.insert(peer);
+        }
+    }
+
     /// Takes the next request to answer. `has_room` says whether a peer may be given an answer now, by whether
     /// its request allows `Busy`.
     pub fn pop(
@@ -108,7 +120,10 @@ impl<T> Requests<T> {
     ) -> Option<(RequestTurn, T)> {
         for allows_busy in [!self.last_allowed_busy, self.last_allowed_busy] {
             let queue = &mut self.queues[usize::from(allows_busy)];
-            if let Some((turn, (_, request))) = queue.pop(|peer| has_room(peer, allows_busy)) {
+            let is_ready = |peer| {
+                (!allows_busy && self.unfinished.remove(&peer)) || has_room(peer, allows_busy)
+            };
+            if let Some((turn, (_, request))) = queue.pop(is_ready) {
                 self.last_allowed_busy = allows_busy;
                 return Some((RequestTurn { turn, allows_busy }, request));
             }

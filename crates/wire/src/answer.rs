@@ -97,6 +97,26 @@ impl Answer {
         }
     }
 
+    /// How many codes, blocks or access lists it has.
+    pub fn whole_items(&self) -> usize {
+        match self {
+            Self::Plain(Response::ByteCodes(items) | Response::AccessLists(items)) => items.len(),
+            Self::Plain(Response::Blocks(blocks)) => blocks.len(),
+            _ => 0,
+        }
+    }
+
+    /// Drops all but the first `count` of those.
+    pub fn keep_whole_items(&mut self, count: usize) {
+        match self {
+            Self::Plain(Response::ByteCodes(items) | Response::AccessLists(items)) => {
+                items.truncate(count)
+            }
+            Self::Plain(Response::Blocks(blocks)) => blocks.truncate(count),
+            _ => {}
+        }
+    }
+
     /// The same answer, packed if it is a range.
     pub fn packed(self) -> Self {
         match &self {

@@ -1,6 +1,6 @@
 # Large answers evicted each other, and no join ended
 
-Fixed. A tester of peers and a tester of joins found it.
+Fixed, and the sender's half of this fix has since been [replaced](../../making-large-answers-again.md). A tester of peers and a tester of joins found it.
 
 ## How it showed
 

@@ -1,28 +1,38 @@
-# Slow peers that hold every reservation delay others' large answers
+# Slow peers that held every reservation delayed others' large answers
 
-Partly fixed. Found by a tester of [the fix of evictions](large-answers-evict-each-other.md), which caused it. All three cases took an item of 8 MB, and were worse than in 0.2.0.
+Fixed. Found by a tester of [the fix of evictions](large-answers-evict-each-other.md), which caused it. All cases took items of 8 MB, and the first three were worse than in 0.2.0.
+
+## How it showed
+
+The last column has one run of each of the tester's scripts.
 
 | case | with reservations | 0.2.0 | now |
 |---|---|---|---|
-| One host reads 4 kB/s on each of 16 connections | a joiner was not synced after 720 s | 3 s | fixed |
-| Three honest peers with 1 Mbit/s fetch a block before a fast one | it waits 63 s, and 198 s behind six | 2 s | open |
-| Fast joiners keep coming beside three with 1 Mbit/s | those are dropped 8 times, and need 246 s | 111 s | open |
-
-The first two do not show if the victim has a second server.
+| One host reads 4 kB/s on each of 16 connections | a joiner was not synced after 720 s | 3 s | 3 s |
+| Six honest peers with 1 Mbit/s fetch a block before a fast one | it waits 198 s | 2 s | 2 s |
+| Fast joiners keep coming beside five with 1 Mbit/s | one of five synced after 331 s and 32 drops | as bad, but three needed 111 s | 111 s, no drop |
+| A joiner with 256 MiB has three slow servers and a fast one | 46 s, 7 drops | 140 s | 37 s, no drop |
 
 ## Cause
 
-Subnets took turns only among those that waited, and a line was judged by the sum of its rates. A peer that waits is sent nothing, so it cannot show its speed.
-One that has shown it evicts the slowest transfer, however near that is to its end.
+A sender kept all of an answer for as long as its reader took. So only a few could be under way, and no rule for choosing those was right: a peer that waits cannot show its speed, and
+one that is dropped begins again at the first byte. A receiver could make room for a fast server only by dropping a slow one.
 
 ## Fix
 
-A subnet that holds several reservations of a line gives up its slowest to a subnet that has none. That cannot go in circles, since no subnet loses its last.
+A sender [keeps only a part of each answer, and makes the rest again](../../making-large-answers-again.md). Its lines, its evictions and the server's list of deferred requests are gone.
+A receiver reads the start of an answer that must wait, and lets one faster peer pass the limit.
 
-The other two pull in opposite directions, and no threshold serves both. Each connection holds its own sealed copy of the item. Sealing it piece by piece from one shared copy
-would make a slow reader cost next to nothing. That has not been tried. The reservations stay, since without them twelve honest joiners never finished.
+Several threads could also each make a large answer for one peer, which passed the 16 MiB that may be queued and dropped it. That was found by reading. Large answers no longer count toward that limit.
+
+## Cost
+
+Processor time while more large answers are under way than fit. A connection ends if its item is dropped before the last part is made. A receiver may use one answer's memory more than its limit.
+It can still drop an honest slow server, if the peer that passed the limit is slow too and a far faster one waits.
 
 ## Tests
 
-`a_subnet_that_holds_a_whole_line_makes_way_for_another_but_not_for_itself` fails without the fix. The open cases are
-`known_issue_a_fast_newcomer_does_not_wait_for_slow_transfers` and `known_issue_a_slow_transfer_outlasts_a_fast_peer_that_waits`.
+These fail without the fix:
+
+- `slow_joiners_keep_no_fast_one_from_a_large_code_and_none_is_dropped`, in `crates/node/tests/cli/big_blocks.rs`;
+- `a_fast_server_that_has_sent_nothing_yet_overtakes_a_slow_one_and_both_replies_arrive` and `answers_that_are_larger_than_all_the_memory_arrive_whole_in_either_framing`, in `crates/net/tests/sockets/budgets.rs`.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::Hub;
-use crate::limits::Direction;
 use crate::rlpx::PING;
 
 pub(super) const TICK: Duration = Duration::from_secs(1);
@@ -29,8 +28,7 @@ pub(super) async fn until_silent(hub: &Hub, handle: &ConnectionHandle) {
     let mut ticks = hub.ticks(TICK);
     loop {
         ticks.tick().await;
-        handle.budget.on_second(Direction::In, handle.traffic.received());
-        handle.budget.on_second(Direction::Out, handle.traffic.sent());
+        handle.budget.on_second(handle.traffic.received());
         match keepalive.tick(&handle.traffic) {
             Verdict::Fine => {}
             Verdict::Ping => handle.outbox.push_empty(PING),

@@ -239,6 +239,10 @@ async fn write(mut writer: Writer, outbox: &Outbox) -> io::Result<()> {
                 writer.send(class, frames).await?;
                 outbox.written(charges);
             }
+            Next::Large(class, answer) => {
+                answer.write(class, &mut writer.sealer, &mut writer.sink).await?;
+                outbox.written(Vec::new());
+            }
             Next::Final(final_bytes) => return writer.finish(final_bytes).await,
         }
     }

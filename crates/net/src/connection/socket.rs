@@ -3,7 +3,7 @@
 //! A large frame is read straight into the buffer that is decrypted in place and handed on, so its
 //! bytes are copied once, by the kernel. That buffer is charged to the peer before it is allocated. For a
 //! frame that we did not ask for it grows as the bytes come, so that a head alone takes little memory.
-//! A large reply stays in the socket until memory has been reserved for all of it.
+//! Of a large reply only the start is read, until memory has been reserved for all of it.
 
 use std::io;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use crate::bind;
 use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{Charge, Direction, Meter, PeerBudget, Reservation};
+use crate::limits::{Charge, Meter, PeerBudget, Reservation};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer, Unsealed,
 };
@@ -38,6 +38,9 @@ const READ_BUFFER_BYTES: usize = 4096;
 
 /// The first buffer for a frame that we did not ask for. It doubles whenever it is full.
 const FIRST_BUFFER_BYTES: usize = 16 << 10;
+
+/// So much is read of a large reply that must wait, to see how fast its peer is. TCP needs a few round trips to show that.
+const TRIAL_BYTES: usize = 128 << 10;
 
 /// Connects to `contact`, and does the RLPx handshake.
 pub(super) async fn dial(
@@ -100,7 +103,7 @@ impl Reader {
     pub(super) async fn frame(
         &mut self,
     ) -> Result<(Frame, Charge, Option<Reservation>), ConnectionError> {
-        let budget = &self.budget;
+        let budget = self.budget();
         let traffic = self.traffic();
         traffic.pause_for(budget.pace()).await;
         let head = self.source.read(self.opener.wants()).await?;
@@ -109,8 +112,8 @@ impl Reader {
 
         let mut body = Vec::new();
         let body_bytes = self.opener.wants();
-        let reservation = self.reserve(body_bytes).await;
         let mut memory = budget.charge_memory(0);
+        let reservation = self.reserve(&mut body, &mut memory).await?;
         while body.len() < body_bytes {
             let room = (2 * body.len()).max(FIRST_BUFFER_BYTES).max(budget.max_reply_bytes());
             let room = room.min(body_bytes);
@@ -130,16 +133,33 @@ impl Reader {
         }
     }
 
-    /// Waits for the turn of a frame of `bytes`, if it may be a large reply.
-    async fn reserve(&self, bytes: usize) -> Option<Reservation> {
-        let service = self.budget.large_reply()?;
-        if bytes <= self.source.hub.max_answer_bytes() {
-            return None;
+    /// Waits for the turn of the frame whose head has been read, if it may be a large reply. Its start may be in `body` by then.
+    async fn reserve(
+        &mut self,
+        body: &mut Vec<u8>,
+        memory: &mut Charge,
+    ) -> io::Result<Option<Reservation>> {
+        let Some(service) = self.budget.large_reply() else { return Ok(None) };
+        let unreserved_bytes = self.source.hub.max_answer_bytes();
+        if self.opener.wants() <= unreserved_bytes {
+            return Ok(None);
         }
-        let reservation = self.budget.reserve(Direction::In, service, bytes);
-        self.source.traffic.pause_for(reservation.granted()).await;
-        reservation.on_moving();
-        Some(reservation)
+        let reservation = self.budget.reserve(service, self.opener.wants());
+        if !reservation.is_granted() {
+            // All who wait take at most a quarter of the memory of answers that are cut to fit.
+            let trial_bytes = TRIAL_BYTES.min(unreserved_bytes / 4);
+            memory.grow_to(trial_bytes);
+            let began = Instant::now();
+            // Once it has its memory it must be judged, even if its start never comes.
+            tokio::select! {
+                () = reservation.granted() => {}
+                filled = self.source.fill(body, trial_bytes) => filled?,
+            }
+            reservation.on_started(body.len(), began.elapsed());
+            self.source.traffic.pause_for(reservation.granted()).await;
+        }
+        self.budget.on_reply_begun(&reservation);
+        Ok(Some(reservation))
     }
 
     /// Reads until the other side closes. Closing with bytes unread would reset the connection, and

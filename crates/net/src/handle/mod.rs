@@ -1,5 +1,6 @@
 //! The part of a connection that other threads see: who the peer is, and a way to send to it.
 
+mod large_answer;
 mod outbox;
 mod traffic;
 
@@ -7,12 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use larkspur_queue::{Class, Service};
-use larkspur_wire::{Outgoing, Raw, Request};
+use larkspur_wire::{Encoding, Outgoing, Raw, Request};
 
+pub(crate) use self::large_answer::LargeAnswer;
+pub use self::large_answer::Refill;
+use self::large_answer::{AskAgain, Envelope};
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
 pub(crate) use self::traffic::Traffic;
 use crate::event::PeerInfo;
-use crate::limits::{PeerBudget, Reservation};
+use crate::limits::PeerBudget;
 use crate::rlpx::{Frame, Layout, Unsealed};
 
 pub(crate) struct ConnectionHandle {
@@ -60,17 +64,31 @@ impl ConnectionHandle {
         }
     }
 
-    /// Queues an answer, unless the peer does not speak its protocol. Its `reservation` lasts until it is written.
-    pub(crate) fn send_answer(
+    /// Queues an answer, unless the peer does not speak its protocol.
+    pub(crate) fn send_answer(&self, class: Class, answer: Outgoing) {
+        if let Some(message) = self.unsealed(answer) {
+            self.outbox.push(class, message);
+        }
+    }
+
+    /// The same for a [`LargeAnswer`], to the request that came under `request_id` and in `encoding`.
+    pub(crate) fn send_large_answer(
         &self,
         class: Class,
         answer: Outgoing,
-        reservation: Option<Reservation>,
+        request_id: u64,
+        encoding: Encoding,
+        ask_again: AskAgain,
     ) {
-        let Outgoing { protocol, code, buffer, start } = answer;
-        if let Some(id) = self.layout.id(&Raw { protocol, code, payload: Default::default() }) {
-            self.outbox.push_reserved(class, Unsealed::new(id, buffer, start), reservation);
-        }
+        let Some(message) = self.unsealed(answer) else { return };
+        let envelope = Envelope { message_id: message.id, request_id, encoding };
+        let buffer = self.budget.send_buffer();
+        self.outbox.push_large(class, LargeAnswer::new(envelope, message, buffer, ask_again));
+    }
+
+    fn unsealed(&self, Outgoing { protocol, code, buffer, start }: Outgoing) -> Option<Unsealed> {
+        let id = self.layout.id(&Raw { protocol, code, payload: Default::default() })?;
+        Some(Unsealed::new(id, buffer, start))
     }
 
     /// Queues a message of the base protocol.

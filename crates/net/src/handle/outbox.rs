@@ -11,7 +11,8 @@ use larkspur_queue::{Class, Room, Unsent};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::limits::{Charge, PeerBudget, Reservation};
+use super::LargeAnswer;
+use crate::limits::{Charge, PeerBudget};
 use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer, Unsealed};
 
 /// Several of the largest replies. A peer that lets more pile up is asking without reading.
@@ -23,13 +24,30 @@ const BATCH_BYTES: usize = 16 << 10;
 /// Makes the last bytes that a connection sends: normally a Disconnect.
 pub(crate) type FinalBytes = Box<dyn FnOnce(&mut Sealer) -> Vec<u8> + Send>;
 
-/// The memory that a message holds until it is written.
-pub(crate) type Held = (Charge, Option<Reservation>);
+enum Queued {
+    /// It holds its memory until it is written.
+    Whole(Unsealed, Charge),
+    Large(LargeAnswer),
+}
+
+impl Queued {
+    fn unsent_bytes(&self) -> usize {
+        match self {
+            // What it is charged, less the room around it.
+            Self::Whole(frame, charge) => {
+                charge.bytes() - (frame.memory_bytes() - frame.payload().len())
+            }
+            Self::Large(answer) => answer.payload_bytes(),
+        }
+    }
+}
 
 /// What to write next.
 pub(crate) enum Next {
     /// The charges go back to [`Outbox::written`] once the socket has taken the frames.
-    Frames(Class, Vec<Unsealed>, Vec<Held>),
+    Frames(Class, Vec<Unsealed>, Vec<Charge>),
+    /// [`Outbox::written`] follows that too.
+    Large(Class, LargeAnswer),
     Final(FinalBytes),
 }
 
@@ -43,9 +61,11 @@ pub(crate) struct Outbox {
 #[derive(Default)]
 struct State {
     /// By [`Class`].
-    queues: [VecDeque<(Unsealed, Held)>; 3],
+    queues: [VecDeque<Queued>; 3],
     /// What is charged for the queues, and for the batch that is being written.
     unsent: Unsent,
+    /// How much of the queues is large answers, whose memory has a bound of its own.
+    large_bytes: usize,
     /// All who were told that there is no room, each once. Blocks and state are served by different threads.
     waiters: Vec<Waker>,
     closed: bool,
@@ -64,26 +84,30 @@ impl Outbox {
     }
 
     pub(super) fn push(&self, class: Class, frame: impl Into<Unsealed>) {
-        self.push_reserved(class, frame.into(), None);
+        let frame = frame.into();
+        self.push_with(class, || {
+            let charge = self.budget.charge_memory(frame.memory_bytes());
+            Queued::Whole(frame, charge)
+        });
     }
 
-    pub(super) fn push_reserved(
-        &self,
-        class: Class,
-        frame: Unsealed,
-        reservation: Option<Reservation>,
-    ) {
-        if let Some(reservation) = &reservation {
-            reservation.on_moving();
-        }
+    pub(super) fn push_large(&self, class: Class, answer: LargeAnswer) {
+        self.push_with(class, || Queued::Large(answer));
+    }
+
+    /// A `message` that is not queued is not charged either.
+    fn push_with(&self, class: Class, message: impl FnOnce() -> Queued) {
         let mut state = self.state.lock();
-        if state.unsent.queued() > MAX_QUEUED_BYTES {
+        if state.unsent.queued() - state.large_bytes > MAX_QUEUED_BYTES {
             drop(state);
             self.close(DisconnectReason::TIMEOUT);
         } else if !state.closed {
-            let charge = self.budget.charge_memory(frame.memory_bytes());
-            state.unsent.queued_bytes[class as usize] += unsent_bytes(&frame, &charge);
-            state.queues[class as usize].push_back((frame, (charge, reservation)));
+            let message = message();
+            state.unsent.queued_bytes[class as usize] += message.unsent_bytes();
+            if let Queued::Large(answer) = &message {
+                state.large_bytes += answer.payload_bytes();
+            }
+            state.queues[class as usize].push_back(message);
             drop(state);
             self.filled.notify_one();
         }
@@ -143,7 +167,7 @@ impl Outbox {
     }
 
     /// Ends the charges of a batch that the socket has taken.
-    pub(crate) fn written(&self, charges: Vec<Held>) {
+    pub(crate) fn written(&self, charges: Vec<Charge>) {
         drop(charges);
         let mut state = self.state.lock();
         let was_block = matches!(state.unsent.writing.take(), Some((Class::Block, _)));
@@ -159,32 +183,42 @@ impl Outbox {
         }
         let mut classes = [Class::Control, Class::Block, Class::State].into_iter();
         let class = classes.find(|class| !state.queues[*class as usize].is_empty())?;
-        let mut frames = Vec::new();
-        let mut charges = Vec::new();
-        let mut bytes = 0;
-        while bytes < BATCH_BYTES
-            && let Some((frame, (charge, reservation))) = state.queues[class as usize].pop_front()
-        {
-            bytes += unsent_bytes(&frame, &charge);
-            frames.push(frame);
-            charges.push((charge, reservation));
-        }
+        let (next, bytes) = take_batch(class, &mut state.queues[class as usize]);
         // A queue keeps the room of its longest moment, for which nobody would be charged.
         for queue in state.queues.iter_mut().filter(|queue| queue.is_empty()) {
             queue.shrink_to_fit();
         }
         state.unsent.queued_bytes[class as usize] -= bytes;
+        if matches!(next, Next::Large(..)) {
+            state.large_bytes -= bytes;
+        }
         state.unsent.writing = Some((class, bytes));
         if state.is_drained() {
             wake_waiters(state);
         }
-        Some(Next::Frames(class, frames, charges))
+        Some(next)
     }
 }
 
-/// What `frame` is charged, less the room around it.
-fn unsent_bytes(frame: &Unsealed, charge: &Charge) -> usize {
-    charge.bytes() - (frame.memory_bytes() - frame.payload().len())
+/// The first messages of `queue`, and their unsent bytes. A large answer goes alone.
+fn take_batch(class: Class, queue: &mut VecDeque<Queued>) -> (Next, usize) {
+    let mut frames = Vec::new();
+    let mut charges = Vec::new();
+    let mut bytes = 0;
+    while bytes < BATCH_BYTES
+        && let Some(message) =
+            queue.pop_front_if(|it| bytes == 0 || matches!(it, Queued::Whole(..)))
+    {
+        bytes += message.unsent_bytes();
+        match message {
+            Queued::Whole(frame, charge) => {
+                frames.push(frame);
+                charges.push(charge);
+            }
+            Queued::Large(answer) => return (Next::Large(class, answer), bytes),
+        }
+    }
+    (Next::Frames(class, frames, charges), bytes)
 }
 
 fn wake_waiters(mut state: MutexGuard<'_, State>) {

@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cpu::{CpuBudget, REPAYMENT_INTERVAL};
 use super::memory::{Charge, MemoryBudget, PeerMemory};
-use super::transfers::{Direction, Reservation, Transfers};
+use super::send_buffers::{SendBuffer, SendBuffers};
+use super::transfers::{Reservation, Transfers};
 
 /// The price of a handshake: five curve operations, and a decision about slots.
 const HANDSHAKE_COST: Duration = Duration::from_millis(1);
@@ -47,6 +48,7 @@ const MAX_WAITING_GOSSIP: usize = 32;
 pub struct Budgets {
     memory: Arc<MemoryBudget>,
     transfers: Arc<Transfers>,
+    send_buffers: Arc<SendBuffers>,
     /// For handshakes and fines. It is apart so that neither slows the peers that are connected.
     handshakes: Mutex<CpuBudget>,
     messages: Mutex<CpuBudget>,
@@ -60,7 +62,15 @@ impl Budgets {
         let (handshakes, messages) = Default::default();
         // The other half is for the answers that are cut to fit.
         let transfers = Transfers::new(memory_bytes / 2);
-        Arc::new(Self { memory, transfers, handshakes, messages, started: Instant::now() })
+        let send_buffers = SendBuffers::new(transfers.clone(), memory_bytes / 8);
+        Arc::new(Self {
+            memory,
+            transfers,
+            send_buffers,
+            handshakes,
+            messages,
+            started: Instant::now(),
+        })
     }
 
     pub(crate) fn max_answer_bytes(&self, max_peers: usize) -> usize {
@@ -79,7 +89,7 @@ impl Budgets {
             memory: self.memory.open(host),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
             awaited: Mutex::default(),
-            speeds: Mutex::default(),
+            speed: Mutex::default(),
             recent_cost: Mutex::default(),
         })
     }
@@ -106,7 +116,7 @@ struct Awaited {
     large: Option<Service>,
 }
 
-/// What a connection has moved in one direction.
+/// What a connection has brought.
 #[derive(Default)]
 struct Speed {
     total_bytes: u64,
@@ -121,8 +131,7 @@ pub struct PeerBudget {
     memory: Arc<PeerMemory>,
     window: Arc<Semaphore>,
     awaited: Mutex<Awaited>,
-    /// By [`Direction`].
-    speeds: Mutex<[Speed; 2]>,
+    speed: Mutex<Speed>,
     /// The processor time that this connection has cost since it was last [paced](Self::pace).
     recent_cost: Mutex<Duration>,
 }
@@ -164,24 +173,29 @@ impl PeerBudget {
         self.awaited.lock().large
     }
 
-    /// Puts a large message of `bytes` in line for its memory.
-    pub(crate) fn reserve(
-        &self,
-        direction: Direction,
-        service: Service,
-        bytes: usize,
-    ) -> Reservation {
-        let line = (direction, service);
-        self.budgets.transfers.reserve(self.memory.clone(), self.host.subnet(), line, bytes)
+    /// A buffer for one large answer to the peer.
+    pub(crate) fn send_buffer(&self) -> SendBuffer {
+        self.budgets.send_buffers.open(self.memory.clone(), self.host)
     }
 
-    /// Notes, once a second, how many bytes the connection has moved in all.
-    pub(crate) fn on_second(&self, direction: Direction, total_bytes: u64) {
-        let speed = &mut self.speeds.lock()[direction as usize];
+    /// Puts a large reply of `bytes` in line for its memory.
+    pub(crate) fn reserve(&self, service: Service, bytes: usize) -> Reservation {
+        self.budgets.transfers.reserve(self.memory.clone(), self.host.subnet(), service, bytes)
+    }
+
+    /// Frees the memory that a `reservation` has been granted. How long the reply takes is then up to the peer.
+    pub(crate) fn on_reply_begun(&self, reservation: &Reservation) {
+        self.budgets.send_buffers.make_room();
+        reservation.on_moving();
+    }
+
+    /// Notes, once a second, how many bytes the connection has brought in all.
+    pub(crate) fn on_second(&self, total_bytes: u64) {
+        let mut speed = self.speed.lock();
         let moved = total_bytes - std::mem::replace(&mut speed.total_bytes, total_bytes);
         speed.best_rate = speed.best_rate.max(moved);
         // Our link may have slowed since, so a rate is reason for one eviction only.
-        if self.budgets.transfers.on_second(&self.memory, direction, moved, speed.best_rate) {
+        if self.budgets.transfers.on_second(&self.memory, moved, speed.best_rate) {
             speed.best_rate = 0;
         }
     }

@@ -10,6 +10,7 @@ mod cap;
 mod cpu;
 mod memory;
 mod requests;
+mod send_buffers;
 mod transfers;
 mod unasked;
 
@@ -17,6 +18,6 @@ pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
 pub(crate) use self::cap::{Cap, Meter};
 pub use self::memory::Charge;
 pub(crate) use self::requests::{CodeBonus, RequestAllowance, UNEARNED_RATE};
-pub(crate) use self::transfers::Direction;
-pub use self::transfers::Reservation;
+pub(crate) use self::send_buffers::SendBuffer;
+pub(crate) use self::transfers::Reservation;
 pub use self::unasked::Unasked;

@@ -1,14 +1,15 @@
-//! Large answers take their memory before they begin, and wait for their turn if there is none.
+//! Large replies take their memory before they are read, and wait for their turn if there is none.
 //!
 //! A code, a block or an access list cannot be cut to fit. If more of them began than the memory holds, each would
-//! evict another and none would end. There is a line for each direction and service, and the first of a line never
-//! waits for another line. So blocks do not wait for state, and two nodes cannot wait for each other.
+//! evict another and none would end. There is a line for each service, and the first of a line never
+//! waits for another line. So blocks do not wait for state.
 //!
-//! A transfer that has begun is left alone, unless it keeps others waiting, and either its whole line hardly moves or
-//! its subnet has more than its share.
+//! A peer that is faster than all of its line need not wait for it: one such reply may pass the limit. A transfer that
+//! has begun is ended only if its line all but stands still, or if it holds up a far faster peer while that place is taken.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_queue::Service;
 use larkspur_wire::Subnet;
@@ -27,15 +28,7 @@ const MIN_RATE: u64 = 14_000;
 /// Our own link is then not what slows it.
 const OUTRUN_FACTOR: u64 = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Direction {
-    In,
-    Out,
-}
-
-pub(super) type Line = (Direction, Service);
-
-/// All large transfers of a node.
+/// All large replies that are arriving.
 pub(super) struct Transfers(Mutex<Table>);
 
 struct Table {
@@ -48,18 +41,23 @@ struct Table {
 struct Transfer {
     peer: Arc<PeerMemory>,
     subnet: Subnet,
-    line: Line,
+    line: Service,
     bytes: usize,
     /// The lowest round goes first. A subnet has one transfer in each.
     round: u64,
+    /// The bytes a second at which its start came. A burst can make that far too high.
+    first_rate: u64,
     stage: Stage,
     granted: watch::Sender<bool>,
 }
 
 enum Stage {
-    /// It has no memory yet. Its connection has at best moved so many bytes a second.
-    Waiting { best_rate: u64 },
-    /// It has its memory, and waits for us to make it, handle it or drop it.
+    /// It has no memory yet.
+    Waiting {
+        /// The most that its connection has moved in a second.
+        best_rate: u64,
+    },
+    /// It has its memory, and waits for us to read it, handle it or drop it.
     WithUs,
     /// It is on the link, with what its connection has moved in each of the last seconds.
     Moving(VecDeque<u64>),
@@ -89,7 +87,7 @@ impl Transfers {
         self: &Arc<Self>,
         peer: Arc<PeerMemory>,
         subnet: Subnet,
-        line: Line,
+        line: Service,
         bytes: usize,
     ) -> Reservation {
         let mut table = self.0.lock();
@@ -100,25 +98,25 @@ impl Transfers {
         let round = of_subnet.map(|(_, it)| it.round).max().or(present).unwrap_or(0) + 1;
         let (sender, granted) = watch::channel(false);
         let stage = Stage::Waiting { best_rate: 0 };
-        let transfer = Transfer { peer, subnet, line, bytes, round, stage, granted: sender };
+        let transfer =
+            Transfer { peer, subnet, line, bytes, round, first_rate: 0, stage, granted: sender };
         table.transfers.insert(id, transfer);
         table.grant();
         Reservation { transfers: self.clone(), id, granted }
     }
 
+    /// What is not reserved.
+    pub(super) fn free_bytes(&self) -> usize {
+        self.0.lock().free_bytes()
+    }
+
     /// Notes a second in which `peer` has `moved` so many bytes. Returns whether others were evicted for it,
     /// on the strength of its `best_rate`.
-    pub(super) fn on_second(
-        &self,
-        peer: &Arc<PeerMemory>,
-        direction: Direction,
-        moved: u64,
-        best_rate: u64,
-    ) -> bool {
+    pub(super) fn on_second(&self, peer: &Arc<PeerMemory>, moved: u64, best_rate: u64) -> bool {
         let mut table = self.0.lock();
         let mut waiting = Vec::new();
         for (id, transfer) in &mut table.transfers {
-            if transfer.line.0 != direction || !Arc::ptr_eq(&transfer.peer, peer) {
+            if !Arc::ptr_eq(&transfer.peer, peer) {
                 continue;
             }
             match &mut transfer.stage {
@@ -133,54 +131,80 @@ impl Transfers {
                 }
             }
         }
-        waiting
-            .into_iter()
-            .any(|id| table.evict_surplus_for(id) || table.evict_hoarders_for(id, best_rate))
+        waiting.into_iter().any(|id| {
+            let shown_rate = best_rate.max(table.transfers[&id].first_rate);
+            table.is_ready(id)
+                && !table.overtake(id, shown_rate)
+                && (table.evict_surplus_for(id, shown_rate)
+                    || table.evict_hoarders_for(id, best_rate))
+        })
     }
 }
 
 impl Table {
-    fn waiting(&self, line: Line) -> impl Iterator<Item = (&u64, &Transfer)> {
+    fn waiting(&self, line: Service) -> impl Iterator<Item = (&u64, &Transfer)> {
         self.transfers.iter().filter(move |(_, it)| it.line == line && it.is_waiting())
     }
 
-    fn holders(&self, line: Line) -> impl Iterator<Item = (&u64, &Transfer)> {
+    fn holders(&self, line: Service) -> impl Iterator<Item = (&u64, &Transfer)> {
         self.transfers.iter().filter(move |(_, it)| it.line == line && !it.is_waiting())
     }
 
+    fn held_bytes(&self) -> usize {
+        self.transfers.values().filter(|it| !it.is_waiting()).map(|it| it.bytes).sum()
+    }
+
     fn free_bytes(&self) -> usize {
-        let held = self.transfers.values().filter(|it| !it.is_waiting()).map(|it| it.bytes).sum();
-        self.limit_bytes.saturating_sub(held)
+        self.limit_bytes.saturating_sub(self.held_bytes())
     }
 
     /// Gives memory to all whose turn has come.
     fn grant(&mut self) {
         for service in [Service::Blocks, Service::State] {
-            for direction in [Direction::In, Direction::Out] {
-                while let Some(id) = self.next_to_begin((direction, service)) {
-                    let transfer = self.transfer(id);
-                    transfer.stage = Stage::WithUs;
-                    transfer.granted.send_replace(true);
-                }
+            while let Some(id) = self.next_to_begin(service) {
+                self.begin(id);
             }
         }
     }
 
+    fn begin(&mut self, id: u64) {
+        let transfer = self.transfer(id);
+        transfer.stage = Stage::WithUs;
+        transfer.granted.send_replace(true);
+    }
+
     /// Those of `line` that wait only for memory. A connection moves one message at a time, so its second waits for its first.
-    fn ready(&self, line: Line) -> impl Iterator<Item = (&u64, &Transfer)> {
+    fn ready(&self, line: Service) -> impl Iterator<Item = (&u64, &Transfer)> {
         let busy = Vec::from_iter(self.holders(line).map(|(_, it)| Arc::as_ptr(&it.peer)));
         self.waiting(line).filter(move |(_, it)| !busy.contains(&Arc::as_ptr(&it.peer)))
     }
 
     /// The first of `line`, if it has room.
-    fn next_to_begin(&self, line: Line) -> Option<u64> {
+    fn next_to_begin(&self, line: Service) -> Option<u64> {
         let (id, first) = self.ready(line).min_by_key(|(_, it)| it.round)?;
         (self.holders(line).next().is_none() || first.bytes <= self.free_bytes()).then_some(*id)
     }
 
+    fn is_ready(&self, id: u64) -> bool {
+        self.ready(self.transfers[&id].line).any(|(ready, _)| *ready == id)
+    }
+
+    /// Lets `id` begin beyond the limit, if no other has, and its peer has shown more than the rate of its whole line.
+    /// Returns whether it did. A line that all but stands still gets no more memory.
+    fn overtake(&mut self, id: u64, shown_rate: u64) -> bool {
+        let rates = self.holders(self.transfers[&id].line).map(|(_, it)| it.rate());
+        let Some(line_rate) = rates.sum::<Option<u64>>() else { return false };
+        let may_overtake =
+            self.held_bytes() <= self.limit_bytes && (MIN_RATE..shown_rate).contains(&line_rate);
+        if may_overtake {
+            self.begin(id);
+        }
+        may_overtake
+    }
+
     /// If the subnet of `id` has no transfer in its line, evicts the slowest of a subnet that has several, and puts `id`
-    /// first. Returns whether it did. No subnet loses its last one so.
-    fn evict_surplus_for(&mut self, id: u64) -> bool {
+    /// first, provided that its `shown_rate` is far higher. Returns whether it did. No subnet loses its last one so.
+    fn evict_surplus_for(&mut self, id: u64, shown_rate: u64) -> bool {
         let Transfer { line, subnet, .. } = self.transfers[&id];
         let held_by = |subnet| self.holders(line).filter(|(_, it)| it.subnet == subnet).count();
         let is_making_room = self.holders(line).any(|(_, it)| it.peer.is_evicted());
@@ -189,7 +213,8 @@ impl Table {
         }
         let surplus = self.holders(line).filter(|(_, it)| held_by(it.subnet) > 1);
         let slowest = surplus.filter_map(|(id, it)| Some((it.rate()?, *id))).min();
-        let Some((_, slowest)) = slowest else { return false };
+        let outrun = slowest.filter(|(rate, _)| *rate < needed_rate(shown_rate));
+        let Some((_, slowest)) = outrun else { return false };
         self.evict(slowest);
         self.transfer(id).round = 0;
         true
@@ -205,9 +230,6 @@ impl Table {
     /// to make room for `id`, and puts that first. Returns whether it did.
     fn evict_hoarders_for(&mut self, id: u64, best_rate: u64) -> bool {
         let Transfer { line, bytes, .. } = self.transfers[&id];
-        if self.ready(line).all(|(ready, _)| *ready != id) {
-            return false;
-        }
         let is_faster = |(_, it): (_, &Transfer)| match it.stage {
             Stage::Waiting { best_rate: its } => needed_rate(its) > needed_rate(best_rate),
             Stage::WithUs | Stage::Moving(_) => false,
@@ -222,11 +244,12 @@ impl Table {
             self.transfer(id).round = 0;
         }
         rates.sort_unstable();
-        let mut free_bytes = self.free_bytes();
+        // One that outruns the others needs only the place beyond the limit.
+        let mut held_bytes = self.held_bytes() + if line_rate < MIN_RATE { bytes } else { 0 };
         for (_, slowest) in rates {
             self.evict(slowest);
-            free_bytes += self.transfers[&slowest].bytes;
-            if free_bytes >= bytes {
+            held_bytes -= self.transfers[&slowest].bytes;
+            if held_bytes <= self.limit_bytes {
                 break;
             }
         }
@@ -244,7 +267,7 @@ fn needed_rate(best_rate: u64) -> u64 {
 }
 
 /// A large message's place in its line, and then its memory. It lasts until it is dropped.
-pub struct Reservation {
+pub(crate) struct Reservation {
     transfers: Arc<Transfers>,
     id: u64,
     granted: watch::Receiver<bool>,
@@ -252,18 +275,23 @@ pub struct Reservation {
 
 impl Reservation {
     /// Whether the message may begin.
-    pub fn is_granted(&self) -> bool {
+    pub(crate) fn is_granted(&self) -> bool {
         *self.granted.borrow()
     }
 
-    /// Returns once the message may begin, or the reservation has been dropped.
-    pub(crate) fn granted(&self) -> impl Future<Output = ()> + use<> {
-        let mut granted = self.granted.clone();
-        async move { drop(granted.wait_for(|is_granted| *is_granted).await) }
+    /// Returns once it may.
+    pub(crate) async fn granted(&self) {
+        drop(self.granted.clone().wait_for(|is_granted| *is_granted).await);
+    }
+
+    /// Notes that the first `bytes` of the message have come in `time`.
+    pub(crate) fn on_started(&self, bytes: usize, time: Duration) {
+        let rate = (bytes as f64 / time.as_secs_f64()) as u64;
+        self.transfers.0.lock().transfer(self.id).first_rate = rate;
     }
 
     /// Notes that it is now up to the peer how long the message takes.
-    pub(crate) fn on_moving(&self) {
+    pub(super) fn on_moving(&self) {
         self.transfers.0.lock().transfer(self.id).stage = Stage::Moving(VecDeque::new());
     }
 
@@ -289,7 +317,7 @@ mod tests {
     use super::*;
 
     const MB: usize = 1_000_000;
-    const STATE: Line = (Direction::Out, Service::State);
+    const STATE: Service = Service::State;
 
     struct Peer {
         memory: Arc<PeerMemory>,
@@ -297,7 +325,7 @@ mod tests {
     }
 
     /// A new connection with a transfer of 8 MB, which begins if it may.
-    fn ask(transfers: &Arc<Transfers>, subnet: u8, line: Line) -> Peer {
+    fn ask(transfers: &Arc<Transfers>, subnet: u8, line: Service) -> Peer {
         let host = Host::of([10, 0, subnet, 1].into());
         let memory = MemoryBudget::new(usize::MAX).open(host);
         let reservation = transfers.reserve(memory.clone(), host.subnet(), line, 8 * MB);
@@ -318,10 +346,10 @@ mod tests {
         let waiter = best_rate.map(|rate| (ask(&transfers, 3, STATE), rate));
         for _ in 0..60 {
             for (holder, rate) in holders.iter().zip(rates) {
-                transfers.on_second(&holder.memory, Direction::Out, rate, rate);
+                transfers.on_second(&holder.memory, rate, rate);
             }
             if let Some((waiter, rate)) = &waiter {
-                transfers.on_second(&waiter.memory, Direction::Out, 0, *rate);
+                transfers.on_second(&waiter.memory, 0, *rate);
             }
         }
         holders.map(|holder| holder.memory.is_evicted())
@@ -335,9 +363,8 @@ mod tests {
     }
 
     #[test]
-    fn the_slowest_makes_way_if_its_line_trickles_or_is_far_slower_than_a_peer_that_waits() {
+    fn the_slowest_makes_way_if_its_line_trickles() {
         assert_eq!(evicted([100, 0], Some(0)), [false, true]);
-        assert_eq!(evicted([20_000, 30_000], Some(1_000_000)), [true, false]);
     }
 
     #[test]
@@ -346,37 +373,57 @@ mod tests {
         assert_eq!(evicted_of([3, 3], [20_000, 10_000], Some(0)), [false, false]);
     }
 
-    /// It is sent nothing while it waits, so it cannot show that it is fast.
-    #[test]
-    fn known_issue_a_fast_newcomer_does_not_wait_for_slow_transfers() {
-        assert_eq!(evicted([125_000, 125_000], Some(0)), [false, false]);
+    /// Lets ten seconds pass, in which each peer that has its memory moves at its rate, and each other has shown that.
+    fn pass_time(transfers: &Transfers, peers: &[(&Peer, u64)]) {
+        for (peer, rate) in peers.iter().cycle().take(10 * peers.len()) {
+            let moved = if peer.reservation.is_granted() { *rate } else { 0 };
+            transfers.on_second(&peer.memory, moved, *rate);
+        }
     }
 
-    /// A peer that has shown it takes the place of the slowest, however far that has got.
     #[test]
-    fn known_issue_a_slow_transfer_outlasts_a_fast_peer_that_waits() {
-        assert_eq!(evicted([125_000, 130_000], Some(12_500_000)), [true, false]);
+    fn a_fast_peer_overtakes_slow_transfers_and_ends_none() {
+        let transfers = Transfers::new(20 * MB);
+        let [a, b, slow, fast] = [1, 2, 3, 4].map(|subnet| ask(&transfers, subnet, STATE));
+        pass_time(
+            &transfers,
+            &[(&a, 125_000), (&b, 130_000), (&slow, 140_000), (&fast, 12_500_000)],
+        );
+        assert!(fast.reservation.is_granted() && !slow.reservation.is_granted());
+        assert!(!a.memory.is_evicted() && !b.memory.is_evicted());
+    }
+
+    #[test]
+    fn the_slowest_makes_way_for_a_far_faster_peer_if_one_that_overtook_has_become_slow() {
+        let transfers = Transfers::new(20 * MB);
+        let [a, b, sly, fast] = [1, 2, 3, 4].map(|subnet| ask(&transfers, subnet, STATE));
+        sly.reservation.on_started(MB, Duration::from_secs(1));
+        pass_time(&transfers, &[(&a, 20_000), (&b, 30_000), (&sly, 0)]);
+        assert!(sly.reservation.is_granted());
+        sly.reservation.on_moving();
+        pass_time(&transfers, &[(&a, 20_000), (&b, 30_000), (&sly, 100), (&fast, 1_000_000)]);
+        assert!(sly.memory.is_evicted() && !fast.reservation.is_granted());
+        drop(sly);
+        pass_time(&transfers, &[(&a, 20_000), (&b, 30_000), (&fast, 1_000_000)]);
+        assert!(fast.reservation.is_granted() && !a.memory.is_evicted() && !b.memory.is_evicted());
     }
 
     #[test]
     fn a_reply_that_waits_for_us_costs_its_peer_nothing() {
         let transfers = Transfers::new(10 * MB);
-        let line = (Direction::In, Service::State);
-        let peers = [1, 2].map(|subnet| ask(&transfers, subnet, line));
+        let peers = [1, 2].map(|subnet| ask(&transfers, subnet, STATE));
         peers[0].reservation.on_arrived();
         for peer in peers.iter().cycle().take(100) {
-            assert!(!transfers.on_second(&peer.memory, Direction::In, 0, 0));
+            assert!(!transfers.on_second(&peer.memory, 0, 0));
         }
     }
 
     #[test]
-    fn state_that_is_being_sent_holds_up_neither_a_block_nor_a_reply() {
+    fn state_holds_up_no_block() {
         let transfers = Transfers::new(20 * MB);
         let state = [1, 2, 3].map(|subnet| ask(&transfers, subnet, STATE));
         assert!(!state[2].reservation.is_granted());
-        for line in [(Direction::Out, Service::Blocks), (Direction::In, Service::State)] {
-            assert!(ask(&transfers, 4, line).reservation.is_granted());
-        }
+        assert!(ask(&transfers, 4, Service::Blocks).reservation.is_granted());
     }
 
     #[test]
@@ -386,7 +433,7 @@ mod tests {
         let subnet = Host::of([10, 0, 1, 1].into()).subnet();
         let _next = transfers.reserve(peer.memory.clone(), subnet, STATE, MB);
         for _ in 0..60 {
-            transfers.on_second(&peer.memory, Direction::Out, 5000, 1_000_000);
+            transfers.on_second(&peer.memory, 5000, 1_000_000);
         }
         assert!(!peer.memory.is_evicted());
     }

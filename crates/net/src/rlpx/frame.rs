@@ -22,6 +22,7 @@ const fn max_data_bytes(message_bytes: usize) -> usize {
 const OVERHEAD_BYTES: usize = 96;
 
 /// One direction of a connection, as both its ends see it.
+#[derive(Clone)]
 struct Direction {
     framing: Framing,
     keccak: KeccakMac,
@@ -45,6 +46,11 @@ pub struct Sealer(Box<Direction>);
 impl Sealer {
     pub(super) fn new(secrets: Secrets, remote_nonce: B256, sent: &[u8]) -> Self {
         Self(Direction::new(secrets, remote_nonce, sent))
+    }
+
+    /// A sealer in the same state. Of what the two seal next, only equal frames may both be sent.
+    pub(crate) fn fork(&self) -> Self {
+        Self(self.0.clone())
     }
 
     /// Changes the framing, after our Hello.

@@ -14,6 +14,7 @@ pub(super) const HEAD_BYTES: usize = 4;
 pub(super) const TAG_BYTES: usize = 16;
 
 /// One direction of a connection.
+#[derive(Clone)]
 pub(super) struct Gcm {
     key: LessSafeKey,
     frames: u64,

@@ -6,7 +6,7 @@ use aes::Aes256;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use alloy_primitives::{B128, B256};
 use ctr::Ctr64BE;
-use ctr::cipher::{KeyIvInit, StreamCipher};
+use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use sha3::{Digest, Keccak256};
 
 use super::breach::Breach;
@@ -25,15 +25,34 @@ const UNUSED_FIELDS: [u8; 3] = [0xc2, 0x80, 0x80];
 pub(super) struct KeccakMac {
     /// The counter starts at zero, so its upper half never moves and 64 bits are enough.
     stream: Ctr64BE<Aes256>,
+    stream_key: B256,
     sponge: Keccak256,
     whitener: Aes256,
+}
+
+fn key_stream(key: B256) -> Ctr64BE<Aes256> {
+    Ctr64BE::new(&key.0.into(), &[0; BLOCK].into())
+}
+
+impl Clone for KeccakMac {
+    fn clone(&self) -> Self {
+        let mut stream = key_stream(self.stream_key);
+        stream.seek(self.stream.current_pos::<u64>());
+        Self {
+            stream,
+            stream_key: self.stream_key,
+            sponge: self.sponge.clone(),
+            whitener: self.whitener.clone(),
+        }
+    }
 }
 
 impl KeccakMac {
     /// `nonce` is the receiver's, and `packet` is what the sender sent in the handshake.
     pub(super) fn new(secrets: Secrets, nonce: B256, packet: &[u8]) -> Self {
         Self {
-            stream: Ctr64BE::new(&secrets.aes.0.into(), &[0; BLOCK].into()),
+            stream: key_stream(secrets.aes),
+            stream_key: secrets.aes,
             sponge: Keccak256::new().chain_update(secrets.mac ^ nonce).chain_update(packet),
             whitener: Aes256::new(&secrets.mac.0.into()),
         }

@@ -8,7 +8,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation, Reservation};
+use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Refill, Reputation};
 use larkspur_queue::{RequestTurn, Requests, Service};
 use larkspur_serve::{RequestLog, cost};
 use larkspur_sync::Event;
@@ -39,9 +39,6 @@ const ROOM_POLL: Duration = Duration::from_millis(20);
 /// Beside one busy thread it still gets a tenth.
 const NICENESS: i32 = 10;
 
-/// While so many of a peer's requests wait for memory, its others wait too. Each has cost a large read.
-const MAX_DEFERRED: usize = 4;
-
 /// The service of each thread.
 pub(super) fn threads() -> impl Iterator<Item = Service> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
@@ -51,10 +48,7 @@ pub(super) fn threads() -> impl Iterator<Item = Service> {
 
 /// The requests that wait for one service, and its threads that wait for requests.
 struct Pending {
-    /// A request's permit keeps it charged to its sender while it waits.
-    queue: Mutex<Requests<(Raw, Permit)>>,
-    /// Locked after `queue`.
-    deferred: Mutex<Vec<(Asked, Reservation)>>,
+    queue: Mutex<Requests<Work>>,
     /// The thread that worked last is woken first. If they took turns, each would fault in
     /// megabytes of buffers.
     idle: Mutex<Vec<Thread>>,
@@ -70,9 +64,10 @@ struct Asked {
 }
 
 enum Work {
-    New(RequestTurn, Raw, Permit),
-    /// Its large answer has waited for memory, and now has it.
-    Deferred(Asked, Reservation),
+    /// A request's permit keeps it charged to its sender while it waits.
+    New(Raw, Permit),
+    /// The network needs more of a large answer, which had so many `items`.
+    Again { asked: Arc<Asked>, items: usize, refill: Refill },
 }
 
 /// There is a new request, or a peer has room for its next answer.
@@ -110,7 +105,6 @@ impl Server {
             pending: [Service::Blocks, Service::State].map(|service| {
                 Arc::new(Pending {
                     queue: Mutex::new(Requests::new(service)),
-                    deferred: Mutex::default(),
                     idle: Mutex::default(),
                 })
             }),
@@ -131,7 +125,6 @@ impl Server {
         self.askers.lock().remove(&peer);
         for pending in &self.pending {
             pending.queue.lock().remove(peer);
-            pending.deferred.lock().retain(|(asked, _)| asked.peer != peer);
         }
     }
 
@@ -141,7 +134,7 @@ impl Server {
         let pending = &self.pending[service as usize];
         let bytes = request.payload.len();
         let allows_busy = request.allows_busy();
-        pending.queue.lock().push(peer, bytes, allows_busy, (request, permit), self.now());
+        pending.queue.lock().push(peer, bytes, allows_busy, Work::New(request, permit), self.now());
         pending.wake_by_ref();
     }
 
@@ -167,18 +160,15 @@ impl Server {
             rustix::process::nice(NICENESS).ok();
         }
         let pending = &self.pending[service as usize];
-        while let Some(work) = self.next(service, net) {
-            match work {
-                Work::New(turn, raw, permit) => {
+        while let Some((turn, work)) = self.next(service, net) {
+            let charge = match work {
+                Work::New(raw, permit) => {
                     let asked = self.read(turn.peer(), &raw, permit, net);
-                    let charge = asked.map_or(0, |asked| self.serve(asked, service, net));
-                    pending.queue.lock().charge(turn, charge);
+                    asked.map_or(0, |asked| self.serve(Arc::new(asked), service, net))
                 }
-                Work::Deferred(asked, reservation) => {
-                    let answer = self.answer(asked.peer, &asked.request, asked.encoding);
-                    self.send(&asked, answer, Some(reservation), net);
-                }
-            }
+                Work::Again { asked, items, refill } => self.serve_again(&asked, items, refill),
+            };
+            pending.queue.lock().charge(turn, charge);
         }
     }
 
@@ -196,47 +186,49 @@ impl Server {
         Some(Asked { peer, id, encoding, request, _permit: permit })
     }
 
-    /// Answers a request, and returns what that cost. The size of an answer is known only once it is made.
-    /// So a large one that finds no memory is dropped, and made again in its turn.
-    fn serve(&self, asked: Asked, service: Service, net: &NetworkHandle) -> u64 {
-        let pending = &self.pending[service as usize];
+    /// Answers a request, and returns what that cost.
+    fn serve(&self, asked: Arc<Asked>, service: Service, net: &NetworkHandle) -> u64 {
         let began = Instant::now();
-        let answer = self.answer(asked.peer, &asked.request, asked.encoding);
+        let answer = self.answer(&asked, ANSWER_TIME);
         let charge = cost(&asked.request, &answer, began.elapsed());
-        let mut reservation = None;
-        if asked.request.may_have_large_answer(asked.encoding) {
-            reservation = net.reserve(asked.peer, service, answer.bytes(), &pending.clone().into());
-        }
-        match reservation {
-            Some(it) if !it.is_granted() => pending.deferred.lock().push((asked, it)),
-            _ => self.send(&asked, answer, reservation, net),
-        }
+        self.record(asked.peer, &asked.request, &answer);
+        let ask_again = {
+            let pending = self.pending[service as usize].clone();
+            let asked = asked.clone();
+            let items = answer.whole_items();
+            move |refill| {
+                let work = Work::Again { asked: asked.clone(), items, refill };
+                pending.queue.lock().push_unfinished(asked.peer, work);
+                pending.wake_by_ref();
+            }
+        };
+        net.answer(asked.peer, asked.id, asked.encoding, &asked.request, answer, ask_again);
         charge
     }
 
-    fn send(
-        &self,
-        asked: &Asked,
-        answer: Answer,
-        reservation: Option<Reservation>,
-        net: &NetworkHandle,
-    ) {
-        self.record(asked.peer, &asked.request, &answer);
-        net.answer(asked.peer, asked.id, asked.encoding, &asked.request, answer, reservation);
+    /// Makes an answer of so many `items` again, and returns what that cost. The clock must not end it sooner than before.
+    fn serve_again(&self, asked: &Asked, items: usize, refill: Refill) -> u64 {
+        let began = Instant::now();
+        let mut answer = self.answer(asked, Duration::MAX);
+        answer.keep_whole_items(items);
+        let charge = cost(&asked.request, &answer, began.elapsed());
+        refill.fill(answer);
+        charge
     }
 
     /// A large code goes only to a request that has room for it. But other clients never make room,
     /// and stop asking a peer that sends nothing. So they get one whenever they would get no other.
-    fn answer(&self, peer: PeerId, request: &Request, encoding: Encoding) -> Answer {
+    fn answer(&self, asked: &Asked, time: Duration) -> Answer {
+        let Asked { peer, ref request, encoding, .. } = *asked;
         let Shared { store, chain, .. } = &*self.shared;
-        let answer = store.answer(chain, request, encoding, ANSWER_TIME);
+        let answer = store.answer(chain, request, encoding, time);
         let Request::GetByteCodes { hashes, .. } = request else { return answer };
         let makes_room = self.askers.lock().get(&peer).is_none_or(|asker| asker.speaks_lark);
         if makes_room || !answer.response().is_refusal() {
             return answer;
         }
         let roomy = Request::GetByteCodes { hashes: hashes.clone(), bytes: MAX_BLOCK_BYTES as u64 };
-        let mut answer = store.answer(chain, &roomy, encoding, ANSWER_TIME);
+        let mut answer = store.answer(chain, &roomy, encoding, time);
         if let Answer::Plain(Response::ByteCodes(codes)) = &mut answer {
             codes.truncate(1);
         }
@@ -244,7 +236,7 @@ impl Server {
     }
 
     /// Waits for a request whose answer has room, and meanwhile says `Busy` to those that have waited too long.
-    fn next(&self, service: Service, net: &NetworkHandle) -> Option<Work> {
+    fn next(&self, service: Service, net: &NetworkHandle) -> Option<(RequestTurn, Work)> {
         let pending = &self.pending[service as usize];
         let waker = Waker::from(pending.clone());
         let this = thread::current();
@@ -257,24 +249,15 @@ impl Server {
                 return None;
             }
             let now = self.now();
-            while let Some((peer, (raw, _permit))) = queue.poll_expired(now) {
+            while let Some((peer, Work::New(raw, _permit))) = queue.poll_expired(now) {
                 if let Ok((id, ..)) = Request::decode(&raw) {
                     net.send(peer, Raw::busy(id));
                 }
             }
-            let mut deferred = pending.deferred.lock();
-            if let Some(at) = deferred.iter().position(|(_, it)| it.is_granted()) {
-                let (asked, reservation) = deferred.remove(at);
-                return Some(Work::Deferred(asked, reservation));
+            let has_room = |peer, allows_busy| net.has_room(peer, service, allows_busy, &waker);
+            if let Some(next) = queue.pop(has_room) {
+                return Some(next);
             }
-            let has_room = |peer, allows_busy| {
-                deferred.iter().filter(|(asked, _)| asked.peer == peer).count() < MAX_DEFERRED
-                    && net.has_room(peer, service, allows_busy, &waker)
-            };
-            if let Some((turn, (raw, permit))) = queue.pop(has_room) {
-                return Some(Work::New(turn, raw, permit));
-            }
-            drop(deferred);
             let timeout = queue.poll_timeout();
             pending.idle.lock().push(this.clone());
             drop(queue);

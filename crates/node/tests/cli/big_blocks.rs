@@ -2,14 +2,14 @@
 
 use std::sync::mpsc;
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{Address, Bytes, keccak256};
 use larkspur_chain::{Block, MAX_BLOCK_BYTES, Network};
-use larkspur_net::{Config, Event, NetworkHandle, random_key};
-use larkspur_wire::{Encoding, Request};
+use larkspur_net::{Config, Event, NetworkHandle, PeerId, random_key};
+use larkspur_wire::{Encoding, Request, Response};
 use serde_json::{Value, json};
 
 use crate::RUN;
-use crate::harness::PATIENCE;
+use crate::harness::{PATIENCE, Place, Running, wait_until};
 use crate::validating::{KEPT, SUBMIT, make_block, network};
 
 #[test]
@@ -66,18 +66,7 @@ fn a_server_with_the_least_memory_sends_a_large_code_to_many_joiners_and_evicts_
     place.output(SUBMIT);
     server.wait_for_block(1);
 
-    let file = std::fs::read_to_string(place.path("network.toml")).unwrap();
-    let id = Network::parse(&file).unwrap().id;
-    let joiners = Vec::from_iter((0..12).map(|_| {
-        let config = Config::new(random_key(), id, "127.0.0.1:0".parse().unwrap());
-        let (sender, events) = mpsc::channel();
-        let net = NetworkHandle::start(config, move |event| drop(sender.send(event))).unwrap();
-        net.dial(server.enode().parse().unwrap());
-        let Ok(Event::Connected { peer, .. }) = events.recv_timeout(PATIENCE) else {
-            panic!("it did not connect");
-        };
-        (net, peer, events)
-    }));
+    let joiners = Vec::from_iter((0..12).map(|_| bare_joiner(&place, &server, None)));
     let request =
         Request::GetByteCodes { hashes: vec![keccak256(&code)], bytes: MAX_BLOCK_BYTES as u64 };
     for (net, peer, _) in &joiners {
@@ -92,4 +81,59 @@ fn a_server_with_the_least_memory_sends_a_large_code_to_many_joiners_and_evicts_
             }
         }
     }
+}
+
+/// Each slow joiner would need over ten minutes, and each asks for a code of its own.
+#[test]
+fn slow_joiners_keep_no_fast_one_from_a_large_code_and_none_is_dropped() {
+    let (place, first) = network();
+    first.stop();
+    let server = place.start(&format!("{RUN} --memory 256MiB"));
+    server.wait_for("no_peers");
+    let codes = [1, 2, 3, 4].map(|number| {
+        let code = Bytes::from_iter((0..8_000_000).map(|at| (at % (250 + number)) as u8));
+        let address = Address::with_last_byte(100 + number as u8);
+        make_block(
+            &place,
+            &json!([{ "address": address, "code": code }]),
+            "--key a.key --key b.key",
+        );
+        place.output(SUBMIT);
+        server.wait_for_block(number);
+        code
+    });
+    let ask = |code: &Bytes, download_rate| {
+        let (net, peer, events) = bare_joiner(&place, &server, download_rate);
+        let hashes = vec![keccak256(code)];
+        let request = Request::GetByteCodes { hashes, bytes: MAX_BLOCK_BYTES as u64 };
+        net.send(peer, request.encode(1, Encoding::Snap));
+        wait_until("its answer has begun", || net.received(peer) > 20_000);
+        (net, events)
+    };
+    let slow = [0, 1, 2].map(|at| ask(&codes[at], Some(12_000)));
+    let (_fast, events) = ask(&codes[3], None);
+    let answer = Response::ByteCodes(vec![codes[3].clone()]).encode(1, Encoding::Snap);
+    while !matches!(events.recv_timeout(PATIENCE).unwrap(), Event::Message { raw, .. } if raw == answer)
+    {
+    }
+    assert_eq!(server.status()["peers"].as_array().unwrap().len(), slow.len() + 1);
+}
+
+/// A network with no node behind it, its name for `server`, and its events.
+fn bare_joiner(
+    place: &Place,
+    server: &Running,
+    download_rate: Option<u64>,
+) -> (NetworkHandle, PeerId, mpsc::Receiver<Event>) {
+    let file = std::fs::read_to_string(place.path("network.toml")).unwrap();
+    let id = Network::parse(&file).unwrap().id;
+    let config = Config::new(random_key(), id, "127.0.0.1:0".parse().unwrap());
+    let config = Config { download_rate, ..config };
+    let (sender, events) = mpsc::channel();
+    let net = NetworkHandle::start(config, move |event| drop(sender.send(event))).unwrap();
+    net.dial(server.enode().parse().unwrap());
+    let Ok(Event::Connected { peer, .. }) = events.recv_timeout(PATIENCE) else {
+        panic!("it did not connect");
+    };
+    (net, peer, events)
 }

@@ -61,7 +61,7 @@ pub(crate) fn serve(listen: SocketAddr) -> Result<Contact> {
             } else {
                 Response::TrieNodes(vec![bytes])
             };
-            network.answer(peer, id, encoding, &request, response.into(), None);
+            network.answer(peer, id, encoding, &request, response.into(), drop);
         }
     });
     Ok(contact)

@@ -1,0 +1,32 @@
+# A large answer is made again, and not kept
+
+## The problem
+
+A code or a block of 8 MB is one frame, and a peer with 1 Mbit/s reads it for a minute. With `--memory 256MiB` two fit. Evicting the oldest [let none finish](bugs/connections/large-answers-evict-each-other.md),
+and a waiting line [let slow readers hold up fast ones](bugs/connections/reservations-hold-others-up.md). Those two entries have the measurements.
+
+## The options
+
+Only the last was built.
+
+| way | why not |
+|---|---|
+| Ask for a large item in parts | Released nodes and other clients ask for it whole. |
+| One shared copy of each item, sealed piece by piece | Slow readers of three different items fill the memory as before. Our library for AES-GCM also seals only whole messages. |
+| Write frames to temporary files | Any stranger could make the node write gigabytes, outside the folder's size limit, and a full disk would stop serving. |
+| **Keep a share of each frame, and make the answer again when that has been sent** | Chosen. The item is in the store or the block log anyway. |
+
+## How
+
+The connection keeps the cipher's state from before the frame. A serving thread seals the new answer from a copy of that state, and hands over the bytes from where the connection has got to.
+The frame's last 16 bytes are its MAC, in both framings. If they differ from the first time, so does the answer, and none of it is sent. So no key stream is used for two texts, and nothing on the wire changes.
+
+## Cost
+
+By arithmetic, with 256 MiB and `n` equally slow readers of 8 MB, each answer is made at most about `n / 3` times. That is charged to the reader's address in the fair queue. While answers fit, each is made once.
+A connection sends nothing while it waits for its next part.
+
+## The receiver
+
+It cannot forget what has arrived, so it keeps its line. Giving out memory only as bytes come was weighed, with room always kept for one answer to finish. On paper, ten equal servers then fill the memory
+with beginnings, and finish one at a time where two did. So a faster peer gets one place beyond the limit instead.
