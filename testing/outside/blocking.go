@@ -85,6 +85,31 @@ func (n *node) probeWhileLocked() {
 	n.finish("down", hearingMs)
 }
 
+// blockAHandover has a validator send a block to a node that has heard of a handover, and cannot save that on its stalled disk.
+func blockAHandover() {
+	c, genesis := newSlowChain("stalled-handover", slowInterval)
+	n := newNode(c, "stalled-handover").ownFile()
+	n.found(genesis)
+	for c.head().Number < epochSize-1 {
+		n.hand(c, c.extend(1).Number)
+	}
+	handover := c.extend(1)
+	if n.disk.own {
+		n.onStalledDisk(func() {
+			teller := n.dial(newIP())
+			if n.expect("alive", teller != nil, "it takes peers"); teller == nil {
+				return
+			}
+			defer teller.Close()
+			teller.send(headers, encode(c.sign(handover.header)))
+			n.until("alive", "it hears of the handover", func(s status) bool { return s.Epoch > handover.Epoch })
+			r := n.offerWith(patient, c, handover)
+			n.expect("alive", r.Error != nil && r.Error.Code == -32020, "a handover is undecided on a stalled disk: %v", r.Error)
+		})
+	}
+	n.hand(c, handover.Number)
+}
+
 // blockTheLog has a node log to a file beside its data. The disk stalls, and a stranger gives it something to log.
 func blockTheLog() {
 	c, genesis := newSlowChain("logging", slowInterval)

@@ -86,7 +86,8 @@ func play() {
 		append(followers(), story{"endless", callWithoutEnd}),
 		slices.Concat(networkFiles(), restarts(), []story{
 			{"old-disk", startOnOldDisk}, {"no-period", startWithoutTrustPeriod}, {"loser", holdTheLoser},
-			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog}}),
+			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog},
+			{"stalled-handover", blockAHandover}}),
 		{{"gang-follower", followAmongGang}, {"gang-surrounded", followWhileSurrounded}, {"gang-joiner", joinAmongGang}, {"fifty", joinFromFifty},
 			{"sybils", joinAmongSybils}, {"exact", loseNothingOld}, {"repair-once", repairWithOneLimit}, {"absence", returnAfterAbsence}, {"habits", keepHabits}},
 		{{"large-heal", healPastTheLimit}, {"clients", floodWithClients}, {"flicker", flicker}, {"tools", useTools}, {"calm", stayCalm}},

@@ -193,10 +193,10 @@ impl Backend for Node {
         let (submission, answer) = submission.map_err(SubmitError::Refused)?;
         // After a crash there may be no peer to fetch a handover from again. The store keeps one only
         // while it is the newest block, so it is saved before the next is applied.
-        self.save_handovers()?;
+        self.wait_for_handovers()?;
         self.shared.tell(Event::Submitted(submission));
         match self.wait_for(&answer)? {
-            Ok(()) => self.save_handovers(),
+            Ok(()) => self.wait_for_handovers(),
             // This very block may be among those that wait.
             Err(open @ Rejection::Busy) => Err(SubmitError::Undecided(open.to_string())),
             Err(open @ (Rejection::Behind(_) | Rejection::NotHeard(_))) => {
@@ -214,7 +214,7 @@ impl Backend for Node {
             Err(rejection) => {
                 if matches!(rejection, Rejection::Equivocation(_) | Rejection::OutOfOffice) {
                     // The thread that saves the validators reports a failure, and tries again.
-                    self.trust.save(chain, Duration::MAX).ok();
+                    self.wait_for_validators().ok();
                 }
                 Err(SubmitError::Refused(rejection.to_string()))
             }
@@ -290,10 +290,19 @@ impl Node {
         Ok(())
     }
 
-    /// A failure is no refusal: this call or an earlier one may have applied the block.
-    fn save_handovers(&self) -> Result<(), SubmitError> {
-        self.trust.save_handovers(&self.shared.chain).map_err(|error| {
-            SubmitError::Undecided(format!("this node cannot save its validators: {error}"))
+    fn wait_for_handovers(&self) -> Result<(), SubmitError> {
+        if self.trust.has_handovers(&self.shared.chain) {
+            self.wait_for_validators()
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Waits until their history is saved. A failure is no refusal: this call or an earlier one may have applied the block.
+    fn wait_for_validators(&self) -> Result<(), SubmitError> {
+        let saved = self.trust.wait_for_save(&self.shared.chain, Instant::now() + SUBMIT_TIMEOUT);
+        saved.map_err(|why| {
+            SubmitError::Undecided(format!("this node cannot save its validators: {why}"))
         })
     }
 }

@@ -62,6 +62,19 @@ struct Saved {
     tried_proofs: Proofs,
     /// Until when callers wait for the next save, if any has begun to.
     deadline: Option<Instant>,
+    /// Why the last save failed, if it did.
+    failure: Option<String>,
+}
+
+impl Saved {
+    fn is_behind(&self, history: &ValidatorHistory, slack: Duration) -> bool {
+        let epoch = history.epoch();
+        let longer_ms = epoch.timestamp_ms.saturating_sub(self.epoch.timestamp_ms);
+        self.is_due
+            || epoch.number != self.epoch.number
+            || proofs(history) != self.proofs
+            || Duration::from_millis(longer_ms) > slack
+    }
 }
 
 /// The hashes of the headers that prove two chains, and of the conflicting ones.
@@ -87,8 +100,14 @@ impl Trust {
         });
         let epoch = history.epoch();
         let proofs = proofs(&history);
-        let saved =
-            Mutex::new(Saved { epoch, proofs, is_due, tried_proofs: proofs, deadline: None });
+        let saved = Mutex::new(Saved {
+            epoch,
+            proofs,
+            is_due,
+            tried_proofs: proofs,
+            deadline: None,
+            failure: None,
+        });
         let save_ended = Condvar::new();
         (Self { fs, path, network, writing: Mutex::default(), saved, save_ended }, history)
     }
@@ -168,10 +187,11 @@ impl Trust {
         let mut saved = self.saved.lock();
         saved.tried_proofs = proofs;
         saved.deadline = None;
+        saved.failure = written.as_ref().err().map(io::Error::to_string);
         self.save_ended.notify_all();
         written?;
         let has_handed_over = epoch.number != saved.epoch.number;
-        *saved = Saved { epoch, proofs, is_due: false, ..*saved };
+        *saved = Saved { epoch, proofs, is_due: false, failure: None, ..*saved };
         drop(saved);
         if has_handed_over {
             info!("the validators have handed over; this is epoch {}", epoch.number);
@@ -181,10 +201,31 @@ impl Trust {
 
     /// Saves the handovers since the network file, if there are any and they are not saved yet.
     pub fn save_handovers(&self, chain: &ChainReader) -> io::Result<()> {
-        if chain.validators().newest_epoch() == self.network.epoch().number {
-            return Ok(());
+        if self.has_handovers(chain) { self.save(chain, Duration::MAX) } else { Ok(()) }
+    }
+
+    /// Whether there have been any since the network file.
+    pub(crate) fn has_handovers(&self, chain: &ChainReader) -> bool {
+        chain.validators().newest_epoch() != self.network.epoch().number
+    }
+
+    /// Waits until another thread has saved the epoch and the proofs in `chain`. Unlike a save of the
+    /// caller's own, this ends by the `deadline` on a stalled disk too.
+    pub(crate) fn wait_for_save(
+        &self,
+        chain: &ChainReader,
+        deadline: Instant,
+    ) -> Result<(), String> {
+        let mut saved = self.saved.lock();
+        while saved.is_behind(&chain.validators(), Duration::MAX) {
+            if self.save_ended.wait_until(&mut saved, deadline).timed_out() {
+                return Err("its disk is stalled".into());
+            }
+            if let Some(failure) = &saved.failure {
+                return Err(failure.clone());
+            }
         }
-        self.save(chain, Duration::MAX)
+        Ok(())
     }
 
     /// Saves new handovers before the store is written to. A root that it reached by healing would
@@ -212,16 +253,7 @@ impl Trust {
 
     fn needs_saving(&self, history: &ValidatorHistory, slack: Duration) -> bool {
         // The file of a node that trusts no validators is kept for a run in which it does.
-        if self.network.validators.is_empty() {
-            return false;
-        }
-        let saved = self.saved.lock();
-        let epoch = history.epoch();
-        let longer_ms = epoch.timestamp_ms.saturating_sub(saved.epoch.timestamp_ms);
-        saved.is_due
-            || epoch.number != saved.epoch.number
-            || proofs(history) != saved.proofs
-            || Duration::from_millis(longer_ms) > slack
+        !self.network.validators.is_empty() && self.saved.lock().is_behind(history, slack)
     }
 }
 
