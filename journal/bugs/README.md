@@ -89,6 +89,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A node that was upgraded in a large heal refused the blocks that it asked for](blocks/upgraded-heal-refuses-its-blocks.md)
 - [Wrong blocks that had to be written unchecked stayed until a peer healed them](blocks/wrong-unchecked-blocks-stay.md)
 - [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md)
+- [After a handover, a block that was sent to a node with a stalled disk got no answer](blocks/handover-hangs-on-a-stalled-disk.md)
 
 ## Trust
 
@@ -453,6 +454,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A client that subscribed as the node started got the whole window again](ethereum/subscriber-at-a-start.md)
 - [A transaction that timed out at the source was called refused](ethereum/timed-out-transaction-refused.md)
 - [Only go-ethereum's refusals were understood](ethereum/other-clients-refusals.md)
+- [`gasUsedRatio` was passed on with another last digit](ethereum/last-digit-of-a-ratio.md)
 
 ## Operating
 

@@ -113,6 +113,14 @@ fn an_answer_of_the_source_is_passed_on_up_to_the_limit_of_any_answer() {
 }
 
 #[test]
+fn a_fraction_is_passed_on_to_its_last_digit() {
+    let it = Sourced::start();
+    let ratios = Vec::from_iter((1..200).map(|gas| f64::from(gas * 21_000) / 29_970_705.0));
+    it.source.reply_to("eth_getTransactionReceipt", json!({ "result": { "ratios": ratios } }));
+    assert_eq!(it.receipt()["result"]["ratios"], json!(ratios));
+}
+
+#[test]
 fn a_base_fee_of_null_is_zero_and_leaves_the_other_fields_as_they_are() {
     let it = Sourced::start();
     let mut a2 = block((0xa2, 0xa1, it.root));
