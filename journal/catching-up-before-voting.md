@@ -14,7 +14,25 @@ A validator's node came back on an old disk, and the tutorial's `block | submit`
   later than the highest header, and than the node's start. While a peer offers that number, the submitted block first waits 5 s for it. A block that was too late once stays so when a newer head comes.
   The price: a real block that is dated after the highest header is held up, and a false one that is dated back is taken.
 - **A submitted header without its parent** counts only for that parent. The first design counted its own number, but a validator may sign that again after the refusal.
-- **The step for a person** is `--go-on-from N`. It names the block, so that a flag which is left in a unit file does nothing at later starts, unless a backup of that very block is restored. `network restart` alone would have done, but it needs a new file on every node for one dead peer.
+- **The step for a person** is `--go-on-from N`. It names the block, and counts at one start. `network restart` alone would have done, but it needs a new file on every node for one dead peer.
+
+## Whose word counts, and for how long
+
+At first any peer's `Holding` set a flag for good. [That lost blocks in four ways.](bugs/blocks/heard-was-a-latch.md) Now `chain/witnesses.rs` judges the connected peers at each step.
+
+- **No new message.** Released nodes send `state_bytes` exactly when they have a complete root, even while they serve none. So nodes that restart together on a halted chain still vouch for each other.
+- **An echo.** An empty joiner copies our root by hash within seconds, and is then complete. So what counts is what a peer says *first*. After a reconnection it does pass for a witness.
+- **Named peers with nothing** count only all together. One wiped peer must not speak for another that is paused.
+
+When the last witness goes, no rule is both safe and always available, since a dead peer and a cut link look alike:
+
+| option | result |
+|---|---|
+| Always go on | Both sides of a cut vote. |
+| Never go on | A follower's crash halts the chain, and a node that loses its peer takes no more blocks in order. |
+| Go by how the connection ended | Chosen. After silence nobody goes on. After a hang-up, which a proxy can also cause, blocks are made only from the node that was first to have the last one. |
+
+A planned move to a follower must not need a flag, so a node that is stopped now sends devp2p's "client quitting", if nothing is queued for that peer.
 
 ## Telling another process
 

@@ -23,7 +23,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
-| [A node can count as caught up on the word of a peer that holds nothing](blocks/last-number-signed-again.md) | `known_issue_a_peer_that_holds_nothing_counts_as_word_of_the_network` |
 | [A twin store's file that is older than the saved blocks can hide sound pages](damage/file-of-a-twin-hides-pages.md#what-is-left) | `known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
@@ -53,6 +52,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A block that did not fit undid every heal, as long as it was submitted again](blocks/block-without-room-undoes-heals.md)
 - [A block in pieces was confirmed before it was declared](blocks/confirmed-before-declared.md)
 - [A node that had heard from no peer confirmed any block from before its start](blocks/confirmed-before-hearing.md)
+- [Any peer's word counted as having heard from the network, and for ever](blocks/heard-was-a-latch.md)
 - [A confirmed block was never passed on if its node restarted first](blocks/confirmed-block-not-passed-on.md)
 - [The loss of the mark and of the last files could take a node back behind a confirmed block](blocks/confirmed-block-only-in-the-log.md)
 - [A confirmed block was not passed on if the node knew its number in another form](blocks/confirmed-twin-not-passed-on.md)

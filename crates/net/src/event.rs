@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use larkspur_wire::{PeerId, Raw};
 use secp256k1::PublicKey;
 
+use crate::close_reasons::CloseReason;
 use crate::identity::NodeId;
 use crate::limits::Permit;
 use crate::rlpx::Breach;
@@ -37,6 +38,8 @@ pub enum Event {
         peer: PeerId,
         /// How the peer broke the protocol, if that ended it.
         breach: Option<Breach>,
+        /// Why it ended.
+        reason: CloseReason,
     },
 }
 

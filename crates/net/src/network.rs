@@ -85,6 +85,22 @@ impl NetworkHandle {
         Ok(Self { hub, discovery, threads, waking })
     }
 
+    /// Tells each peer that has been sent all that was queued for it that we are stopping, and waits a moment for
+    /// those connections to end.
+    pub fn take_leave(&self) {
+        let mut leaving = Vec::new();
+        for handle in self.hub.peers().into_iter().filter_map(|(peer, _)| self.hub.handle(peer)) {
+            if handle.outbox.unsent_bytes() == 0 {
+                handle.outbox.close(DisconnectReason::QUITTING);
+                leaving.push(Arc::downgrade(&handle));
+            }
+        }
+        let began = std::time::Instant::now();
+        while leaving.iter().any(|it| it.strong_count() > 0) && began.elapsed() < STOP_TIMEOUT {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// Closes every socket, and returns when the threads have ended. No event follows.
     pub fn stop(&self) {
         self.threads.stop();

@@ -4,14 +4,14 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use secp256k1::{PublicKey, SecretKey};
+use secp256k1::PublicKey;
 use tokio::net::lookup_host;
 use tracing::warn;
 
 use crate::backoff::Backoff;
 use crate::bind::source_toward;
 use crate::config::Error;
-use crate::identity::{Contact, Enr, key_from_bytes, key_to_bytes, node_id};
+use crate::identity::{Contact, Enr, NodeId, key_from_bytes, key_to_bytes, node_id};
 
 /// A signed record, `enr:...`, or an enode URL, `enode://KEY@HOST:PORT`.
 #[derive(Clone, Debug)]
@@ -23,11 +23,11 @@ pub enum NodeUrl {
 }
 
 impl NodeUrl {
-    /// Whether it names the node that has `key`.
-    pub fn is_of(&self, key: &SecretKey) -> bool {
+    /// The node that it names.
+    pub fn node_id(&self) -> NodeId {
         match self {
-            Self::Record(record) => node_id(&key.public_key()) == record.node_id().raw(),
-            Self::Enode(enode) => enode.key == key.public_key(),
+            Self::Record(record) => record.node_id().raw().into(),
+            Self::Enode(enode) => node_id(&enode.key),
         }
     }
 

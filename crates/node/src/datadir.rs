@@ -92,6 +92,11 @@ impl DataDir {
         self.0.join("vote.larkspur-lock")
     }
 
+    /// Where the node notes that `--go-on-from` has been used.
+    pub(crate) fn spent_go_on(&self) -> PathBuf {
+        self.0.join("go-on.larkspur-spent")
+    }
+
     /// Where the handovers between validators are kept.
     pub fn validators(&self) -> PathBuf {
         self.0.join("validators.rlp")

@@ -10,6 +10,7 @@ pub mod driver;
 pub mod dump;
 mod durable;
 mod equivocation;
+mod go_on;
 mod head_log;
 pub mod http;
 mod machine;

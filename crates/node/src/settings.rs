@@ -103,7 +103,7 @@ pub struct Settings {
     pub give_up_root: Option<u64>,
 
     /// If the node starts at this block, let the next be made and confirmed without word from a peer.
-    /// Give it only if you know that the validators have signed no later one
+    /// Give it only if you know that the validators have signed no later one. It counts at one start
     #[arg(long, value_name = "BLOCK")]
     pub go_on_from: Option<u64>,
 

@@ -14,7 +14,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, fcntl_getlk};
 use tracing::warn;
 
-use crate::{DataDir, sync_name};
+use crate::{DataDir, go_on, sync_name};
 
 /// The file has this length if the node was given no peers, and is otherwise empty. A length takes no room.
 const ALONE_BYTES: u64 = 1;
@@ -24,7 +24,7 @@ const ALONE_BYTES: u64 = 1;
 pub enum Voter {
     /// It is running, and has caught up.
     CaughtUp,
-    /// It is running, and is behind or has not heard from a peer yet.
+    /// It is running, and is behind or may be.
     CatchingUp,
     /// It is not running, and was given peers when it last was.
     Stopped,
@@ -52,6 +52,7 @@ impl Voter {
         if !Self::was_given_peers(from) {
             return Ok(());
         }
+        go_on::spend_all(to)?;
         let path = to.vote_lock();
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
         sync_name(&path)

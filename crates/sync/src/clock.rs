@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::config::LISTENING;
+
 /// While it has work, the engine must be stepped at least this often, even if nothing has happened.
 pub const TICK: Duration = Duration::from_millis(100);
 
@@ -26,6 +28,14 @@ impl Now {
     }
 }
 
+/// A step that came later than it was due, by more than a node listens to its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gap {
+    Pause,
+    /// Only the wall clock shows it. That was set, or the whole machine was suspended.
+    OfWallClock,
+}
+
 /// The time for which the engine has been running.
 ///
 /// A gap between two steps counts as two ticks at most, beyond the time for which the engine meant
@@ -36,15 +46,28 @@ pub(crate) struct Clock {
     running: Duration,
     last: Option<Now>,
     idle_time: Duration,
+    gap: Option<Gap>,
 }
 
 impl Clock {
     /// Moves on to `now`, and returns how much running time has passed.
     pub(crate) fn advance(&mut self, now: Now) -> Duration {
         let last = self.last.replace(now).unwrap_or(now);
-        let passed = now.monotonic.saturating_sub(last.monotonic).min(self.idle_time + TICK * 2);
+        let elapsed = now.monotonic.saturating_sub(last.monotonic);
+        let by_wall_clock = Duration::from_millis(now.unix_ms.saturating_sub(last.unix_ms));
+        self.gap = if elapsed > self.idle_time + LISTENING {
+            Some(Gap::Pause)
+        } else {
+            (by_wall_clock > self.idle_time + LISTENING).then_some(Gap::OfWallClock)
+        };
+        let passed = elapsed.min(self.idle_time + TICK * 2);
         self.running += passed;
         passed
+    }
+
+    /// The gap before the current step, if there was one.
+    pub(crate) fn gap(&self) -> Option<Gap> {
+        self.gap
     }
 
     /// Notes that the next step need not come for this long.

@@ -62,8 +62,8 @@ pub struct Config {
     pub packed: bool,
     /// Whether blocks are applied to a download that is not complete yet.
     pub roll_forward: RollForward,
-    /// Whether the operator or the network file names other nodes. It then hears from a peer before it votes or answers.
-    pub was_given_peers: bool,
+    /// How many other nodes the operator and the network file name. With any, it hears from a peer before it votes or answers.
+    pub named_peers: usize,
     /// The operator's word that the chain has not gone past this block. It counts if the store starts there.
     pub go_on_from: Option<u64>,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
@@ -86,7 +86,7 @@ impl Config {
             max_debts: 100_000,
             packed: true,
             roll_forward: RollForward::default(),
-            was_given_peers: false,
+            named_peers: 0,
             go_on_from: None,
             seed: rand::random(),
         }

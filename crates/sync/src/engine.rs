@@ -121,6 +121,10 @@ impl Engine {
         let was_applying = self.syncer.as_ref().is_some_and(Syncer::is_applying_blocks);
         self.writer_load.on_time_passed(passed, was_applying);
         self.chain.set_time(&self.clock);
+        if self.clock.gap().is_some() {
+            // If a peer has dropped us unnoticed meanwhile, its system answers with a reset.
+            self.announcer.repeat_headers();
+        }
         for event in events {
             self.handle(event);
         }
@@ -130,7 +134,7 @@ impl Engine {
         self.chain.restore_saved_blocks();
         self.chain.review_early_blocks();
         self.chain.review_branch();
-        self.chain.review_hearing(self.clock.now());
+        self.chain.review_hearing();
         self.review_fellows();
         self.rebuild_nodes();
         self.advance_store();
@@ -231,6 +235,8 @@ impl Engine {
                     peer.set_handshake_time(time);
                 }
             }
+            (Event::Named(peer), _) => self.chain.witnesses_mut().on_named(peer),
+            (Event::Parting(peer, how), _) => self.chain.witnesses_mut().on_parting(peer, how),
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Breach(peer, how), _) => self.on_lie(peer, &how),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),

@@ -7,6 +7,7 @@ use larkspur_store::{Result, Store};
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{PeerId, Raw, Reputation};
 
+use crate::chain::Parting;
 use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
 use crate::peers::Connection;
 use crate::phase::{Ready, Submission};
@@ -15,7 +16,7 @@ use crate::resume::Resume;
 /// Something that happened.
 #[derive(Debug)]
 pub enum Event {
-    /// The store is open. Until then the engine only gossips.
+    /// The store is open. Until then the engine only listens.
     Opened(Resume),
     /// The store has failed, and will be opened again. The results of earlier jobs must not be
     /// reported after this.
@@ -31,6 +32,10 @@ pub enum Event {
     HandshakeTime(PeerId, Duration),
     /// A peer has connected that speaks snap/2 in place of snap/1. It can be asked for access lists, and not for trie nodes.
     ConnectedBySnap2(PeerId, Connection),
+    /// A peer that has connected is one of the [named](crate::Config::named_peers) ones.
+    Named(PeerId),
+    /// A peer's connection is ending in this way. Without this event, it counts as having hung up.
+    Parting(PeerId, Parting),
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer has broken the protocol as described, in a message that the engine was not given. It may have gone.

@@ -94,10 +94,8 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
     if has_lied || matches!(end, ConnectionError::Overdrawn) {
         handle.budget.charge_offence();
     }
-    hub.close_reasons.lock().record(
-        handle.info.node,
-        if has_lied { CloseReason::Lied } else { end.close_reason_under(&handle.layout) },
-    );
+    let reason = if has_lied { CloseReason::Lied } else { end.close_reason_under(&handle.layout) };
+    hub.close_reasons.lock().record(handle.info.node, reason);
     hub.departed.lock().insert(peer, handle.info.clone());
     drop(admission);
     let breach = match end {
@@ -105,7 +103,7 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
         ConnectionError::Breach(breach) if breach != Breach::Forged => Some(breach),
         _ => None,
     };
-    hub.emit(Event::Disconnected { peer, breach });
+    hub.emit(Event::Disconnected { peer, breach, reason });
 
     let say_why = async {
         if may_write {

@@ -108,6 +108,8 @@ impl DisconnectReason {
     pub const TOO_MANY_PEERS: Self = Self(0x04);
     /// We have another connection to the same node.
     pub const ALREADY_CONNECTED: Self = Self(0x05);
+    /// We are stopping.
+    pub const QUITTING: Self = Self(0x08);
     /// The peer is ourselves.
     pub const SELF_CONNECTION: Self = Self(0x0a);
     /// The peer has stopped sending, or reading.

@@ -1,9 +1,10 @@
 //! From the operator's settings to each part's own, and how they share the memory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larkspur_chain::Network;
-use larkspur_net::NodeUrl;
+use larkspur_net::{NodeId, NodeUrl, node_id};
 use larkspur_store::{Options, OsFileSystem};
 use larkspur_sync::Config;
 use larkspur_wire::{Baseline, MAX_UNASKED_BYTES};
@@ -101,18 +102,21 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
         roll_forward: settings.roll_forward,
-        go_on_from: settings.go_on_from,
         ..Config::new(network.clone())
     }
 }
 
-/// Whether any node is named besides the one with `key`. Peers that were only met do not count: a
+/// The nodes that are named besides the one with `key`. Peers that were only met do not count: a
 /// network of one node must go on after its visitors have left.
-pub(super) fn names_others(network: &Network, settings: &Settings, key: Option<SecretKey>) -> bool {
-    let is_own = |url: &String| {
-        key.is_some_and(|key| url.parse::<NodeUrl>().is_ok_and(|url| url.is_of(&key)))
-    };
-    !network.bootnodes.iter().chain(&network.static_peers).chain(&settings.peers).all(is_own)
+pub(super) fn named_peers(
+    network: &Network,
+    settings: &Settings,
+    key: Option<SecretKey>,
+) -> BTreeSet<NodeId> {
+    let own = key.map(|key| node_id(&key.public_key()));
+    let urls = network.bootnodes.iter().chain(&network.static_peers).chain(&settings.peers);
+    let named = urls.filter_map(|url| url.parse::<NodeUrl>().ok()).map(|url| url.node_id());
+    named.filter(|id| Some(*id) != own).collect()
 }
 
 /// A root source's timestamps are whole seconds, so its newest block may seem a second old. On a chain with

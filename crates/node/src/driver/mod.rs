@@ -29,6 +29,7 @@ mod store_writer;
 mod sync_loop;
 mod validators;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
@@ -36,9 +37,11 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use larkspur_chain::Network;
+use larkspur_net::rlpx::DisconnectReason;
+use larkspur_net::{CloseReason, NodeId};
 use larkspur_serve::RequestLog;
 use larkspur_store::{Error, OsFileSystem, Store};
-use larkspur_sync::{Engine, Freshness, Now};
+use larkspur_sync::{Engine, Freshness, Now, Parting};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
@@ -46,7 +49,10 @@ use self::server::Server;
 use self::shared::Shared;
 use crate::supervisor::{Supervisor, Trust};
 use crate::vote_lock::VoteLock;
-use crate::{DataDir, DataDirError, Settings};
+use crate::{DataDir, DataDirError, Settings, go_on};
+
+/// The name of the engine's thread.
+const SYNC_LOOP: &str = "sync-loop";
 
 /// Why a node did not start. Nothing on disk has been harmed.
 #[derive(Debug, thiserror::Error)]
@@ -156,9 +162,12 @@ impl Node {
         let key = datadir.read_key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let was_given_peers = config::names_others(&network, &settings, key);
-        let config =
-            larkspur_sync::Config { was_given_peers, ..config::engine(&network, &settings) };
+        let named = config::named_peers(&network, &settings, key);
+        let config = larkspur_sync::Config {
+            named_peers: named.len(),
+            go_on_from: go_on::unspent(&datadir, settings.go_on_from),
+            ..config::engine(&network, &settings)
+        };
         let freshness = Freshness(config.max_age());
         let engine = Engine::with_validators(history, config);
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
@@ -172,7 +181,7 @@ impl Node {
         let supervisor = supervisor.map_err(|error| StartError::Store(datadir.state(), error))?;
 
         let key = key.map_or_else(|| datadir.key(), Ok)?;
-        let vote_lock = VoteLock::new(datadir.clone(), was_given_peers);
+        let vote_lock = VoteLock::new(datadir.clone(), !named.is_empty());
         let server = Arc::new(Server::new(shared.clone(), log));
         let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         let config = larkspur_net::Config {
@@ -182,8 +191,11 @@ impl Node {
             last_record: known_peers::load_own(&datadir.own_record()),
             ..config::net(&network, &settings, key)
         };
-        let net =
-            larkspur_net::NetworkHandle::start(config, router(shared.clone(), server.clone()))?;
+        let net = larkspur_net::NetworkHandle::start(
+            config,
+            router(shared.clone(), server.clone(), named),
+        )?;
+        go_on::spend(&datadir, settings.go_on_from);
 
         let node = Self {
             network,
@@ -202,7 +214,7 @@ impl Node {
         let saver = node
             .spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
         let trust = node.trust.clone();
-        node.spawn("sync-loop", move |shared, net| {
+        node.spawn(SYNC_LOOP, move |shared, net| {
             sync_loop::run(&shared, &net, engine, &trust, &saver, vote_lock)
         })?;
         let peers = datadir.peers();
@@ -242,8 +254,13 @@ impl Node {
     pub fn stop(&self) {
         self.shared.stop();
         self.server.wake_all();
-        self.net.stop();
         let mut threads = self.threads.lock();
+        // Peers take a goodbye to mean that they have heard of every block that was confirmed here.
+        if let Some(at) = threads.iter().position(|it| it.thread().name() == Some(SYNC_LOOP)) {
+            threads.remove(at).join().ok();
+            self.net.take_leave();
+        }
+        self.net.stop();
         // The folder may be another node's by the time of a second call.
         if threads.is_empty() {
             return;
@@ -263,13 +280,21 @@ impl Drop for Node {
 }
 
 /// Sends requests to the server and all else to the engine. It runs on the network's threads.
-fn router(shared: Arc<Shared>, server: Arc<Server>) -> impl Fn(larkspur_net::Event) + Send + Sync {
+fn router(
+    shared: Arc<Shared>,
+    server: Arc<Server>,
+    named: BTreeSet<NodeId>,
+) -> impl Fn(larkspur_net::Event) + Send + Sync {
     move |event| match event {
         larkspur_net::Event::Connected { peer, info } => {
             server.on_connected(peer, &info);
             shared.inbox.on_connected(peer, &info);
+            if named.contains(&info.node) {
+                shared.tell(larkspur_sync::Event::Named(peer));
+            }
         }
-        larkspur_net::Event::Disconnected { peer, breach } => {
+        larkspur_net::Event::Disconnected { peer, breach, reason } => {
+            shared.tell(larkspur_sync::Event::Parting(peer, parting(reason)));
             if let Some(breach) = breach {
                 shared.tell(larkspur_sync::Event::Breach(peer, breach.to_string()));
             }
@@ -280,5 +305,13 @@ fn router(shared: Arc<Shared>, server: Arc<Server>) -> impl Fn(larkspur_net::Eve
             Ok(Class::Request) => server.enqueue(peer, raw, permit),
             _ => shared.inbox.on_message(peer, raw, permit),
         },
+    }
+}
+
+fn parting(reason: CloseReason) -> Parting {
+    match reason {
+        CloseReason::Left(DisconnectReason::QUITTING) => Parting::Goodbye,
+        CloseReason::TimedOut | CloseReason::Left(DisconnectReason::TIMEOUT) => Parting::Silence,
+        _ => Parting::HungUp,
     }
 }

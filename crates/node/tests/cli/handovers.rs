@@ -80,13 +80,13 @@ fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
     place.output("network current --datadir data --to second.toml");
     let second = join(&place, "second", "second.toml", &first);
     second.wait_for_block(2);
-    drop(first);
+    first.stop();
     extend(&place, "second", "c", Some("d"));
     extend(&place, "second", "d", None);
     place.output("network current --datadir second --to third.toml");
     let third = join(&place, "third", "third.toml", &second);
     third.wait_for_block(4);
-    drop(second);
+    second.stop();
     extend(&place, "third", "d", Some("e"));
     extend(&place, "third", "e", None);
 

@@ -129,6 +129,69 @@ fn a_node_whose_peers_are_gone_goes_on_at_its_operators_word_and_its_own_name_is
 }
 
 #[test]
+fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let at = silent.local_addr().unwrap();
+    let run =
+        format!("{RUN} --peer {}", place.output(&format!("key enode --datadir gone --at {at}")));
+    place.start(&run).stop();
+    place.output("backup --datadir data --to copy");
+    let go_on = format!("{run} --go-on-from 1");
+    let node = place.start(&go_on);
+    set_balance(&place, "data", KEPT, 20);
+    drop(node);
+    restore(&place);
+    for datadir in ["data", "copy"] {
+        let node = place.start(&format!("{go_on} --datadir {datadir}"));
+        place.refuses(&format!("block changes.json --datadir {datadir}"), 1, &["has not heard"]);
+        node.wait_for_log("--go-on-from 1 is ignored");
+    }
+    place.start(&run).stop();
+    let _node = place.start(&go_on);
+    place.output(BLOCK);
+}
+
+#[test]
+fn no_block_is_made_from_a_node_that_was_paused_while_its_peer_went_on_and_stopped() {
+    let (place, peer) = network();
+    set_balance(&place, "data", KEPT, 10);
+    let node = place.start(&format!("{RUN} --datadir own --peer {}", peer.enode()));
+    node.wait_for_block(1);
+    for it in [&node, &peer] {
+        it.wait_until("it lists the other", |status| status["peers"] != json!([]));
+    }
+    node.signal(Signal::STOP);
+    peer.wait_until("it has dropped the node", |status| status["peers"] == json!([]));
+    set_balance(&place, "data", KEPT, 20);
+    peer.stop();
+    node.signal(Signal::CONT);
+    node.wait_until("it has noticed", |status| status["peers"] == json!([]));
+    place.refuses("block changes.json --datadir own", 1, &["--go-on-from 1"]);
+}
+
+#[test]
+fn a_follower_takes_over_from_a_node_that_was_stopped_and_not_from_one_that_died() {
+    for is_stopped in [true, false] {
+        let (place, peer) = network();
+        set_balance(&place, "data", KEPT, 10);
+        let node = place.start(&format!("{RUN} --datadir own --peer {}", peer.enode()));
+        node.wait_for_block(1);
+        node.wait_until("it lists its peer", |status| status["peers"] != json!([]));
+        if is_stopped {
+            peer.stop()
+        } else {
+            drop(peer)
+        }
+        node.wait_until("it has noticed", |status| status["peers"] == json!([]));
+        let made = place.command("block changes.json --datadir own").output().unwrap();
+        assert_eq!(made.status.success(), is_stopped);
+    }
+}
+
+#[test]
 fn a_key_signs_no_earlier_number_from_the_old_disk_of_a_node_that_has_nobody_to_ask() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);

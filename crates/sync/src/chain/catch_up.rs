@@ -3,7 +3,7 @@
 //!
 //! A node *votes* when a block is made from its folder, and when it confirms a block that nothing shows to be in
 //! the chain. Its disk may be an old copy. So it does not vote for a number that it knows the validators to have
-//! passed, and if it was given peers, it hears from one first. A stale root does not keep it from voting: a
+//! passed, and if it was given peers, only while it has [word](super::witnesses) from them. A stale root does not keep it from voting: a
 //! chain that has stood still must be able to go on.
 
 use std::time::Duration;
@@ -11,8 +11,10 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::Highest;
+use larkspur_wire::PeerId;
 
 use super::Chain;
+use super::witnesses::{Base, Word};
 use crate::config::{Config, LATE_ROOTS, LISTENING, REPLY_TIMEOUT};
 
 /// How a node stands to the validators.
@@ -22,16 +24,18 @@ pub enum CatchUp {
     CaughtUp,
     /// The validators have got as far as this number, and it has not.
     Behind(u64),
-    /// It was given peers, and none has told it since it started where the network is.
+    /// It knows of none, but the validators may have used another node since. It confirms what they send, and no
+    /// block is made from it.
+    InDoubt,
+    /// It was given peers, and none has told it where the network is since it started, was paused or was cut off.
     NotHeard,
 }
 
 /// What a node has heard of how far the validators have got.
 #[derive(Debug)]
 pub(super) struct Hearing {
-    has_heard: bool,
-    /// When a peer first said what it holds. Its headers come before that.
-    first_told_at: Option<Duration>,
+    /// The highest number of a header that a peer was the first to show.
+    news_number: Option<u64>,
     /// The age from which a head is too late to end the listening.
     late: Duration,
     /// When the store was first opened, in Unix time.
@@ -50,8 +54,7 @@ pub(super) struct Hearing {
 impl Hearing {
     pub(super) fn new(config: &Config) -> Self {
         Self {
-            has_heard: !config.was_given_peers || config.network.validators.is_empty(),
-            first_told_at: None,
+            news_number: None,
             late: config.network.root_interval * LATE_ROOTS,
             opened_ms: None,
             go_on_from: config.go_on_from,
@@ -68,11 +71,12 @@ impl Chain {
     pub(crate) fn catch_up(&self) -> CatchUp {
         let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
         if self.base().is_none_or(|base| base.number < reached) {
-            CatchUp::Behind(reached)
-        } else if self.hearing.has_heard {
-            CatchUp::CaughtUp
-        } else {
-            CatchUp::NotHeard
+            return CatchUp::Behind(reached);
+        }
+        match self.witnesses.word() {
+            Word::Current => CatchUp::CaughtUp,
+            Word::Interrupted => CatchUp::InDoubt,
+            Word::Awaited | Word::Lapsed => CatchUp::NotHeard,
         }
     }
 
@@ -115,7 +119,8 @@ impl Chain {
     /// The header that must be reached before the first read, once there is one.
     pub(crate) fn head_to_reach(&self) -> Option<Header> {
         let is_fresh = |it: &Header| self.freshness.admits(it, self.known.unix_ms);
-        let heard = **self.heard_head().filter(|head| self.hearing.has_heard && is_fresh(head))?;
+        let has_heard = self.witnesses.word() != Word::Awaited;
+        let heard = **self.heard_head().filter(|head| has_heard && is_fresh(head))?;
         let is_ahead = |it: &Header| it.number > heard.number && is_fresh(it);
         Some(self.highest().map(|highest| highest.header).filter(is_ahead).unwrap_or(heard))
     }
@@ -152,20 +157,27 @@ impl Chain {
         let Some(base) = self.base().filter(|_| is_first) else { return };
         let is_named = self.hearing.go_on_from == Some(base.number);
         let is_restart = self.known.validators.epoch().restarted_from == Some(base.hash());
-        self.hearing.has_heard |= is_named || is_restart;
+        if is_named || is_restart {
+            self.witnesses.on_operators_word();
+        }
         if !is_named {
             self.hearing.highest = saved;
         }
     }
 
-    /// Notes that a peer has said what it holds, even if that is nothing.
-    pub(crate) fn on_told(&mut self, now: Duration) {
-        self.hearing.first_told_at.get_or_insert(now);
+    /// Notes that `peer` has shown a trusted `header` that was not known. One before the base may be ours, and forgotten.
+    pub(super) fn on_news(&mut self, peer: PeerId, header: &TrustedHeader) {
+        let may_be_ours =
+            |base: &TrustedHeader| header.number < base.number || header.hash() == base.hash();
+        if self.base().is_none_or(|base| !may_be_ours(base) && !self.is_from_future(header)) {
+            self.witnesses.on_news(peer);
+            self.hearing.news_number = self.hearing.news_number.max(Some(header.number));
+        }
     }
 
     /// Takes in the headers of this step. The first peer may have just restarted too, so unless its head is on time
     /// the node listens for others. It waits longer for the handovers that a peer's header needs.
-    pub(crate) fn review_hearing(&mut self, now: Duration) {
+    pub(crate) fn review_hearing(&mut self) {
         let heard = |header: &TrustedHeader| Highest { header: **header, is_refused: false };
         let after_base =
             |header: &&TrustedHeader| self.base().is_some_and(|it| it.number < header.number);
@@ -174,15 +186,23 @@ impl Chain {
         if let Some(highest) = highest {
             self.raise_highest(highest);
         }
-        if let Some(told_at) = self.hearing.first_told_at {
-            let is_on_time = self.heard_head().is_some_and(|head| !self.is_from_future(head))
-                && self.head_age() < self.hearing.late;
-            self.hearing.has_heard |= if self.claims() > 0 && !is_on_time {
-                now >= told_at + REPLY_TIMEOUT
-            } else {
-                is_on_time || now >= told_at + LISTENING
-            };
-        }
+        let is_on_time = self.heard_head().is_some_and(|head| !self.is_from_future(head))
+            && self.head_age() < self.hearing.late;
+        let listening = match self.claims() {
+            _ if is_on_time => Duration::ZERO,
+            0 => LISTENING,
+            _ => REPLY_TIMEOUT,
+        };
+        let base = match self.base() {
+            Some(base) if base.number == 0 => Base::Genesis,
+            Some(base)
+                if self.is_last_confirmed(base) && self.hearing.news_number < Some(base.number) =>
+            {
+                Base::ConfirmedAsNew
+            }
+            _ => Base::Other,
+        };
+        self.witnesses.review(base, listening);
     }
 
     /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.

@@ -217,6 +217,13 @@ impl Announcer {
         }
     }
 
+    /// Has every peer be sent the newest header again.
+    pub(crate) fn repeat_headers(&mut self) {
+        for listener in self.listeners.values_mut() {
+            listener.newest_header = listener.newest_header.and_then(|it| it.checked_sub(1));
+        }
+    }
+
     pub(crate) fn on_offer(&mut self, peer: PeerId, offer: Offer) {
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.theirs = offer;

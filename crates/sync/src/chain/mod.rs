@@ -18,6 +18,7 @@ mod own;
 mod proofs;
 mod reader;
 mod standing;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub use self::old_news::OldNews;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
 use self::standing::Standing;
+pub use self::witnesses::Parting;
+use self::witnesses::Witnesses;
 use crate::clock::Clock;
 use crate::config::Config;
 
@@ -74,6 +77,7 @@ pub(crate) struct Chain {
     freshness: Freshness,
     claims: Claims,
     hearing: Hearing,
+    witnesses: Witnesses,
     saved_notes: SavedNotes,
     /// The newest block that the node has confirmed to a validator.
     confirmed: Option<(TrustedHeader, Bytes)>,
@@ -98,6 +102,7 @@ impl Chain {
         let standing =
             Standing { root_interval: config.network.root_interval, ..Standing::default() };
         let known = Snapshot { equivocations, standing, ..Snapshot::new(headers, validators) };
+        let named_peers = if config.network.validators.is_empty() { 0 } else { config.named_peers };
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
             known,
@@ -105,6 +110,7 @@ impl Chain {
             freshness,
             claims: Claims::default(),
             hearing: Hearing::new(config),
+            witnesses: Witnesses::new(named_peers),
             saved_notes: SavedNotes::default(),
             confirmed: None,
             resumed_blocks: Vec::new(),
@@ -224,6 +230,7 @@ impl Chain {
 
     pub(crate) fn set_time(&mut self, clock: &Clock) {
         self.known.unix_ms = clock.unix_ms();
+        self.witnesses.set_time(clock);
         let standing = &mut self.known.standing;
         standing.base_since_ms = standing.base_since_ms.min(self.known.unix_ms);
         self.reader.publish_time(self.known.unix_ms);
@@ -232,6 +239,11 @@ impl Chain {
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
         self.claims.remove(peer);
+        self.witnesses.remove(peer);
+    }
+
+    pub(crate) fn witnesses_mut(&mut self) -> &mut Witnesses {
+        &mut self.witnesses
     }
 
     /// Takes in a header that `peer` announced. An error means that it lied.
@@ -248,7 +260,10 @@ impl Chain {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
-            Ok(header) => self.insert(header),
+            Ok(header) => {
+                self.on_news(peer, &header);
+                self.insert(header);
+            }
             Err(Untrusted::UnknownValidators(_)) => self.claims.insert(peer, signed),
             Err(untrusted) if untrusted.is_lie() => return Err(untrusted),
             Err(_) => {}

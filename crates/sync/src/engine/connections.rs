@@ -70,13 +70,17 @@ impl Engine {
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
-                    self.chain.on_told(now);
-                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
+                    let offer = Offer { roots, blocks, state_bytes };
+                    let we_offer_roots =
+                        self.syncer.as_ref().is_some_and(|it| it.served_roots().is_some());
+                    self.chain.witnesses_mut().on_offer(from, &offer, we_offer_roots);
+                    self.announcer.on_offer(from, offer);
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Stored(roots)) => {
                     peer.holdings_mut().announced_stored(roots);
                     self.announcer.on_stored(from);
+                    self.chain.witnesses_mut().on_stored(from);
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
                 Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),

@@ -58,6 +58,10 @@ impl Engine {
     }
 
     pub(super) fn announce(&mut self) {
+        // The store may have later blocks than any that we know of yet. Peers must not take it for an empty one.
+        if self.openings == 0 {
+            return;
+        }
         let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
         let state_bytes = self.syncer.as_ref().and_then(Syncer::state_bytes);
         let blocks = self.offered_blocks().map(|it| self.chain.blocks().with_old(it));

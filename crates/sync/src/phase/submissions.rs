@@ -86,10 +86,11 @@ pub enum Rejection {
          has them any more, run `larkspur network restart`"
     )]
     Behind(u64),
-    /// The store is at this number, and may be an old copy.
+    /// The store is at this number, and may have missed blocks.
     #[error(
-        "this node has not heard from a peer since it started, so its disk may be an old copy. If you \
-         know that the chain has not gone past block {0}, start the node with --go-on-from {0}"
+        "this node has not heard from a peer since it started, was paused or was cut off, so it may have \
+         missed blocks. If you know that the chain has not gone past block {0}, start the node with \
+         --go-on-from {0}"
     )]
     NotHeard(u64),
     /// The pages that it writes again do not fit on the disk beside the old ones.
@@ -279,7 +280,7 @@ impl<'a> Target<'a> {
     /// Why to take the next block, that of `header`, would be a vote that the node may not cast yet.
     fn bars_vote(&self, header: &TrustedHeader, chain: &Chain) -> Option<Rejection> {
         match chain.catch_up() {
-            CatchUp::CaughtUp => None,
+            CatchUp::CaughtUp | CatchUp::InDoubt => None,
             _ if chain.is_shown(header) => None,
             CatchUp::Behind(number) => Some(Rejection::Behind(number)),
             CatchUp::NotHeard => Some(Rejection::NotHeard(self.base.number)),

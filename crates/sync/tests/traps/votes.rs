@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
-use larkspur_sync::{CatchUp, Event, Rejection, Submission};
+use larkspur_sync::{CatchUp, Engine, Event, Parting, Rejection, Submission};
 use larkspur_wire::Gossip;
 
-use crate::blocks::{left_behind, submit, submit_real};
+use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::date;
 use crate::joiner::Joiner;
@@ -32,13 +32,41 @@ fn submit_and_wait(
     answer.try_recv().unwrap()
 }
 
-/// Has a peer that serves nothing show `header`, and leave.
-fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
+/// What a peer says that has no store, and one that has restarted with a complete root and does not serve it yet.
+const EMPTY: Gossip = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
+const COMPLETE: Gossip = Gossip::Holding { roots: None, blocks: None, state_bytes: Some(1) };
+
+/// Has peer 5, which is complete and serves nothing, show `header`.
+fn meet(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![header.signed().clone()]));
-    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: None, state_bytes: None });
+    joiner.gossip(5, &COMPLETE);
     joiner.run_for(chain, A_WHILE, |_| false);
+}
+
+fn part(joiner: &mut Joiner, parting: Parting) {
+    joiner.handle(Event::Parting(5, parting));
     joiner.disconnect(5);
+}
+
+/// Has that peer show `header`, and stop.
+fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
+    meet(joiner, chain, header);
+    part(joiner, Parting::Goodbye);
+}
+
+fn verdict_in_a_while(joiner: &mut Joiner, chain: &Chain) -> CatchUp {
+    joiner.run_for(chain, A_WHILE, |_| false);
+    joiner.engine.catch_up().unwrap()
+}
+
+/// A node that has confirmed block 1, and has come back with so many named peers.
+fn back_at_block_1(named_peers: usize) -> (Joiner, Chain) {
+    let (mut joiner, chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.config.named_peers = named_peers;
+    come_back(&mut joiner, &chain);
+    (joiner, chain)
 }
 
 /// Restarts it a minute later, and lets another pass.
@@ -80,7 +108,7 @@ fn a_block_that_is_sent_again_does_not_pass_for_an_old_one_when_the_head_has_mov
 fn a_node_that_was_given_peers_votes_once_it_has_heard_from_one_or_from_its_operator() {
     for is_told_by_operator in [false, true] {
         let (mut joiner, chain) = left_behind();
-        joiner.config.was_given_peers = true;
+        joiner.config.named_peers = 1;
         joiner.config.go_on_from = Some(1);
         come_back(&mut joiner, &chain);
         let applied = Err(Rejection::Unlinked(2));
@@ -103,7 +131,7 @@ fn a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_
  {
     for was_given_peers in [false, true] {
         let (mut joiner, chain) = left_behind();
-        joiner.config.was_given_peers = was_given_peers;
+        joiner.config.named_peers = was_given_peers.into();
         joiner.crash();
         if !was_given_peers {
             assert_eq!(submit_real(&mut joiner, &chain, 4), Err(Rejection::MissingParent(0)));
@@ -197,7 +225,7 @@ fn a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written
 #[test]
 fn a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_a_peer() {
     let (mut joiner, chain) = left_behind();
-    joiner.config.was_given_peers = true;
+    joiner.config.named_peers = 1;
     for _ in 0..2 {
         come_back(&mut joiner, &chain);
         for _ in 0..2 {
@@ -222,19 +250,114 @@ fn known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_b
     }
 }
 
-/// A peer that has restarted on a halted chain says just the same. Only the keys' records guard against this.
 #[test]
-fn known_issue_a_peer_that_holds_nothing_counts_as_word_of_the_network() {
+fn a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(6);
+    let echo = Gossip::Headers(vec![chain.headers[1].signed().clone()]);
+    for gossip in [EMPTY, echo, Gossip::Stored(None), COMPLETE] {
+        joiner.gossip(6, &gossip);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard, "{gossip:?}");
+    }
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+}
+
+#[test]
+fn a_named_peer_that_is_empty_counts_once_its_store_is_open_and_nobody_else_is_left_to_ask() {
+    let (mut joiner, chain) = back_at_block_1(2);
+    for peer in [5, 6] {
+        joiner.connect_quietly(peer);
+        joiner.handle(Event::Named(peer));
+        joiner.gossip(peer, &EMPTY);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.gossip(peer, &Gossip::Stored(None));
+    }
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
+#[test]
+fn a_released_peer_that_connects_before_its_store_is_open_counts_afterwards() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(5);
+    for (gossip, verdict) in [(EMPTY, CatchUp::NotHeard), (COMPLETE, CatchUp::CaughtUp)] {
+        joiner.gossip(5, &gossip);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+    }
+}
+
+#[test]
+fn a_new_network_begins_among_empty_peers() {
     let (mut joiner, chain) = left_behind();
-    joiner.config.was_given_peers = true;
+    joiner.config.named_peers = 2;
     come_back(&mut joiner, &chain);
     joiner.connect_quietly(5);
-    joiner.run_for(&chain, A_WHILE, |_| false);
-    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard));
-    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: None, state_bytes: None });
-    joiner.run_for(&chain, A_WHILE, |_| false);
-    joiner.disconnect(5);
-    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+    joiner.gossip(5, &EMPTY);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
+#[test]
+fn a_node_says_nothing_of_what_it_holds_until_its_store_has_been_open() {
+    let (mut joiner, chain) = left_behind();
+    joiner.turn(&chain, |_| false);
+    joiner.engine = Engine::new(joiner.config.clone());
+    joiner.sent = Some(Vec::new());
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert!(joiner.sent.unwrap().iter().all(|(_, raw)| Gossip::decode(raw) != Ok(EMPTY)));
+}
+
+#[test]
+fn after_a_pause_a_node_votes_only_if_a_peer_stays_or_comes_back() {
+    for (is_suspended, stays) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        meet(&mut joiner, &chain, &chain.headers[1]);
+        joiner.unix_ms += 30_000;
+        if !is_suspended {
+            joiner.now += Duration::from_secs(30);
+        }
+        joiner.turn(&chain, |_| false);
+        assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard));
+        let new = signed_again(&joiner, &chain, 2);
+        if !stays {
+            part(&mut joiner, Parting::Goodbye);
+            assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
+            meet(&mut joiner, &chain, &chain.headers[1]);
+        }
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Ok(()));
+    }
+}
+
+#[test]
+fn of_two_nodes_that_lose_each_other_at_most_the_one_that_validators_use_goes_on() {
+    for (parting, of_the_used, of_the_follower) in [
+        (Parting::Goodbye, CatchUp::CaughtUp, CatchUp::CaughtUp),
+        (Parting::HungUp, CatchUp::CaughtUp, CatchUp::InDoubt),
+        (Parting::Silence, CatchUp::NotHeard, CatchUp::NotHeard),
+    ] {
+        for (has_followed, verdict) in [(false, of_the_used), (true, of_the_follower)] {
+            let (mut joiner, chain) = back_at_block_1(1);
+            meet(&mut joiner, &chain, &chain.headers[1]);
+            if has_followed {
+                follow(&mut joiner, &chain, 2);
+            }
+            submit_real(&mut joiner, &chain, 2).unwrap();
+            part(&mut joiner, parting);
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict, "{parting:?}");
+            let new = signed_again(&joiner, &chain, 3);
+            let is_confirmed = submit_and_wait(&mut joiner, &chain, &new).is_ok();
+            assert_eq!(is_confirmed, verdict != CatchUp::NotHeard);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silent() {
+    let (mut joiner, chain) = back_at_block_1(0);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    joiner.now += Duration::from_secs(30);
+    part(&mut joiner, Parting::Silence);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
 
 #[test]
@@ -287,7 +410,7 @@ fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
 #[test]
 fn known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers() {
     let (mut joiner, chain) = left_behind();
-    joiner.config.was_given_peers = true;
+    joiner.config.named_peers = 1;
     let draft = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
     come_back(&mut joiner, &chain);
     assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(2)));

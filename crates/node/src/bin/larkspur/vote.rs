@@ -67,9 +67,10 @@ pub(crate) fn ensure_may_vote(
         ),
         Voter::CaughtUp | Voter::StoppedAlone => Ok(()),
         Voter::CatchingUp => bail!(
-            "this node has not caught up: it has not heard from a peer since it started, or has just \
-             heard of a later block. If no peer can be reached, and you know that the chain has not \
-             gone past block {number}, start the node with --go-on-from {number}"
+            "this node has not caught up: it has not heard from a peer since it started, was paused \
+             or lost its peers, or it has just heard of another block. If no peer can be reached, and \
+             you know that the chain has not gone past block {number}, \
+             start the node with --go-on-from {number}"
         ),
         Voter::Stopped => bail!(
             "this node is not running, and its peers may have gone past block {number}. Start it, and \

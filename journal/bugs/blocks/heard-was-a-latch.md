@@ -1,0 +1,33 @@
+# Any peer's word counted as having heard from the network, and for ever
+
+Fixed. A tester of the clients' record found it.
+
+## How it showed
+
+A validator's node signed and confirmed a second block 4, and its peer then dropped the real one. The node counted as caught up on the word of an empty joiner, on that of a peer whose store was being repaired,
+after a pause that had cost it all peers, and by a `--go-on-from` that was left in its unit.
+
+## Cause
+
+`has_heard` was set by any `Holding`, and never cleared.
+
+## Fix
+
+[Only a witness counts, and its word lapses](../../catching-up-before-voting.md#whose-word-counts-and-for-how-long). A node announces nothing until its store has been opened.
+A file beside the store notes that `--go-on-from` is spent, and each backup has one.
+
+## Cost
+
+- A node with named peers that has been paused or cut off votes again only after 2 s with a witness, or at its operator's word. That includes a validator's node whose only follower loses power.
+- No block is made from a follower whose last peer has died, or was a released version and has stopped, without `--go-on-from`.
+- A stop waits up to a second for its goodbyes.
+
+## What only the keys' records catch
+
+The 10 to 30 s before a cut shows. A witness that is as far behind, such as a joiner that has copied this node and connected again. A disk at block 0 beside an empty peer.
+A whole folder that is rolled back to before `--go-on-from` was given, with the flag left.
+
+## Test
+
+In `crates/sync/tests/traps/votes.rs`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the seven after it.
+In `crates/node/tests/cli/votes.rs`, `the_operators_word_counts_at_one_start_and_no_backup_brings_it_back` and the two after it.
