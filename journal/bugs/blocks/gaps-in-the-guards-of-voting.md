@@ -5,7 +5,7 @@ The second is open. A tester of [those guards](../../catching-up-before-voting.m
 **Proposers who take turns sign one number twice.** One validator proposes block 4 with `block --key`, the other adds `sign`, and it is confirmed. The second one's node is restored from a backup of block 3,
 and they swap roles. Neither key refuses, and the first block 4 is lost on both nodes. `may_be_old_copy` in `signed.rs` guarded only a key that had proposed both times.
 Now `block --key` refuses whichever command gave the first signature. So a validator who has signed another's proposal cannot propose that number, and must submit that block.
-`a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer` fails without the fix. `sign` itself still signs the last number again.
+`a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer` fails without the fix. [`sign` refuses too.](last-number-signed-again.md)
 
 **An unlinked block is confirmed against the peer.** A node that has heard nobody applies an old draft of block 4, and answers -32020. Its peer then shows another block 4, which it has confirmed. A retry of the draft now succeeds,
 and the chain goes on from it. `may_confirm` asks only whether anybody has been heard.

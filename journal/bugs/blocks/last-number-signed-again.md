@@ -1,6 +1,6 @@
 # The last number was signed again from a disk that was one block old
 
-Fixed for `block --key`. It was known, and a tester of the tools showed it with a restored backup.
+Fixed. It was known, and a tester of the tools showed it with a restored backup.
 
 ## How it showed
 
@@ -17,17 +17,19 @@ At first that held only for a node with no peers. A tester of the clients' recor
 The same tester found that a second draft of a handover's number cut the record's link to the next epoch. The record now keeps every handover that the key has signed.
 A backup of a node that has peers is refused like the stopped node itself.
 
+`sign` sees no store, and went on signing the last number again. Now every second block of a number is refused, unless the store lists the first or `--instead-of` names its hash. A hash that is left in a script does nothing later.
+
 Not chosen: to refuse the same number always, as Tendermint does, would halt `block | submit` after each failed `submit`. To have `submit` note its success would miss those who use RPC. The folder's inode is the same after a snapshot is rolled back.
 
 ## Cost
 
 Two more syncs for each signature, and `block --key` writes one small file in the node's folder. If it cannot, it warns and signs.
-A validator whose node dies between `block` and `submit` must submit that same block elsewhere, or delete the record.
-Not caught: a block that was made from this store and confirmed by another node, a copy that was taken between `block` and `submit`, and a block whose signatures all come from `sign`, which sees no store.
+A validator whose node dies between `block` and `submit` must submit that same block elsewhere, or give `--instead-of`. So must each validator who uses `sign` after a refusal.
+Not caught: a block that was made from this store and confirmed by another node, and a copy that was taken between `block` and `submit`. There [the node's own verdict](heard-was-a-latch.md) is the only guard.
 
 ## Test
 
 `the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_signed_again_after_a_crash` and
 `no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_from_them` in `crates/node/tests/cli/votes.rs`.
-Also `a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer` and `a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch`.
+Also `sign_signs_a_number_again_only_in_place_of_a_block_that_is_named`, `a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer` and `a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch`.
 Three tests in `handovers.rs` and `trust.rs` there sign two histories on purpose, and now delete the record first.

@@ -298,3 +298,22 @@ fn a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch() {
     extend(&place, "data", "a", None);
     place.refuses("sign old.json --key a.key", 1, &["has signed block 2"]);
 }
+
+#[test]
+fn sign_signs_a_number_again_only_in_place_of_a_block_that_is_named() {
+    let (place, _node) = network();
+    make_block(&place, &json!([]), "");
+    for _ in 0..2 {
+        place.output("sign block.json --key a.key");
+    }
+    make_block(&place, &json!([{ "address": KEPT, "balance": 1 }]), "");
+    let refused = place.command("sign block.json --key a.key").output().unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(!refused.status.success() && refused.stdout.is_empty(), "{said}");
+    let first = said.split_once("--instead-of ").unwrap().1.split_whitespace().next().unwrap();
+    let again = format!("sign block.json --key a.key --instead-of {first}");
+    place.output(&again);
+
+    make_block(&place, &json!([{ "address": KEPT, "balance": 2 }]), "");
+    place.refuses(&again, 1, &["has signed block 1"]);
+}

@@ -19,6 +19,7 @@ use larkspur_chain::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::signed::GivenUp;
 use crate::store::Source;
 use crate::vote::{ensure_may_vote, wait_for_node};
 
@@ -39,6 +40,9 @@ pub(crate) struct Args {
     /// A file with a validator's key to sign with; may be repeated
     #[arg(long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
+
+    #[command(flatten)]
+    given_up: GivenUp,
 
     /// Make the block hand over to new validators, with this address among them; may be repeated
     #[arg(long = "next-validator", value_name = "ADDRESS", value_delimiter = ',')]
@@ -109,7 +113,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     if !keys.is_empty() {
         let made = list_as_made(&signed.header, &args.source.datadir());
-        crate::signed::record(&signed.header, &args.keys, &made)?;
+        crate::signed::record(&signed.header, &args.keys, &args.given_up, &made)?;
     }
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
@@ -119,8 +123,8 @@ pub(crate) fn main(args: Args) -> Result<()> {
 fn list_as_made(header: &Header, datadir: &DataDir) -> Vec<B256> {
     crate::made::add(datadir, header.hash()).unwrap_or_else(|error| {
         note!(
-            "warning: cannot note the block in the node's folder: {error}. Nothing keeps its number \
-             from being signed again from an older copy of that"
+            "warning: cannot note the block in the node's folder: {error}. To sign its number again \
+             will take --instead-of"
         );
         Vec::new()
     })

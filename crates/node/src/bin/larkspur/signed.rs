@@ -2,7 +2,7 @@
 //!
 //! A node that has nobody to ask cannot tell that its disk is an old copy. The record can: a key signs no number
 //! below the highest that it has signed in the same epoch. It may have to sign that number again, after a refusal. It does so
-//! only from a store that [shows](crate::made) that it never took the first block. Another
+//! only from a store that [shows](crate::made) that it never took the first block, or at a person's word. Another
 //! network, and a restarted one, have epochs of their own.
 
 use std::collections::BTreeSet;
@@ -30,19 +30,34 @@ struct Signed {
     handovers: BTreeSet<B256>,
 }
 
-/// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it.
-/// `made` is the [list](crate::made) of the store that it was made from, if that is known.
-pub(crate) fn record(header: &Header, keys: &[PathBuf], made: &[B256]) -> Result<()> {
+/// A person's word that blocks which were signed are in no chain.
+#[derive(clap::Args)]
+pub(crate) struct GivenUp {
+    /// Sign the number of the block with this hash again; may be repeated. Give it only if you know
+    /// that no node has taken that block
+    #[arg(long, value_name = "HASH")]
+    instead_of: Vec<B256>,
+}
+
+/// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it, or another of its
+/// number that may be in the chain. `made` is the [list](crate::made) of the store that it was made from, if that is known.
+pub(crate) fn record(
+    header: &Header,
+    keys: &[PathBuf],
+    given_up: &GivenUp,
+    made: &[B256],
+) -> Result<()> {
+    let replaceable = [&given_up.instead_of, made].concat();
     for key in keys {
         // A key that comes through a pipe has no place for a record.
         if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
-            record_beside(&key, header, made)?;
+            record_beside(&key, header, &replaceable)?;
         }
     }
     Ok(())
 }
 
-fn record_beside(key: &Path, header: &Header, made: &[B256]) -> Result<()> {
+fn record_beside(key: &Path, header: &Header, replaceable: &[B256]) -> Result<()> {
     let mut path = key.as_os_str().to_owned();
     path.push(".signed");
     let path = PathBuf::from(path);
@@ -69,13 +84,14 @@ fn record_beside(key: &Path, header: &Header, made: &[B256]) -> Result<()> {
                 header.number
             );
         }
-        let may_be_old_copy = made.contains(&hash) && !made.contains(&last.hash);
-        if header.number == last.number && may_be_old_copy {
+        if header.number == last.number && hash != last.hash && !replaceable.contains(&last.hash) {
             bail!(
-                "the key in {} has signed block {highest} already, and this store has no record of that, so \
-                 it may be behind, or an old copy. Submit that block, or let the node catch up. If \
-                 you know that no node has taken that block, delete {name}",
-                key.display()
+                "the key in {} has signed block {highest} already, and nothing shows that no node has \
+                 taken that, so this one may be made from an old state. Submit that block, or let the \
+                 node catch up. If you know that no node has taken it, add --instead-of {} ({name} has \
+                 the record)",
+                key.display(),
+                last.hash
             );
         }
     }
