@@ -9,7 +9,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 | bug | test |
 |---|---|
-| [Seconds of read errors can cost a confirmed root](damage/probe-misses-the-device.md) | `known_issue_an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline`, `known_issue_a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing` |
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
 | [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` |
@@ -245,6 +244,7 @@ Crashes, bit rot and lost files in the store.
 - [Mending kept a failed trial, and gave up a sound base](damage/mending-over-provisional-writes.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
+- [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)
 - [A repair that was interrupted lost the root under a heal of several files](damage/repair-interrupted-in-a-long-heal.md)
 - [A store that lost the snapshot of its repair could hold a root with wrong slots](damage/repair-undone-by-a-lost-snapshot.md)
 - [Rot in `index`, or in garbage after the snapshot, was never found](damage/rot-that-only-an-opening-meets.md)

@@ -16,7 +16,7 @@ The kernel fills its page cache in units of many sectors, and one bad sector fai
 A read that fails with `EIO` is made once more past the cache, for just the sectors that it needs (`read_either_way` in `crates/store/src/files/retry.rs`). All 12 backups then succeed, and their copies verify.
 
 It also helps on a device that fails 60 to 97% of all reads at random, for up to half a minute, under a running node. The old code then dropped sound records in 7 of 42 runs, and this in none of 42.
-The rule still goes by chance, so a longer spell may do it.
+The rule still went by chance, until [the probe was made strict](probe-misses-the-device.md).
 
 ## Cost
 

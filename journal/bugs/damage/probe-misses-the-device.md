@@ -1,8 +1,6 @@
 # A few seconds of read errors cost a confirmed root
 
-Open. The fix below was written and passed both tests, but is not in the code. Its other disk calls move a fault in seed 403803610, whose folder then passes its limit by 22.6% where a known issue's test allows 20%. Of 40 draws of that network, 2 pass 20% without the fix and 3 with it. That test needs a bound that does not hang on one draw, or the limit must hold. A probe that prefers an existing file moves the fault in the same way.
-
-A tester of disk faults found it.
+Fixed. A tester of disk faults found it.
 
 ## How it showed
 
@@ -27,4 +25,4 @@ A device that fails only some sectors for over a second, and answers all others,
 
 ## Test
 
-`known_issue_an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline` and `known_issue_a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing` in `crates/store/tests/store/outages.rs`.
+`an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline` and `a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing` in `crates/store/tests/store/outages.rs`.

@@ -120,11 +120,19 @@ pub(crate) struct Folder {
     pub(super) dir: PathBuf,
     pub(super) is_read_only: bool,
     pub(super) failed_reads: Arc<FailedReads>,
+    /// The folder of which it is a [view](Self::at_base).
+    pub(super) underlying: Option<Arc<Self>>,
 }
 
 impl Folder {
     pub(crate) fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Self {
-        Self { fs, dir: dir.into(), is_read_only: false, failed_reads: Arc::default() }
+        Self {
+            fs,
+            dir: dir.into(),
+            is_read_only: false,
+            failed_reads: Arc::default(),
+            underlying: None,
+        }
     }
 
     /// A read-only folder is never written to, not even to probe its device.

@@ -162,7 +162,8 @@ impl Folder {
             }
         }
         let frozen = Frozen { fs: self.fs.clone(), dir: self.dir.clone(), files, snapshot };
-        Ok(Self::new(Arc::new(frozen), &self.dir).read_only(true))
+        let view = Self::new(Arc::new(frozen), &self.dir).read_only(true);
+        Ok(Self { underlying: Some(Arc::new(self.clone())), ..view })
     }
 }
 

@@ -16,6 +16,7 @@ mod note;
 mod os;
 mod ownership;
 mod pin;
+mod probe;
 mod record;
 mod records;
 mod retry;

@@ -1,7 +1,7 @@
 //! Telling a bad sector from a moment of I/O errors.
 //!
 //! Both fail a read with `EIO`, and the read reports damage. But an opening or a repair acts on that
-//! only if every such read fails again after each of several pauses, while the device reads something else.
+//! only if every such read fails again after each of several pauses, while the device passes a [probe](super::probe).
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use super::folder::{Folder, Name};
+use super::folder::Folder;
 use super::system::{File, SECTOR_BYTES};
 use crate::error::unless_damaged;
 use crate::{Error, Result};
@@ -102,35 +102,19 @@ impl Folder {
     }
 
     fn are_bad_sectors(&self, failed: &[FailedRead]) -> Result<bool> {
+        let all_fail = || failed.iter().all(FailedRead::fails_again);
         for _ in 0..RETRIES {
             self.pause(PAUSE);
-            if !self.reads_anything()? || !failed.iter().all(FailedRead::fails_again) {
+            // An error that has passed is no reason to write a probe.
+            if !all_fail() {
+                return Ok(false);
+            }
+            let Some(probe) = self.probe()? else { return Ok(false) };
+            // An outage may begin or end at any moment, so the device must work both before and after.
+            if !(probe.passes() && all_fail() && probe.passes()) {
                 return Ok(false);
             }
         }
         Ok(true)
-    }
-
-    /// Whether the device can read the first byte of any file. In a small store a few bad sectors can
-    /// cover all of those, so as a last resort it writes a new file and reads that.
-    fn reads_anything(&self) -> Result<bool> {
-        let logs = self.log_numbers()?.into_iter().map(Name::Log);
-        for name in [Name::Mark, Name::Snapshot].into_iter().chain(logs) {
-            if let Some(file) = self.open(name)?
-                && file.drop_cache().and_then(|()| read_either_way(&*file, &mut [0], 0)).is_ok()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(!self.is_read_only && self.write_and_read().is_ok())
-    }
-
-    fn write_and_read(&self) -> Result<()> {
-        let file = self.create(Name::Probe)?;
-        self.remove(Name::Probe)?;
-        file.write_at(&[0], 0)?;
-        file.sync()?;
-        file.drop_cache()?;
-        Ok(file.read_at(&mut [0], 0)?)
     }
 }

@@ -26,14 +26,12 @@ fn reads_that_fail_for_a_while_cost_nothing_whenever_that_begins_and_ends() {
 
 /// As btrfs does, which has them in memory with its metadata.
 #[test]
-#[should_panic = "reads from read"]
-fn known_issue_an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline() {
+fn an_outage_costs_nothing_on_a_file_system_that_keeps_small_files_inline() {
     check_that_no_outage_costs_anything(|_, file_bytes| file_bytes <= 2048);
 }
 
 #[test]
-#[should_panic = "from read"]
-fn known_issue_a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing() {
+fn a_device_that_fails_most_reads_at_random_costs_a_running_store_nothing() {
     let sound = SimFs::default();
     let mut store = sound.open_store(options()).unwrap();
     store.write(&Proven::from_codes(vec![Bytes::from(vec![1; 6_000])])).unwrap();
