@@ -312,6 +312,7 @@ The limits on disk and memory, and a full disk.
 - [A state of small codes did not fit the advised disk](room/small-codes.md)
 - [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md)
 - [A snapshot could not be larger than 4 GiB](room/snapshot-of-four-gibibytes.md)
+- [A folder passed its size limit while it wrote a snapshot](room/snapshot-passes-the-limit.md)
 - [The files of a block that was taken back kept their room, and a full disk did not open](room/taken-back-files-kept-their-room.md)
 - [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](room/unchecked-blocks-take-room.md)
 - [Codes that nothing names took memory in proportion to the disk](room/unnamed-codes-take-memory.md)

@@ -31,6 +31,17 @@ None. These were built, and not kept:
 
 The seed still failed if repacking waited while a snapshot was written, if the reserve was given up meanwhile, and with a smaller reserve and more frequent snapshots.
 
+Tracing six such seeds later showed [two faults that a node has too](snapshot-passes-the-limit.md). With those fixed, four of the seeds keep the limit in all of 8 draws each.
+The other two cannot, whatever the schedule:
+
+| seed | flat size | limit | live records | snapshot | live records and two snapshots |
+|---|--:|--:|--:|--:|--:|
+| 403803610, second draw | 1,473,923 | 2,396,073 | 1,840,529 | 310,549 | 2,461,627 |
+| 2000105081364 | 543,832 | 956,672 | 653,912 | 86,542 | 826,996 |
+
+The first has 4,156 pages and codes of 350 bytes each, and is over its limit with no garbage and no reserve. The second has 130 kB left for its block log, its next writes, a file that is being moved,
+and the 87 kB of garbage that a snapshot must free to be worth writing. Only fewer pages would help either, and a node's page size is what gives those.
+
 ## Cost
 
 None.
@@ -41,5 +52,4 @@ None.
 
 Seeds 403799912, 403803610 and 403806786 have pages of 4,000 bytes too. When they failed, the snapshot, its draft and the reserve took 31%, 28% and 22% of the folder.
 
-The engine has changed since, and at `35f5056a` only the second of those fails. It passes if the limit is 15% higher, and not at 12%; the validator's seed needs under 2%.
-`pages_smaller_than_a_nodes_take_those_folders_at_most_a_fifth_past_their_limit` bounds all four, and `pages_of_a_nodes_size_keep_those_folders_within_their_limit` runs them as a node would.
+`pages_of_a_nodes_size_keep_those_folders_within_their_limit` runs all these seeds as a node would.

@@ -142,6 +142,12 @@ impl Maintenance {
             && !writer.shared().log.folder().has_room(wanted_bytes)?)
     }
 
+    /// What the size limit leaves for the reserve.
+    pub(super) fn room_for_reserve(&self, writer: &Writer) -> u64 {
+        let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
+        limit_bytes.saturating_sub(self.with_needs(writer, bytes - self.reserve.bytes()))
+    }
+
     /// What old blocks may take. They make way before anything is compacted harder for them.
     pub(super) fn room_for_old_blocks(&self, writer: &Writer) -> u64 {
         let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);

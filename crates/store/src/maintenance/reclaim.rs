@@ -115,7 +115,7 @@ impl Maintenance {
             self.write_snapshot(writer)?;
             self.compact_within(writer, limit_bytes.saturating_sub(self.snapshots.last_bytes()))?;
         }
-        self.reserve.keep(writer, &self.snapshots)
+        self.reserve.keep(writer, &self.snapshots, self.room_for_reserve(writer))
     }
 
     /// Compacts all that it can while the store's own files grow to at most `limit_bytes`.

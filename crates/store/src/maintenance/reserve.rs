@@ -10,11 +10,14 @@ use crate::{Error, Result};
 #[derive(Debug)]
 pub(super) struct Reserve {
     bytes: u64,
+    /// What a full disk would need, as last worked out. It is zero once the room has been released.
+    wanted_bytes: u64,
 }
 
 impl Reserve {
     pub(super) fn find(folder: &Folder) -> Result<Self> {
-        Ok(Self { bytes: folder.open(Name::Reserve)?.map_or(Ok(0), |file| file.size())? })
+        let bytes = folder.open(Name::Reserve)?.map_or(Ok(0), |file| file.size())?;
+        Ok(Self { bytes, wanted_bytes: bytes })
     }
 
     pub(super) fn bytes(&self) -> u64 {
@@ -23,7 +26,12 @@ impl Reserve {
 
     /// Holds room for a snapshot, and then for moving the largest file that no clone shares. That
     /// second part is capped, since the store may be tiny or one huge write may have made the file.
-    pub(super) fn keep(&mut self, writer: &Writer, snapshots: &SnapshotSchedule) -> Result<()> {
+    pub(super) fn keep(
+        &mut self,
+        writer: &Writer,
+        snapshots: &SnapshotSchedule,
+        room_bytes: u64,
+    ) -> Result<()> {
         let space = writer.space();
         let options = writer.options();
         let own = space.files().map(|(_, file)| file).filter(|file| !file.is_shared);
@@ -35,18 +43,33 @@ impl Reserve {
         if wanted < options.file_bytes / 2 && self.bytes < options.file_bytes {
             return Ok(());
         }
-        self.resize(writer.shared().log.folder(), wanted, options.slack_bytes)
+        self.wanted_bytes = wanted;
+        self.resize(writer, snapshots, room_bytes)
     }
 
-    /// Holds about `wanted` bytes, if the disk has them. It is not made again for a small change.
-    fn resize(&mut self, folder: &Folder, wanted: u64, slack_bytes: u64) -> Result<()> {
-        if (wanted..=wanted + wanted / 2).contains(&self.bytes) {
+    /// Holds what is wanted, if the disk has it. The draft of a snapshot counts toward that, since an opening removes it.
+    /// It holds more, so that it need not be made again for a small change, only if the size limit leaves it `room_bytes`.
+    pub(super) fn resize(
+        &mut self,
+        writer: &Writer,
+        snapshots: &SnapshotSchedule,
+        room_bytes: u64,
+    ) -> Result<()> {
+        let wanted = self.wanted_bytes;
+        let least = wanted.saturating_sub(snapshots.draft_bytes());
+        let most = room_bytes.clamp(least, wanted + wanted / 2);
+        if (least..=most).contains(&self.bytes) {
             return Ok(());
         }
+        let folder = writer.shared().log.folder();
+        if most == 0 {
+            return self.release(folder);
+        }
+        let slack_bytes = writer.options().slack_bytes;
         // A node whose disk was full waits until the slack is free, so room to grow is not taken from that.
         let spare_bytes =
             folder.free_bytes().unwrap_or(u64::MAX).saturating_sub(wanted + slack_bytes);
-        let bytes = wanted + spare_bytes.min(wanted / 4);
+        let bytes = most.min(wanted + spare_bytes.min(wanted / 4));
         let allocate = || {
             let file = folder.create(Name::Reserve)?;
             file.allocate(bytes)?;
