@@ -12,7 +12,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
 | [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` |
-| [A restart forgets an abandoned head](ethereum/abandoned-head-followed-again.md) | `known_issue_nor_does_it_after_a_restart` |
 | [A batch of receipts times out](ethereum/batch-of-receipts-times-out.md) | `known_issue_the_calls_of_a_batch_wait_for_the_source_together` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
@@ -408,6 +407,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A pinned state gave what came after its block](ethereum/pin-gives-later-blocks.md)
 - [A pinned state said that a transaction of an earlier block was not mined](ethereum/pinned-denies-earlier-transactions.md)
 - [Reads came from an abandoned branch while the new one's parents were fetched](ethereum/reads-while-linking.md)
+- [A restart took `safe` and `finalized` back](ethereum/restart-takes-finalized-back.md)
 - [A pinned block was given with the transactions of its rival](ethereum/saved-transactions-of-a-rival.md)
 - [Under a root source one skipped block dropped every held root](ethereum/skip-drops-window.md)
 - [Calls that waited for the root source kept all reads waiting](ethereum/slow-source-blocks-reads.md)

@@ -39,6 +39,7 @@ impl Shared {
         let identity = self.log.header(self.log.end());
         let blocks = BlockLog::new(&clone, identity, &Options::default());
         blocks.save_notes(self.blocks.notes())?;
+        blocks.change_source_notes(|notes| *notes = self.blocks.source_notes())?;
         blocks.save_floor(&[], &floor)
     }
 

@@ -18,6 +18,9 @@ Such a head is followed only once the source shows, for 0.8 root intervals, that
 
 `a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second`, which fails without the fix.
 
-## Still open
+## After a restart
 
-A tester of the fix restarted the node once it was at B5, and one late answer took it back to A6. The abandoned heads are rebuilt from the held roots, which no longer have A6. They would have to be saved beside the floor.
+A tester of the fix restarted the node once it was at B5, and one late answer took it back to A6. The abandoned heads were rebuilt from the held roots, which no longer had A6.
+
+They are now saved beside the floor, before the engine is told of the new branch. Only those are saved that are dated no earlier than the head, and at most the last 16. So an ordinary reorganisation writes nothing, and one within a second costs two syncs.
+`nor_does_it_after_a_restart_or_a_kill` fails without that.

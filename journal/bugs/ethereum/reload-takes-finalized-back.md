@@ -12,7 +12,7 @@ The highest tags belonged to the node that a reload replaces.
 
 ## Fix
 
-They belong to the HTTP server, as filters do. They are not saved, so a restart behind a late backend can still take them back.
+They were given to the HTTP server, as filters are. Since then they are [saved in the store](restart-takes-finalized-back.md).
 
 ## Test
 

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -98,13 +97,6 @@ impl OwnHeaders for Option<TrustedHeader> {
     }
 }
 
-/// The numbers and hashes of the highest blocks that the source has called so.
-#[derive(Default)]
-pub(crate) struct HighestTags {
-    pub safe: Mutex<Option<(u64, B256)>>,
-    pub finalized: Mutex<Option<(u64, B256)>>,
-}
-
 /// A blocking client of the root source. Clones share their connections, and what they have learnt.
 #[derive(Clone)]
 pub(crate) struct SourceClient {
@@ -113,13 +105,12 @@ pub(crate) struct SourceClient {
     pub chain_id: u64,
     own: Arc<dyn OwnHeaders>,
     outlines: Arc<Outlines>,
-    pub tags: Arc<HighestTags>,
 }
 
 impl SourceClient {
     pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnHeaders + 'static) -> Self {
         let outlines = Arc::new(outlines());
-        Self { client, chain_id, own: Arc::new(own), outlines, tags: Arc::default() }
+        Self { client, chain_id, own: Arc::new(own), outlines }
     }
 
     /// Our chain up to `head`, against which the source's answers are then judged.

@@ -7,7 +7,7 @@ use alloy_primitives::{B256, Bytes};
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 
-use super::ChainNotes;
+use super::{ChainNotes, SourceNotes};
 use crate::files::{Location, RecordKind};
 
 /// A block as it is saved, to be checked again when it is read.
@@ -74,6 +74,7 @@ pub(super) struct Ending {
     pub unchecked: Vec<u64>,
     pub floor: Floor,
     pub notes: Option<ChainNotes>,
+    pub source_notes: Option<SourceNotes>,
 }
 
 /// Whether a saved block may be passed on.

@@ -29,7 +29,7 @@ pub(crate) use self::contents::Floor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
-pub use self::notes::{ChainNotes, Highest, Skip};
+pub use self::notes::{Abandoned, ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use crate::files::{Folder, Header, Log, Records, record_bytes};
 use crate::{Error, Options, Result};
 
@@ -43,6 +43,8 @@ pub(crate) struct BlockLog {
     extra_bytes: AtomicU64,
     least_budget_bytes: u64,
     ancestors: Mutex<Ancestors>,
+    /// Those that are durable, which clients read without waiting for the disk.
+    source_notes: Mutex<SourceNotes>,
     retained_blocks: u64,
     folder: Folder,
 }
@@ -52,6 +54,7 @@ struct State {
     contents: Contents,
     /// Those for the next ending.
     notes: Option<ChainNotes>,
+    source_notes: Option<SourceNotes>,
     budget_bytes: u64,
 }
 
@@ -60,13 +63,20 @@ impl BlockLog {
     pub(crate) fn new(folder: &Folder, identity: Header, options: &Options) -> Self {
         let budget_bytes = options.block_log_bytes();
         let files = Files::new(folder, identity, budget_bytes);
-        let state = State { files, contents: Contents::default(), notes: None, budget_bytes };
+        let state = State {
+            files,
+            contents: Contents::default(),
+            notes: None,
+            source_notes: None,
+            budget_bytes,
+        };
         Self {
             state: Mutex::new(state),
             bytes: AtomicU64::new(0),
             extra_bytes: AtomicU64::new(0),
             least_budget_bytes: budget_bytes,
             ancestors: Mutex::default(),
+            source_notes: Mutex::default(),
             retained_blocks: options.retained_blocks,
             folder: folder.clone(),
         }
@@ -78,6 +88,8 @@ impl BlockLog {
         self.change(|state| {
             state.contents = state.files.load()?;
             state.notes = state.contents.ending.notes.clone();
+            state.source_notes = state.contents.ending.source_notes.clone();
+            *self.source_notes.lock() = state.source_notes.clone().unwrap_or_default();
             // Old blocks stay until maintenance knows whether there is still room for them.
             let extra_bytes = state.files.bytes().saturating_sub(self.least_budget_bytes);
             self.extra_bytes.store(extra_bytes, Ordering::Relaxed);
@@ -121,6 +133,37 @@ impl BlockLog {
             state.notes = Some(notes).filter(|notes| *notes != ChainNotes::default());
             let floor = state.contents.ending.floor.clone();
             unless_full(state.save(Kind::Checked, &[], &floor)).map(drop)
+        })
+    }
+
+    pub(crate) fn source_notes(&self) -> SourceNotes {
+        self.source_notes.lock().clone()
+    }
+
+    /// Makes a `change` to them durably, or not at all. A folder that is read-only has it until it is closed.
+    pub(crate) fn change_source_notes(&self, change: impl Fn(&mut SourceNotes)) -> Result<()> {
+        let changed = || {
+            let before = self.source_notes();
+            let mut notes = before.clone();
+            change(&mut notes);
+            (notes != before).then_some(notes)
+        };
+        if changed().is_none() {
+            return Ok(());
+        }
+        self.change(|state| {
+            let Some(notes) = changed() else { return Ok(()) };
+            if !self.folder.is_read_only() {
+                let saved = Some(notes.clone()).filter(|notes| *notes != SourceNotes::default());
+                let before = std::mem::replace(&mut state.source_notes, saved);
+                let floor = state.contents.ending.floor.clone();
+                if let Err(error) = state.save(Kind::Checked, &[], &floor) {
+                    state.source_notes = before;
+                    return Err(error);
+                }
+            }
+            *self.source_notes.lock() = notes;
+            Ok(())
         })
     }
 
@@ -322,7 +365,12 @@ impl State {
             Kind::Checked => self.contents.ending.unchecked.clone(),
             Kind::Unchecked => blocks.iter().map(SavedBlock::number).collect(),
         };
-        Ending { unchecked, floor: floor.clone(), notes: self.notes.clone() }
+        Ending {
+            unchecked,
+            floor: floor.clone(),
+            notes: self.notes.clone(),
+            source_notes: self.source_notes.clone(),
+        }
     }
 
     /// Appends `floor`, after those of `blocks` that are in none of the files that stay.

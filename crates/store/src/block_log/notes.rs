@@ -16,6 +16,42 @@ pub struct ChainNotes {
     pub new_branch: Option<TrustedHeader>,
 }
 
+/// What a root source has said that no late backend may take back. It is saved beside the floor too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
+pub struct SourceNotes {
+    /// Blocks that the chain has left, and whose dates do not show it.
+    pub abandoned: Vec<Abandoned>,
+    /// The highest block that it has called `safe`.
+    pub safe: Option<Tagged>,
+    /// The highest that it has called `finalized`.
+    pub finalized: Option<Tagged>,
+}
+
+/// A block that the chain has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct Abandoned {
+    /// Its hash.
+    pub hash: B256,
+    /// Its time.
+    pub timestamp_ms: u64,
+}
+
+impl From<&TrustedHeader> for Abandoned {
+    fn from(header: &TrustedHeader) -> Self {
+        Self { hash: header.hash(), timestamp_ms: header.timestamp_ms }
+    }
+}
+
+/// The block that a tag stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, RlpEncodable, RlpDecodable)]
+pub struct Tagged {
+    /// Its number.
+    pub number: u64,
+    /// Its hash.
+    pub hash: B256,
+}
+
 /// Two headers that the store was complete at in turn. Parent hashes were seen to lead from the later to the earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 pub struct Skip {

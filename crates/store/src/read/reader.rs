@@ -17,7 +17,7 @@ use crate::files::{LogPosition, Name};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
-use crate::{ChainNotes, DiskUse, Options, Packed, Result, SavedBlock};
+use crate::{ChainNotes, DiskUse, Options, Packed, Result, SavedBlock, SourceNotes};
 
 /// Pages that are measured under one lock of the index.
 const MEASURED_TOGETHER: usize = 192;
@@ -237,6 +237,16 @@ impl Reader {
     /// Those notes. This waits for a save that is under way.
     pub fn chain_notes(&self) -> ChainNotes {
         self.shared.blocks.notes()
+    }
+
+    /// What is durably known of the root source. This never waits for the disk.
+    pub fn source_notes(&self) -> SourceNotes {
+        self.shared.blocks.source_notes()
+    }
+
+    /// Makes a `change` to that durably, or not at all. One that changes nothing does not wait for the disk.
+    pub fn change_source_notes(&self, change: impl Fn(&mut SourceNotes)) -> Result<()> {
+        self.shared.blocks.change_source_notes(change)
     }
 
     /// The blocks that are kept for peers.

@@ -70,10 +70,12 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             late_since: None,
             left_since: None,
             unchecked: None,
+            void_above: None,
         };
         let mut last = None;
         while !shared.is_stopping() {
             let polled = watcher.poll();
+            watcher.save_notes();
             *shared.lead_over_source.lock() = Some(watcher.source.clock_lead());
             note_trouble(&shared, polled.as_ref().err());
             if let Some(head) = watcher.seen.head().filter(|head| Some(head.hash()) != last) {
@@ -102,7 +104,7 @@ fn seen_by_store(shared: &Shared, window: usize) -> Option<Seen> {
                 chain = shared.chain.ancestors(newest, held.clone());
                 chain.push(newest.clone());
             }
-            let mut seen = Seen::new(chain, &held, window);
+            let mut seen = Seen::new(chain, &held, &reader.source_notes().abandoned, window);
             if let Some(head) = reader.chain_notes().new_branch
                 && !matches!(seen.sort(&head), Sort::Same | Sort::Late)
             {
@@ -141,6 +143,8 @@ struct Watcher {
     left_since: Option<Instant>,
     /// A newer head that may be of another branch, if the source failed before that was checked.
     unchecked: Option<TrustedHeader>,
+    /// The number that the chain has gone back to, until no saved tag is above it.
+    void_above: Option<u64>,
 }
 
 impl Watcher {
@@ -326,6 +330,11 @@ impl Watcher {
 
     fn tell(&mut self, mut branch: Vec<TrustedHeader>) {
         let from_disk = if self.told_from.is_none() { self.held_from(0).pop() } else { None };
+        if let Some((ours, head)) = self.seen.head().zip(branch.last())
+            && head.number < ours.number
+        {
+            self.void_above = Some(head.number);
+        }
         for header in &branch {
             let is_linked = self.seen.follow(header.clone());
             let first = self.told_from.filter(|_| is_linked).unwrap_or(header.number);
@@ -337,7 +346,24 @@ impl Watcher {
         {
             branch.insert(0, left);
         }
+        self.save_notes();
         self.shared.tell(Event::Branch(branch));
+    }
+
+    /// Saves what a reorganisation has changed. A store that cannot take that takes no block either, and is tried
+    /// again after each poll.
+    fn save_notes(&mut self) {
+        let Some(reader) = self.shared.store.reader() else { return };
+        let abandoned = self.seen.to_save();
+        let saved = reader.change_source_notes(|notes| {
+            notes.abandoned.clone_from(&abandoned);
+            for tag in [&mut notes.safe, &mut notes.finalized] {
+                tag.take_if(|tag| self.void_above.is_some_and(|last| tag.number > last));
+            }
+        });
+        if saved.is_ok() {
+            self.void_above = None;
+        }
     }
 }
 

@@ -8,9 +8,13 @@ use std::collections::VecDeque;
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
+use larkspur_store::Abandoned;
 
 /// How many windows of abandoned blocks are remembered. Any before those are dated too early to be followed.
 const ABANDONED_WINDOWS: usize = 4;
+
+/// How many are saved. Each floor repeats them, and a full disk has little room for that.
+const SAVED_BLOCKS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Sort {
@@ -31,17 +35,37 @@ pub(super) struct Seen {
     /// Our head and its known ancestors, oldest first.
     chain: VecDeque<TrustedHeader>,
     /// The blocks that were once in `chain`, and are not known to lead to its head.
-    abandoned: VecDeque<B256>,
+    abandoned: VecDeque<Abandoned>,
     window: usize,
 }
 
 impl Seen {
-    /// What a store shows that has the roots `held`, of which those of `chain` lead to its newest.
-    pub(super) fn new(chain: Vec<TrustedHeader>, held: &[TrustedHeader], window: usize) -> Self {
+    /// What a store shows that has the roots `held`, of which those of `chain` lead to its newest, and has `saved`
+    /// what [`Self::to_save`] gave.
+    pub(super) fn new(
+        chain: Vec<TrustedHeader>,
+        held: &[TrustedHeader],
+        saved: &[Abandoned],
+        window: usize,
+    ) -> Self {
         let mut seen = Self { chain: chain.into(), abandoned: VecDeque::new(), window };
+        let held = held.iter().map(Abandoned::from).filter(|it| !saved.contains(it));
         seen.abandoned =
-            held.iter().map(|it| it.hash()).filter(|it| seen.get(*it).is_none()).collect();
+            held.chain(saved.iter().copied()).filter(|it| seen.get(it.hash).is_none()).collect();
         seen
+    }
+
+    /// The abandoned blocks that would pass for new ones if they were forgotten.
+    pub(super) fn to_save(&self) -> Vec<Abandoned> {
+        let ours_ms = self.head().map_or(0, |ours| ours.timestamp_ms);
+        let mut blocks =
+            self.abandoned.iter().copied().filter(|it| it.timestamp_ms >= ours_ms).collect();
+        keep_last(&mut blocks, SAVED_BLOCKS);
+        blocks.into()
+    }
+
+    fn is_abandoned(&self, hash: B256) -> bool {
+        self.abandoned.iter().any(|it| it.hash == hash)
     }
 
     pub(super) fn head(&self) -> Option<&TrustedHeader> {
@@ -59,7 +83,7 @@ impl Seen {
             return Sort::Same;
         }
         let age = |it: &TrustedHeader| (it.timestamp_ms, it.number);
-        let was_abandoned = self.abandoned.contains(&head.hash());
+        let was_abandoned = self.is_abandoned(head.hash());
         if head.parent == ours.hash() {
             return Sort::New;
         }
@@ -74,7 +98,7 @@ impl Seen {
         let is_other_branch = self.chain.iter().any(|it| it.contradicts(head));
         if head.timestamp_ms == ours.timestamp_ms {
             if is_other_branch { Sort::New } else { Sort::Unlinked }
-        } else if is_higher || (is_other_branch && !self.abandoned.contains(&head.parent)) {
+        } else if is_higher || (is_other_branch && !self.is_abandoned(head.parent)) {
             Sort::OlderBranch
         } else {
             Sort::Late
@@ -85,8 +109,8 @@ impl Seen {
     pub(super) fn follow(&mut self, header: TrustedHeader) -> bool {
         let parent = self.chain.iter().rposition(|it| it.hash() == header.parent);
         let replaced = self.chain.drain(parent.map_or(0, |at| at + 1)..);
-        self.abandoned.extend(replaced.map(|it| it.hash()));
-        self.abandoned.retain(|hash| *hash != header.hash());
+        self.abandoned.extend(replaced.map(|it| Abandoned::from(&it)));
+        self.abandoned.retain(|it| it.hash != header.hash());
         self.chain.push_back(header);
         keep_last(&mut self.chain, self.window);
         keep_last(&mut self.abandoned, self.window * ABANDONED_WINDOWS);
@@ -117,7 +141,7 @@ mod tests {
 
     #[test]
     fn each_head_is_sorted_by_its_date_and_by_what_was_seen() {
-        let mut seen = Seen::new(Vec::new(), &[], 8);
+        let mut seen = Seen::new(Vec::new(), &[], &[], 8);
         for name in 0xa3..=0xa8 {
             seen.follow(header(name, name - 1, (name & 0xf).into()));
         }

@@ -190,7 +190,9 @@ impl Batch {
                 self.finish_call(answer);
             }
             Need::Tag(tag) => {
-                if let Err(error) = self.tags.learn(tag, &*self.rpc.source, &self.caller).await {
+                if let Err(error) =
+                    self.tags.learn(tag, self.rpc.source.clone(), &self.caller).await
+                {
                     self.finish_call(Err(error));
                 }
             }

@@ -14,7 +14,6 @@ use super::filters::Installed;
 use super::params::BlockId;
 use super::source::StateSource;
 use crate::head_log::{HeadLog, NewHeads, Place};
-use crate::source_client::HighestTags;
 
 /// How often that task looks while nothing can be read, or if its source does not tell of new heads.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,7 +26,6 @@ const STALE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(in crate::http) struct Streams {
     pub(super) log: Arc<HeadLog>,
     pub(super) filters: Installed,
-    pub(super) tags: Arc<HighestTags>,
     /// Told each time that this happens.
     replaced: watch::Sender<()>,
 }

@@ -84,7 +84,7 @@ impl Rpc {
     /// All the methods of a node.
     pub(super) fn of_node(site: Arc<Site>, streams: &Arc<Streams>, metrics: RpcMetrics) -> Self {
         site.node.note_heads_in(streams.log.clone());
-        Self::new(Arc::new(NodeState::of(&site, &streams.tags)), Some(&site), streams, metrics)
+        Self::new(Arc::new(NodeState::of(&site)), Some(&site), streams, metrics)
     }
 
     /// The methods of a pinned state, which has no node behind it.

@@ -2,9 +2,11 @@
 //!
 //! Only the source knows, and it is asked once in each request. The state is then read here, at the hash
 //! that it names, so a block of another branch is never taken for it. Neither goes back while its block is on
-//! our chain, whatever a late backend says.
+//! our chain, whatever a late backend says. So each is saved before it is given.
 
-use alloy_primitives::B256;
+use std::sync::Arc;
+
+use larkspur_store::{SourceNotes, Tagged};
 use serde_json::json;
 
 use super::answer::{Question, pass_on};
@@ -34,7 +36,7 @@ impl Tags {
     pub(super) async fn learn(
         &mut self,
         tag: BlockId,
-        source: &dyn StateSource,
+        source: Arc<dyn StateSource>,
         caller: &Caller,
     ) -> Result<(), Error> {
         let (name, known) = match tag {
@@ -43,32 +45,38 @@ impl Tags {
         };
         let root_source = source.root_source().ok_or(Error::NoTag(name))?;
         let chain = root_source.through(&source.open(BlockId::Latest)?.0);
-        let question = Question::new(AnswerSize::Small, move || ask(&chain, name));
-        let (number, hash) = pass_on(question, caller).await?;
+        let question = Question::new(AnswerSize::Small, move || ask(&*source, &chain, name));
+        let Tagged { number, hash } = pass_on(question, caller).await?;
         *known = Some(BlockId::Exact(number, hash));
         Ok(())
     }
 }
 
 /// The highest block of our chain that the source has called `name`, now or before.
-fn ask(chain: &SourceChain, name: &'static str) -> Result<(u64, B256), Error> {
+fn ask(source: &dyn StateSource, chain: &SourceChain, name: &'static str) -> Result<Tagged, Error> {
     let judge = |block: Option<Outline>| {
         let Some(block) = block else { return Ok(None) };
         chain.ensure_has(block.number(), block.hash)?;
-        Ok(Some((block.number(), block.hash)))
+        Ok(Some(Tagged { number: block.number(), hash: block.hash }))
     };
     chain.source.check_chain()?;
     let named = chain.source.ask("eth_getBlockByNumber", json!([name, false]), judge)?;
     let named = named.ok_or(Error::NoTag(name))?;
-    let tags = &chain.source.tags;
-    let highest = if name == "safe" { &tags.safe } else { &tags.finalized };
-    let before = *highest.lock();
+    let saved = || Ok::<_, Error>(*place_of(name, &mut source.reader()?.source_notes()));
+    let before = saved()?;
     let is_abandoned = match before {
-        Some((number, hash)) if (number, hash) > named => !chain.has(number, hash)?,
+        Some(before) if before > named => !chain.has(before.number, before.hash)?,
         _ => false,
     };
-    let mut highest = highest.lock();
-    highest.take_if(|highest| is_abandoned && Some(*highest) == before);
-    let block = highest.map_or(named, |highest| highest.max(named));
-    Ok(*highest.insert(block))
+    source.reader()?.change_source_notes(|notes| {
+        let highest = place_of(name, notes);
+        if *highest < Some(named) || (is_abandoned && *highest == before) {
+            *highest = Some(named);
+        }
+    })?;
+    Ok(saved()?.unwrap_or(named))
+}
+
+fn place_of<'a>(name: &str, notes: &'a mut SourceNotes) -> &'a mut Option<Tagged> {
+    if name == "safe" { &mut notes.safe } else { &mut notes.finalized }
 }

@@ -143,13 +143,24 @@ fn a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_th
 }
 
 #[test]
-fn known_issue_nor_does_it_after_a_restart() {
-    let (it, a3) = after_a_shorter_branch();
-    let it = it.restart();
-    it.name_as_latest(&a3, 4);
-    it.node.wait_until("the abandoned head", |_| it.latest()["result"]["hash"] == a3["hash"]);
-    it.source.set_fault(|_, _| None);
-    it.reach_block(dated(&it, 0xb3, 0xb2, Now::unix_ms() / 1_000 + 1));
+fn nor_does_it_after_a_restart_or_a_kill() {
+    for is_killed in [false, true] {
+        let (mut it, a3) = after_a_shorter_branch();
+        if is_killed {
+            drop(it.node);
+            it.node = Sourced::run(&it.place, &it.source);
+            it.node.wait_for("following");
+        }
+        let it = it.restart();
+        it.name_as_latest(&a3, 0);
+        it.node.wait_until("the true reason", |status| {
+            assert_ne!(it.latest()["result"]["hash"], a3["hash"]);
+            status["reason_code"] == "root_source"
+        });
+        it.source.set_fault(|_, _| None);
+        it.reach_block(dated(&it, 0xa4, 0xa3, Now::unix_ms() / 1_000 + 1));
+        it.restart().node.wait_for_block(4);
+    }
 }
 
 #[test]
