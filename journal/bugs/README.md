@@ -12,11 +12,10 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
 | [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` |
-| [A batch of receipts times out](ethereum/batch-of-receipts-times-out.md) | `known_issue_the_calls_of_a_batch_wait_for_the_source_together` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Rot in a block that a full disk serves past its torn mark passes for a torn write](damage/rotted-mark-holds-a-block-back.md) | `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported` |
-| [A backend that is far behind denies an old transaction](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers` |
+| [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, `known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` |
 | A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
@@ -397,11 +396,13 @@ Root sources, other clients, and forks of a pinned state.
 - [Filters and subscriptions left out heads that could be read](ethereum/filters-skip-heads.md)
 - [A node that was started without its root source denied every transaction](ethereum/forgotten-source-denies-transactions.md)
 - [A state that was pinned for a fork made up fees, and denied transactions](ethereum/fork-was-told-untruths.md)
+- [A filter of 1,000 addresses was sent on with 1,001](ethereum/full-filter-is-widened.md)
 - [Honest go-ethereum peers were called liars](ethereum/geth-cuts-storage-short.md)
 - [go-ethereum could not join a state that has a large code](ethereum/geth-gets-no-large-code.md)
 - [One large code made every go-ethereum peer a liar](ethereum/geth-sends-large-codes.md)
 - [A block of over 10 MiB could not be passed on](ethereum/large-source-answer.md)
 - [A chain whose network id is not its chain id could not be joined](ethereum/network-id.md)
+- [A late backend's `[]` was passed on for an old range](ethereum/old-range-has-no-witness.md)
 - [One failed call to the root source cost every held root, or the pivot](ethereum/one-failed-parent.md)
 - [Receipts and blocks were passed on from a source on another chain](ethereum/other-chain-passed-on.md)
 - [A pinned state gave what came after its block](ethereum/pin-gives-later-blocks.md)

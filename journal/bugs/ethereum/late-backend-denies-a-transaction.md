@@ -1,6 +1,6 @@
 # A late backend made the node deny a transaction of its own newest block
 
-Fixed for the blocks whose headers the node has. Found by a tester of the connectors to Ethereum.
+Fixed for the blocks whose headers the node has, and for all blocks if the source gives a batch to one backend. Found by a tester of the connectors to Ethereum.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ The answer was not compared with our blocks, which list their transactions.
 
 ## Fix
 
-`null` and "pending" are errors if one of the last 128 known blocks lists the transaction. A node that has just joined, and a pinned backup, fetch 16 blocks for that. A mined one must name a block of our chain. The source must also have our newest block, before and after.
+`null` and "pending" are errors if one of the last 128 known blocks lists the transaction. A node that has just joined, and a pinned backup, fetch 16 blocks for that. A mined one must name a block of our chain.
 
-That leaves a balancer with a backend that is further behind. `null` names no block, and no call can add a witness to it. Fetching more blocks only moves the bound.
+That left a backend that is further behind, since `null` names no block. So any other question now goes [in one batch with a probe](../../many-backends.md#a-probe-in-the-same-batch), which shows that its backend has our newest block.
+
+A balancer that splits batches or refuses them has no request that ties two answers to one backend. Its late backend's `null` is then byte for byte a sound one's, and only refusing every `null` would avoid it.
 
 ## Cost
 
-A node that is not synced refuses both calls. Each takes five calls to the source, where it took three, in as many round trips as before.
+A node that is not synced refuses both calls. Each takes two calls to the source in one round trip, or one call if a known block lists the transaction.
 
 ## Test
 
-`each_answer_of_a_node_is_right_or_an_error_whichever_backend_gives_it`, and the same for a pinned backup, in `crates/node/tests/cli/source_faults/backends.rs`. What is left is bounded by `known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers`.
+`each_answer_of_a_node_is_right_or_an_error_whichever_backend_gives_it`, and the same for a pinned backup, in `crates/node/tests/cli/source_faults/backends.rs`. `a_backend_that_is_far_behind_denies_no_transaction_block_or_log_of_any_age` fails without the probe. What is left is bounded by `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction`.

@@ -4,15 +4,15 @@
 //! matter which backend gives a header. Below any reorganisation it takes the source's word.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::{Outline, SourceClient, SourceError};
+use super::{Outline, SourceClient, SourceError, UNKNOWN_BLOCK, until_not_late};
 
 /// How far from our block parent hashes are followed. Ethereum has finalized any block that is deeper.
 pub(crate) const LINKED_BLOCKS: u64 = 128;
@@ -31,40 +31,81 @@ pub(crate) struct SourceChain {
 }
 
 impl SourceChain {
-    /// [`SourceClient::ask`], [while the source has our block](Self::while_source_has_head).
+    /// [`SourceClient::ask`], of a backend that has our block on its chain.
     pub(crate) fn ask<T: DeserializeOwned, U>(
         &self,
         method: &'static str,
         params: Value,
         judge: impl Fn(T) -> Result<U, SourceError>,
     ) -> Result<U, SourceError> {
-        self.while_source_has_head(|| self.source.ask(method, params, judge))
+        let probed = until_not_late(|| {
+            let question = (method, params.clone());
+            let Some(probed) = self.source.call_with_probe(self.probe(), question)? else {
+                return Ok(None);
+            };
+            self.ensure_is_head(probed.probe)?;
+            probed.answer.and_then(&judge).map(Some)
+        });
+        match probed {
+            Ok(Some(answer)) => Ok(answer),
+            // Without batches this catches a failover, though other backends of a balancer may answer the probes.
+            Ok(None) => {
+                self.ensure_source_has_head()?;
+                let answer = self.source.ask(method, params, judge);
+                self.ensure_source_has_head()?;
+                answer
+            }
+            Err(late @ SourceError::OtherBranch(_)) => self.source.check_chain().and(Err(late)),
+            Err(failure) => Err(failure),
+        }
     }
 
-    /// What `ask` gives, if the source has our block both before and after. That catches a failover where
-    /// the answer itself shows nothing, though other backends of a balancer may answer those calls.
-    pub(crate) fn while_source_has_head<T>(
-        &self,
-        ask: impl FnOnce() -> Result<T, SourceError>,
-    ) -> Result<T, SourceError> {
-        self.ensure_source_has_head()?;
-        let answer = ask()?;
-        self.ensure_source_has_head()?;
-        Ok(answer)
+    /// It goes by number, since a backend also has by hash the blocks that it has left or has yet to choose.
+    fn probe(&self) -> (&'static str, Value) {
+        ("eth_getBlockByNumber", json!([U64::from(self.head.number), false]))
+    }
+
+    fn ensure_is_head(&self, block: Option<Outline>) -> Result<(), SourceError> {
+        match block {
+            Some(block) if block.hash == self.head.hash() => Ok(()),
+            _ => Err(SourceError::OtherBranch(self.head.number)),
+        }
     }
 
     fn ensure_source_has_head(&self) -> Result<(), SourceError> {
-        let params = json!([U64::from(self.head.number), false]);
-        let judge = |block: Option<Outline>| match block {
-            Some(block) if block.hash == self.head.hash() => Ok(()),
-            _ => Err(SourceError::OtherBranch(self.head.number)),
-        };
+        let (method, params) = self.probe();
         // Together they take one round trip.
         thread::scope(|scope| {
             let chain = scope.spawn(|| self.source.check_chain());
-            let branch = self.source.ask("eth_getBlockByNumber", params, judge);
+            let branch = self.source.ask(method, params, |block| self.ensure_is_head(block));
             chain.join().expect("a call does not panic").and(branch)
         })
+    }
+
+    /// The block that a client has named by its `hash`, if that is [given](Self::gives).
+    pub(crate) fn find(&self, hash: B256) -> Result<Option<Arc<Outline>>, SourceError> {
+        let judge =
+            |block: Option<Outline>| block.filter(|it| it.hash == hash).ok_or(UNKNOWN_BLOCK);
+        let block = match self.source.known_outline(hash) {
+            Some(known) => known,
+            None => match self.ask("eth_getBlockByHash", json!([hash, false]), judge) {
+                Ok(block) => self.source.keep(block),
+                Err(SourceError::Objects { .. }) => {
+                    self.ensure_none(|it| it.parent_hash == hash && it.number() > 0)?;
+                    return Ok(None);
+                }
+                Err(failure) => return Err(failure),
+            },
+        };
+        Ok(self.gives(&block)?.then_some(block))
+    }
+
+    /// Whether one of our blocks that are at hand lists this `transaction`.
+    pub(crate) fn is_known_to_list(&self, transaction: B256) -> bool {
+        let head = self.source.known_outline(self.head.hash());
+        iter::successors(head, |child| self.source.known_outline(child.parent_hash))
+            .take(LINKED_BLOCKS as usize)
+            .any(|block| block.transactions.contains(&transaction))
     }
 
     /// Whether block `number` is so near ours that parent hashes decide which it is.
@@ -74,7 +115,7 @@ impl SourceChain {
 
     /// Whether `block` is given to a client that names its hash. That may be from a receipt of a block which a running
     /// node has yet to reach. A pinned state gives none after its own.
-    pub(crate) fn gives(&self, block: &Outline) -> Result<bool, SourceError> {
+    fn gives(&self, block: &Outline) -> Result<bool, SourceError> {
         let may_give = block.number() <= self.head.number || self.source.own.heard_head().is_some();
         Ok(may_give && self.has(block.number(), block.hash)?)
     }

@@ -5,7 +5,7 @@
 //! a range must show a *witness*, which is a log of the last of our blocks in it that has any.
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use alloy_primitives::{Address, B256, Bloom, U64};
 use serde::de::Error as _;
@@ -17,6 +17,9 @@ use super::chain::LINKED_BLOCKS;
 use super::{Outline, SourceChain, SourceClient, SourceError};
 
 const GET_LOGS: &str = "eth_getLogs";
+
+/// The most addresses that go-ethereum takes in a filter, and the most topics in one place.
+const MAX_CHOICES: usize = 1_000;
 
 /// Which logs are wanted. An empty list allows anything.
 #[derive(Clone)]
@@ -49,6 +52,29 @@ impl Filter {
             allow(choices, *topic);
         }
         wider
+    }
+
+    /// One or two filters that share out what this allows, and have room to be widened.
+    fn parts(&self) -> Vec<Self> {
+        fn halve<T: Ord>(choices: &mut Vec<T>) -> Option<Vec<T>> {
+            if choices.len() >= MAX_CHOICES {
+                choices.sort_unstable();
+                choices.dedup();
+            }
+            (choices.len() >= MAX_CHOICES).then(|| choices.split_off(choices.len() / 2))
+        }
+        let mut first = self.clone();
+        if let Some(addresses) = halve(&mut first.addresses) {
+            return vec![Self { addresses, ..first.clone() }, first];
+        }
+        for place in 0..first.topics.len() {
+            if let Some(choices) = halve(&mut first.topics[place]) {
+                let mut second = first.clone();
+                second.topics[place] = choices;
+                return vec![first, second];
+            }
+        }
+        vec![first]
     }
 
     fn params(&self, first: u64, last: u64) -> Value {
@@ -197,14 +223,19 @@ impl SourceChain {
         filter: &Filter,
     ) -> Result<Vec<Log>, SourceError> {
         let (first, last) = range.into_inner();
-        let params = filter.widened_to(witness).params(first, last);
-        self.source.ask(GET_LOGS, params, |mut logs: Vec<Log>| {
-            if self.last_block_of(&logs, first..=last)? != Some(last) {
-                return Err(SourceError::Incomplete(last));
-            }
-            logs.retain(|log| log.fields.block_number != Some(U64::from(last)));
-            allowed(logs, filter)
-        })
+        let mut found = Vec::new();
+        for part in filter.parts() {
+            let params = part.widened_to(witness).params(first, last);
+            found.extend(self.source.ask(GET_LOGS, params, |mut logs: Vec<Log>| {
+                if self.last_block_of(&logs, first..=last)? != Some(last) {
+                    return Err(SourceError::Incomplete(last));
+                }
+                logs.retain(|log| log.fields.block_number != Some(U64::from(last)));
+                allowed(logs, &part)
+            })?);
+        }
+        found.sort_by_key(|log| (log.fields.block_number, log.fields.log_index));
+        Ok(found)
     }
 
     /// The number of the last block that `logs` name. It fails unless they are of our blocks in `range`.
@@ -237,14 +268,49 @@ impl SourceChain {
             return Ok(None);
         }
         let blocks = self.blocks_down_from(*range.end(), self.hash_at(*range.end())?);
+        let mut unseen =
+            *range.start().max(&range.end().saturating_sub(LINKED_BLOCKS))..*range.end();
         for (number, block) in range.rev().zip(blocks) {
             let block = block?;
+            unseen.end = number;
             if block.logs_bloom != Some(Bloom::ZERO) {
                 let logs = self.source.logs_of(&block)?;
                 if !logs.is_empty() {
                     return Ok(Some((number, logs)));
                 }
             }
+        }
+        let Some(number) = self.last_with_logs(unseen)? else { return Ok(None) };
+        let block =
+            self.source.outline(self.hash_at(number)?)?.ok_or(SourceError::Lacks(number))?;
+        let logs = self.source.logs_of(&block)?;
+        if logs.is_empty() {
+            return Err(SourceError::Incomplete(number));
+        }
+        Ok(Some((number, logs)))
+    }
+
+    /// The last of `blocks` in which a search finds any log. That takes far fewer calls than their headers would.
+    /// The first searches are short, since a busy chain's blocks have many.
+    fn last_with_logs(&self, mut blocks: Range<u64>) -> Result<Option<u64>, SourceError> {
+        let any = Filter { addresses: Vec::new(), topics: Vec::new() };
+        let mut count = 2;
+        while !blocks.is_empty() {
+            let first = blocks.start.max(blocks.end.saturating_sub(count));
+            let last = blocks.end - 1;
+            let judge = |logs: Vec<Log>| self.last_block_of(&logs, first..=last);
+            match self.source.ask(GET_LOGS, any.params(first, last), judge) {
+                Ok(None) => blocks.end = first,
+                // The source allows no such search, so its probe is all that there is.
+                Err(
+                    SourceError::TooLarge(_)
+                    | SourceError::Objects { .. }
+                    | SourceError::Refused(..)
+                    | SourceError::NoMethod(..),
+                ) => break,
+                found => return found,
+            }
+            count *= 4;
         }
         Ok(None)
     }

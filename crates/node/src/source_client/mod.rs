@@ -9,6 +9,7 @@ mod chain;
 mod forks;
 mod logs;
 mod outline;
+mod probes;
 mod refusals;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -24,6 +26,7 @@ pub use self::forks::Forks;
 pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
 pub(crate) use self::outline::Outline;
 use self::outline::{Outlines, outlines};
+use self::probes::Batches;
 use self::refusals::refusal;
 use crate::{CallError, RpcClient};
 
@@ -105,12 +108,13 @@ pub(crate) struct SourceClient {
     pub chain_id: u64,
     own: Arc<dyn OwnHeaders>,
     outlines: Arc<Outlines>,
+    batches: Arc<Mutex<Batches>>,
 }
 
 impl SourceClient {
     pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnHeaders + 'static) -> Self {
         let outlines = Arc::new(outlines());
-        Self { client, chain_id, own: Arc::new(own), outlines }
+        Self { client, chain_id, own: Arc::new(own), outlines, batches: Arc::default() }
     }
 
     /// Our chain up to `head`, against which the source's answers are then judged.
@@ -125,14 +129,7 @@ impl SourceClient {
         params: Value,
         judge: impl Fn(T) -> Result<U, SourceError>,
     ) -> Result<U, SourceError> {
-        let ask = || self.call_unchecked(method, params.clone()).and_then(&judge);
-        for _ in 1..ATTEMPTS {
-            match ask() {
-                Err(failure) if failure.may_be_late() => {}
-                answer => return answer,
-            }
-        }
-        ask()
+        until_not_late(|| self.call_unchecked(method, params.clone()).and_then(&judge))
     }
 
     /// The block with this hash, on whichever branch it is, unless neither we nor the source know it.
@@ -168,12 +165,16 @@ impl SourceClient {
         method: &'static str,
         params: Value,
     ) -> Result<T, SourceError> {
-        self.client.call(method, params).map_err(|error| match error {
+        self.client.call(method, params).map_err(|failure| self.explain(failure))
+    }
+
+    fn explain(&self, failure: CallError) -> SourceError {
+        match failure {
             CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
             CallError::Refused { method, code, message } => refusal(method, code, &message),
             CallError::Malformed(method, _) => SourceError::Malformed(method),
             CallError::TooLarge(method) => SourceError::TooLarge(method),
-        })
+        }
     }
 
     /// This is asked anew each time, because what stands behind a URL can change without a failed
@@ -209,4 +210,14 @@ impl SourceClient {
             _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
         }
     }
+}
+
+fn until_not_late<T>(ask: impl Fn() -> Result<T, SourceError>) -> Result<T, SourceError> {
+    for _ in 1..ATTEMPTS {
+        match ask() {
+            Err(failure) if failure.may_be_late() => {}
+            answer => return answer,
+        }
+    }
+    ask()
 }

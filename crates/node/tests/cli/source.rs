@@ -15,11 +15,15 @@ use tokio::runtime::Runtime;
 /// Sees each call's method and parameters, and may give the whole reply, with an HTTP `status`. It may also block.
 type Fault = Arc<dyn Fn(&str, &Value) -> Option<Value> + Send + Sync>;
 
+/// Gives the whole reply to a batch, from its calls and what answers each.
+type Batcher = Arc<dyn Fn(&[Value], &dyn Fn(&Value) -> Value) -> Value + Send + Sync>;
+
 /// An endpoint that has some blocks, of which the last is its head.
 pub(crate) struct Source {
     pub blocks: Arc<Mutex<Vec<Value>>>,
     pub url: String,
     fault: Arc<Mutex<Fault>>,
+    batcher: Arc<Mutex<Batcher>>,
     runtime: Option<Runtime>,
 }
 
@@ -35,18 +39,31 @@ impl Source {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let fault = Arc::new(Mutex::<Fault>::new(Arc::new(|_, _| None)));
         let (known, current_fault) = (blocks.clone(), fault.clone());
-        let answer = async move |Json(call): Json<Value>| {
-            let (method, params) = (call["method"].as_str().unwrap(), &call["params"]);
-            let fault = current_fault.lock().clone();
-            let reply = tokio::task::block_in_place(|| fault(method, params));
-            let honest = || json!({ "id": 1, "result": result(&known.lock(), method, &params[0]) });
+        let batcher: Batcher = Arc::new(|calls, answer| calls.iter().map(answer).collect());
+        let batcher = Arc::new(Mutex::new(batcher));
+        let current_batcher = batcher.clone();
+        let answer = async move |Json(request): Json<Value>| {
+            let answer = |call: &Value| {
+                let (method, params) = (call["method"].as_str().unwrap(), &call["params"]);
+                let fault = current_fault.lock().clone();
+                let honest = || json!({ "result": result(&known.lock(), method, &params[0]) });
+                let mut reply = fault(method, params).unwrap_or_else(honest);
+                if reply.is_object() {
+                    reply["id"] = call["id"].clone();
+                }
+                reply
+            };
+            let batcher = current_batcher.lock().clone();
+            let reply = tokio::task::block_in_place(|| match request.as_array() {
+                Some(calls) => batcher(calls, &answer),
+                None => answer(&request),
+            });
             let date = httpdate::fmt_http_date(SystemTime::now() - by);
-            let reply = reply.unwrap_or_else(honest);
             let status = StatusCode::from_u16(reply["status"].as_u64().unwrap_or(200) as u16);
             (status.unwrap(), [("date", date)], Json(reply))
         };
         runtime.spawn(axum::serve(listener, Router::new().fallback(post(answer))).into_future());
-        Self { blocks, url, fault, runtime: Some(runtime) }
+        Self { blocks, url, fault, batcher, runtime: Some(runtime) }
     }
 
     /// Adds blocks all at once. Each has a name such as 0xa2, whose last digit is its number, the name
@@ -60,6 +77,14 @@ impl Source {
         fault: impl Fn(&str, &Value) -> Option<Value> + Send + Sync + 'static,
     ) {
         *self.fault.lock() = Arc::new(fault);
+    }
+
+    /// Until this is called, each call of a batch is answered as if it had come alone.
+    pub(crate) fn set_batcher(
+        &self,
+        batcher: impl Fn(&[Value], &dyn Fn(&Value) -> Value) -> Value + Send + Sync + 'static,
+    ) {
+        *self.batcher.lock() = Arc::new(batcher);
     }
 
     /// From now on it gives this whole `reply` to `method`, and has no other fault.

@@ -21,7 +21,9 @@ use super::params::{BlockId, Params};
 use super::request::{Call, Request, refusal, write_reply};
 use super::tags::Tags;
 use super::{MAX_REQUEST_BYTES, Rpc};
+use crate::http::CALL_TIMEOUT;
 use crate::http::listener::Caller;
+use crate::source_client::SourceError;
 
 /// Room for the largest code in hex, and for the largest `eth_getProof`: a thousand proofs, ten nodes
 /// deep.
@@ -52,6 +54,10 @@ pub(super) struct Batch {
     started: Instant,
     tags: Tags,
     arrival_time_left: Duration,
+    /// When the client stops waiting.
+    deadline: Instant,
+    /// Whether the root source has answered one of the calls since its last pause.
+    has_source_answered: bool,
     reply: String,
 }
 
@@ -69,6 +75,8 @@ impl Batch {
             started: Instant::now(),
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
+            deadline: Instant::now() + CALL_TIMEOUT,
+            has_source_answered: false,
             reply: if is_batch { "[" } else { "" }.into(),
         });
         while let Some(waits) = batch.next_waits() {
@@ -187,7 +195,12 @@ impl Batch {
         match need {
             Need::Source(question) => {
                 let answer = pass_on(question, &self.caller).await;
-                self.finish_call(answer);
+                let pause = answer.as_ref().err().and_then(|error| self.pause_to_wait_out(error));
+                self.has_source_answered = answer.is_ok();
+                match pause {
+                    Some(pause) => tokio::time::sleep(pause).await,
+                    None => self.finish_call(answer),
+                }
             }
             Need::Tag(tag) => {
                 if let Err(error) =
@@ -207,6 +220,15 @@ impl Batch {
         if !self.calls.is_empty() {
             self.caller.take_turn().await;
         }
+    }
+
+    /// A batch that has run into the root source's rate limit goes on at the pace of that, for as long as it gains.
+    fn pause_to_wait_out(&self, error: &Error) -> Option<Duration> {
+        let pause = self.rpc.source.root_source()?.pause_left();
+        let is_paused =
+            !pause.is_zero() && matches!(error, Error::RootSource(SourceError::Unreachable(_)));
+        (is_paused && self.has_source_answered && Instant::now() + pause < self.deadline)
+            .then_some(pause)
     }
 
     /// An answer counts against the listener's budget at once, because a batch's reply grows for as long

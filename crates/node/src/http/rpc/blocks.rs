@@ -131,22 +131,12 @@ impl UnheldBlock {
     pub(super) fn outline(&self) -> Result<Option<Arc<Outline>>, SourceError> {
         let chain = &self.chain;
         let number = match self.id {
-            BlockId::Hash(hash) => return self.by_hash(hash),
+            BlockId::Hash(hash) => return chain.find(hash),
             BlockId::Number(number) | BlockId::Exact(number, _) => number,
             BlockId::Latest | BlockId::Safe | BlockId::Finalized => chain.head.number,
         };
         let block = chain.source.outline(chain.hash_at(number)?)?;
         block.ok_or(SourceError::Lacks(number)).map(Some)
-    }
-
-    fn by_hash(&self, hash: B256) -> Result<Option<Arc<Outline>>, SourceError> {
-        let chain = &self.chain;
-        let Some(block) = chain.while_source_has_head(|| chain.source.outline(hash))? else {
-            chain
-                .ensure_none(|it| it.hash == hash || (it.parent_hash == hash && it.number() > 0))?;
-            return Ok(None);
-        };
-        Ok(chain.gives(&block)?.then_some(block))
     }
 }
 

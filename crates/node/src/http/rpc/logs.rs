@@ -130,10 +130,8 @@ pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answe
 
 /// A source also gives the logs of blocks that the chain has left, and of those after ours.
 fn in_block(chain: &SourceChain, hash: B256, filter: &Filter) -> Result<Vec<Log>, SourceError> {
-    match chain.source.outline(hash)? {
-        Some(block) if chain.gives(&block)? => chain.logs_in_block(&block, filter),
-        _ => Err(UNKNOWN_BLOCK),
-    }
+    let block = chain.find(hash)?.ok_or(UNKNOWN_BLOCK)?;
+    chain.logs_in_block(&block, filter)
 }
 
 /// The number of an end of a range, which need not be held but must have come.

@@ -196,8 +196,13 @@ fn look_up(
         let chain = root_source.through(&header);
         let last = U64::from(if source.is_pinned() { header.number } else { u64::MAX });
         return Ok(Answer::passed_on(move || {
-            let found =
-                chain.ask(method, json!([hash]), |found| judge_found(&chain, hash, found))?;
+            let judge = |found| judge_found(&chain, hash, found);
+            // Our own block then shows whether the answer is right, which saves the source a probe.
+            let found = if chain.is_known_to_list(hash) {
+                chain.source.ask(method, json!([hash]), judge)?
+            } else {
+                chain.ask(method, json!([hash]), judge)?
+            };
             let is_later = U64::deserialize(&found["blockNumber"]).is_ok_and(|it| it > last);
             Ok(if is_later { Value::Null } else { found })
         }));
@@ -219,7 +224,7 @@ fn judge_found(
 ) -> Result<Value, SourceError> {
     let found = Value::from(found);
     match (U64::deserialize(&found["blockNumber"]), B256::deserialize(&found["blockHash"])) {
-        (Ok(number), Ok(_)) if !chain.is_near(number.to()) => {}
+        (Ok(number), Ok(_)) if !chain.is_near(number.to()) && !chain.is_known_to_list(hash) => {}
         (Ok(number), Ok(block)) => chain.ensure_has(number.to(), block)?,
         (number, _) => {
             let number = number.ok().map(|it| it.to::<u64>());

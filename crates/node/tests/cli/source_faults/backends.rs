@@ -306,9 +306,8 @@ fn a_transaction_is_called_refused_only_if_the_source_surely_did_not_take_it() {
     }
 }
 
-/// Null names no block, so only the headers that a node has can contradict it.
-#[test]
-fn known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the_nodes_headers() {
+/// A node that has joined at the last of blocks 0x10 to 0x3f. Its source denies all their transactions.
+fn after_a_late_join() -> Sourced {
     let mut it = Sourced::start();
     it.node.stop();
     let blocks = (0x10..0x40).map(|name| {
@@ -321,11 +320,90 @@ fn known_issue_a_backend_that_is_far_behind_denies_a_transaction_from_before_the
     crate::common::genesis(&it.place.path("data/state"));
     it.node = Sourced::run(&it.place, &it.source);
     it.node.wait_for_block(0x3f);
-    let is_denied = |name: &u8| {
-        let answer = it.node.call("eth_getTransactionReceipt", json!([transaction(*name)]));
-        answer.get("result") == Some(&Value::Null)
+    it
+}
+
+fn receipt_at(it: &Sourced, name: u8) -> Option<Value> {
+    it.node.call("eth_getTransactionReceipt", json!([transaction(name)])).get("result").cloned()
+}
+
+#[test]
+fn a_backend_that_is_far_behind_denies_no_transaction_block_or_log_of_any_age() {
+    let it = after_a_late_join();
+    assert_eq!(receipt_at(&it, 0xff), Some(Value::Null));
+    // That backend gets each request that has one of these questions. A sound one gets all others.
+    let is_for_late = |method: &str, params: &Value| {
+        method.contains("Transaction") || method == "eth_getLogs" || params[0] == json!(hash(0x11))
     };
+    it.source.blocks.lock()[2]["logsBloom"] = json!(Bloom::ZERO);
+    let denial = |method: &str| if method == "eth_getLogs" { json!([]) } else { Value::Null };
+    it.source.set_fault(move |method, params| {
+        is_for_late(method, params).then(|| json!({ "result": denial(method) }))
+    });
+    // Nor does a source whose batches fail for a while count as one that takes none.
+    for failure in
+        [None, Some(json!({ "status": 502 })), Some(json!({ "error": { "code": -32005 } }))]
+    {
+        it.source.set_batcher(move |calls, answer| {
+            let method = |call: &Value| call["method"].as_str().unwrap().to_owned();
+            if !calls.iter().any(|call| is_for_late(&method(call), &call["params"])) {
+                return calls.iter().map(answer).collect();
+            }
+            let deny = |call: &Value| json!({ "id": call["id"], "result": denial(&method(call)) });
+            failure.clone().unwrap_or_else(|| calls.iter().map(deny).collect())
+        });
+        for (method, params) in [
+            ("eth_getTransactionReceipt", json!([transaction(0x11)])),
+            ("eth_getTransactionByHash", json!([transaction(0x11)])),
+            ("eth_getBlockByHash", json!([hash(0x11), false])),
+            ("eth_getLogs", json!([{ "fromBlock": "0x11", "toBlock": "0x12" }])),
+        ] {
+            let answer = it.node.call(method, params);
+            assert_eq!(answer["error"]["code"], -32603, "{method}: {answer}");
+        }
+    }
+}
+
+/// Null names no block, and here another backend answers the probe.
+#[test]
+fn known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction() {
+    let it = after_a_late_join();
+    let is_denied = |name: &u8| receipt_at(&it, *name) == Some(Value::Null);
     assert_eq!((0x10..0x40).rfind(is_denied), Some(0x3f - 16));
+}
+
+#[test]
+fn a_range_whose_last_logs_are_before_the_nodes_headers_has_a_witness_too() {
+    let it = after_a_late_join();
+    for block in &mut it.source.blocks.lock()[2..0x2f] {
+        block["logsBloom"] = json!(Bloom::ZERO);
+    }
+    let mut only = log(0x11);
+    only["blockNumber"] = json!("0x11");
+    let (searches, found) = (AtomicUsize::new(0), json!({ "result": [only] }));
+    it.source.set_fault(move |method, params| {
+        let has_it =
+            params[0]["fromBlock"] == "0x11" || params[0]["blockHash"] == json!(hash(0x11));
+        let is_late = || searches.fetch_add(1, SeqCst) == 0;
+        (method == "eth_getLogs")
+            .then(|| if has_it && !is_late() { found.clone() } else { json!({ "result": [] }) })
+    });
+    let answer = it.node.call("eth_getLogs", json!([{ "fromBlock": "0x11", "toBlock": "0x3e" }]));
+    assert_eq!(answer["result"], json!([only]), "{answer}");
+}
+
+#[test]
+fn a_filter_with_as_many_addresses_as_the_source_allows_is_not_widened_past_that() {
+    let (it, headers) = after_a_reorganisation();
+    it.source.set_fault(move |method, params| {
+        let count = params[0]["address"].as_array().map_or(0, Vec::len);
+        let backend = if count > 1_000 { Backend::Refusing(-32000) } else { Backend::On(OURS) };
+        (params[0] != "latest").then(|| backend.reply(method, params, &headers))
+    });
+    let others = (0..999u16).map(|it| Address::left_padding_from(&it.to_be_bytes()));
+    let addresses = Vec::from_iter(others.chain([Address::repeat_byte(0xa2)]));
+    let answer = it.node.call("eth_getLogs", json!([{ "fromBlock": "0x2", "address": addresses }]));
+    assert_eq!(answer["result"], json!([log(0xa2)]), "{answer}");
 }
 
 #[test]

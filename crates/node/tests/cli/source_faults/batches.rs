@@ -18,20 +18,24 @@ fn results(it: &Sourced, calls: &[Value]) -> Vec<Value> {
     answers.iter().map(|answer| answer.get("result").unwrap_or(answer).clone()).collect()
 }
 
-/// They are answered in order, but one at a time, so a long batch times out on a far source.
-#[test]
-fn known_issue_the_calls_of_a_batch_wait_for_the_source_together() {
-    let it = Sourced::start();
-    let (open, most_open) = (AtomicUsize::new(0), Arc::<AtomicUsize>::default());
-    let noted = most_open.clone();
+/// Has one batch ask for 100 receipts. The source gives `refusal` to every 40th. Returns how many round trips that took.
+fn ask_for_receipts(it: &Sourced, refusal: Option<Value>) -> usize {
+    let (receipts, trips) = (AtomicUsize::new(0), Arc::<AtomicUsize>::default());
+    let counted = trips.clone();
     it.source.set_fault(move |method, params| {
+        counted.fetch_add((params[0] == "0x1").into(), SeqCst);
         if method != "eth_getTransactionReceipt" {
             return None;
         }
-        noted.fetch_max(open.fetch_add(1, SeqCst) + 1, SeqCst);
-        std::thread::sleep(std::time::Duration::from_millis(5));
-        open.fetch_sub(1, SeqCst);
-        Some(json!({ "result": { "transactionHash": params[0] } }))
+        counted.fetch_add(1, SeqCst);
+        let refusal = refusal.clone().filter(|_| receipts.fetch_add(1, SeqCst) % 40 == 39);
+        refusal.or_else(|| Some(json!({ "result": { "transactionHash": params[0] } })))
+    });
+    let counted = trips.clone();
+    it.source.set_batcher(move |calls, answer| {
+        let replies = Vec::from_iter(calls.iter().rev().map(answer));
+        counted.fetch_sub(calls.len() - 1, SeqCst);
+        replies.iter().find(|reply| reply["status"] == 429).cloned().unwrap_or(replies.into())
     });
     let mut calls = Vec::new();
     let mut expected = Vec::new();
@@ -42,8 +46,43 @@ fn known_issue_the_calls_of_a_batch_wait_for_the_source_together() {
         ]);
         expected.extend([json!("0x7"), json!({ "transactionHash": hash })]);
     }
-    assert_eq!(results(&it, &calls), expected);
-    assert_eq!(most_open.load(SeqCst), 1);
+    assert_eq!(results(it, &calls), expected);
+    trips.load(SeqCst)
+}
+
+#[test]
+fn each_receipt_of_a_batch_takes_one_round_trip() {
+    assert_eq!(ask_for_receipts(&Sourced::start(), None), 100);
+}
+
+#[test]
+fn a_batch_that_runs_into_a_rate_limit_loses_no_answer() {
+    for refusal in [json!({ "status": 429 }), json!({ "error": { "code": 429 } })] {
+        assert_eq!(ask_for_receipts(&Sourced::start(), Some(refusal)), 102);
+    }
+}
+
+#[test]
+fn a_source_that_takes_no_batches_is_asked_without_them_however_it_says_so() {
+    let error = |id: Value| json!({ "id": id, "error": { "code": -32600 } });
+    for refusal in [
+        error(Value::Null),
+        json!([error(json!(1))]),
+        json!([error(json!(1)), error(json!(2))]),
+        json!({ "status": 403 }),
+        json!({ "status": 500 }),
+    ] {
+        let (it, batches) = (Sourced::start(), Arc::<AtomicUsize>::default());
+        let counted = batches.clone();
+        it.source.set_batcher(move |_, _| {
+            counted.fetch_add(1, SeqCst);
+            refusal.clone()
+        });
+        for _ in 0..10 {
+            assert_eq!(it.receipt().get("result"), Some(&Value::Null));
+        }
+        assert!(batches.load(SeqCst) < 10);
+    }
 }
 
 #[test]

@@ -176,6 +176,7 @@ fn nothing_is_passed_on_from_a_source_that_changes_once_during_the_call() {
     let (it, line) = with_fees();
     it.place.output("backup --datadir data --to backup");
     it.node.stop();
+    it.source.set_batcher(|_, _| json!({ "error": { "code": -32600 } }));
     let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
     for (check, wrong) in [("eth_getBlockByNumber", Value::Null), ("eth_chainId", json!("0x8"))] {
         // It is behind, or on another chain, either until it answers or from then on.

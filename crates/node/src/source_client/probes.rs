@@ -1,0 +1,73 @@
+//! Sending a question in one JSON-RPC batch with a *probe*: a call whose answer shows where its backend stands.
+//!
+//! `null` and `[]` name no block, so only that can tell whether a late backend gave them. Some sources take no
+//! batches, and each fails them in its own way. A failure that passes must not be taken for that.
+
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use super::{ATTEMPTS, SourceClient, SourceError};
+
+/// For how long batches must keep failing before a source that took them counts as one that does not. That one
+/// is offered another as often.
+const REVIEW_TIME: Duration = Duration::from_secs(60);
+
+/// Whether the source takes batches.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Batches {
+    #[default]
+    Unknown,
+    Taken,
+    /// It took them, and has failed each since then.
+    Failing(Instant),
+    /// It failed them at that time, and answered single calls.
+    Refused(Instant),
+}
+
+impl SourceClient {
+    /// The result of `probe`, and the outcome of the `question` after it. There are none if the source takes no batches.
+    pub(crate) fn call_with_probe<P: DeserializeOwned, T: DeserializeOwned>(
+        &self,
+        probe: (&'static str, Value),
+        question: (&'static str, Value),
+    ) -> Result<Option<Probed<P, T>>, SourceError> {
+        if matches!(*self.batches.lock(), Batches::Refused(at) if at.elapsed() < REVIEW_TIME) {
+            return Ok(None);
+        }
+        let mut attempts = 0;
+        let failure = loop {
+            attempts += 1;
+            match self.client.call_both(probe.clone(), question.clone()) {
+                Ok((Ok(probe), answer)) => {
+                    *self.batches.lock() = Batches::Taken;
+                    let answer = answer.map_err(|failure| self.explain(failure));
+                    return Ok(Some(Probed { probe, answer }));
+                }
+                Err(failure) if failure.is_passing() => return Err(self.explain(failure)),
+                Ok((Err(failure), _)) | Err(failure) if attempts == ATTEMPTS => break failure,
+                _ => {}
+            }
+        };
+        let mut batches = self.batches.lock();
+        match *batches {
+            Batches::Taken => *batches = Batches::Failing(Instant::now()),
+            Batches::Failing(since) if since.elapsed() < REVIEW_TIME => {}
+            _ => {
+                drop(batches);
+                // A source that is down fails this too.
+                self.check_chain()?;
+                *self.batches.lock() = Batches::Refused(Instant::now());
+                return Ok(None);
+            }
+        }
+        Err(self.explain(failure))
+    }
+}
+
+/// What one batch gave.
+pub(crate) struct Probed<P, T> {
+    pub probe: P,
+    pub answer: Result<T, SourceError>,
+}
