@@ -405,6 +405,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A late backend's `[]` was passed on for an old range](ethereum/old-range-has-no-witness.md)
 - [One failed call to the root source cost every held root, or the pivot](ethereum/one-failed-parent.md)
 - [Receipts and blocks were passed on from a source on another chain](ethereum/other-chain-passed-on.md)
+- [A WebSocket answered nothing while its logs waited for the source](ethereum/pause-freezes-a-websocket.md)
 - [A pinned state gave what came after its block](ethereum/pin-gives-later-blocks.md)
 - [A pinned state said that a transaction of an earlier block was not mined](ethereum/pinned-denies-earlier-transactions.md)
 - [Reads came from an abandoned branch while the new one's parents were fetched](ethereum/reads-while-linking.md)

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-/// Sees each call's method and parameters, and may give the whole reply, with an HTTP `status`. It may also block.
+/// Sees each call's method and parameters, and may give the whole reply, with an HTTP `status` and `retry-after`. It may also block.
 type Fault = Arc<dyn Fn(&str, &Value) -> Option<Value> + Send + Sync>;
 
 /// Gives the whole reply to a batch, from its calls and what answers each.
@@ -60,7 +60,11 @@ impl Source {
             });
             let date = httpdate::fmt_http_date(SystemTime::now() - by);
             let status = StatusCode::from_u16(reply["status"].as_u64().unwrap_or(200) as u16);
-            (status.unwrap(), [("date", date)], Json(reply))
+            (
+                status.unwrap(),
+                [("date", date), ("retry-after", reply["retry-after"].to_string())],
+                Json(reply),
+            )
         };
         runtime.spawn(axum::serve(listener, Router::new().fallback(post(answer))).into_future());
         Self { blocks, url, fault, batcher, runtime: Some(runtime) }

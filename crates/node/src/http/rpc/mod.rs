@@ -11,6 +11,7 @@ mod fees;
 mod filters;
 mod heads;
 mod hot;
+mod log_feed;
 mod logs;
 mod methods;
 mod metrics;
@@ -45,6 +46,7 @@ pub(crate) use self::evm::is_evm_thread;
 use self::heads::Heads;
 pub(super) use self::heads::Streams;
 use self::hot::Hot;
+use self::log_feed::Fetched;
 use self::methods::Methods;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
@@ -74,6 +76,7 @@ pub(super) struct Rpc {
     methods: Methods,
     heads: Arc<Heads>,
     news: News,
+    fetched: Fetched,
     read_threads: Arc<Workers>,
     evm_threads: Arc<Workers>,
     submit_threads: Arc<Workers>,
@@ -108,6 +111,7 @@ impl Rpc {
             methods,
             heads,
             news: News::default(),
+            fetched: Fetched::default(),
             read_threads: Workers::new(READ_THREADS, cores),
             submit_threads: Workers::new(READ_THREADS, cores),
             evm_threads: Workers::new(evm::threads(cores), cores),

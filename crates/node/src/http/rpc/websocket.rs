@@ -21,7 +21,7 @@ use hyper_util::rt::TokioIo;
 use jsonrpsee_types::ErrorObjectOwned;
 use jsonrpsee_types::error::reject_too_many_subscriptions;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -33,6 +33,7 @@ use super::Rpc;
 use super::answer::to_json;
 use super::batch::Batch;
 use super::error::Error;
+use super::log_feed::Delivery;
 use super::params::Params;
 use super::request::{self, Call, refusal, write_reply};
 use super::subscriptions::Subscription;
@@ -80,7 +81,16 @@ pub(super) fn accept(request: Request, rpc: Arc<Rpc>, caller: Caller) -> Respons
         let stream = TokioIo::new(upgrade.await.ok()?);
         let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
         let client = Client { socket, caller };
-        Connection { client, rpc, subscriptions: Vec::new(), last_id: 0, moves: None }.run().await
+        Connection {
+            client,
+            rpc,
+            subscriptions: Vec::new(),
+            last_id: 0,
+            moves: None,
+            deliveries: None,
+        }
+        .run()
+        .await
     });
     response
 }
@@ -143,6 +153,8 @@ struct Connection {
     last_id: u64,
     /// Present while there are subscriptions.
     moves: Option<watch::Receiver<Option<B256>>>,
+    /// Present from the first subscription to logs on.
+    deliveries: Option<(mpsc::Sender<Delivery>, mpsc::Receiver<Delivery>)>,
 }
 
 impl Connection {
@@ -151,11 +163,17 @@ impl Connection {
         let mut pings = time::interval_at(time::Instant::now() + PING_INTERVAL, PING_INTERVAL);
         loop {
             let moved = async { self.moves.as_mut()?.changed().await.ok() };
+            let delivered = async { self.deliveries.as_mut()?.1.recv().await };
             tokio::select! {
                 message = self.client.socket.next() => Box::pin(self.receive(message?.ok()?)).await?,
                 Some(()) = moved => {
                     for subscription in &mut self.subscriptions {
                         Box::pin(subscription.catch_up(&self.rpc, &mut self.client)).await?;
+                    }
+                }
+                Some(delivery) = delivered => {
+                    if let Some(it) = self.subscriptions.iter().find(|it| it.id == delivery.subscription) {
+                        Box::pin(it.send_logs(delivery, &mut self.client)).await?;
                     }
                 }
                 _ = pings.tick() => self.client.send(PING, "").await?,
@@ -228,7 +246,9 @@ impl Connection {
         // This comes first, so that no head is missed between the two.
         let moves = self.rpc.heads.watch();
         let id = U64::from(self.last_id + 1);
-        self.subscriptions.push(Subscription::new(id, &self.rpc, &mut params)?);
+        let deliveries = || self.deliveries.get_or_insert_with(|| mpsc::channel(1)).0.clone();
+        let caller = &self.client.caller;
+        self.subscriptions.push(Subscription::new(id, &self.rpc, caller, &mut params, deliveries)?);
         self.last_id += 1;
         self.moves.get_or_insert(moves);
         Ok(to_json(&id))

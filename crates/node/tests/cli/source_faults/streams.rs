@@ -2,6 +2,8 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use alloy_primitives::{B256, U64};
 use rustix::process::Signal;
@@ -94,4 +96,22 @@ fn a_subscriber_that_comes_before_the_node_is_synced_gets_the_logs_of_the_blocks
         assert_eq!(next_news(&mut logs)["blockHash"], json!(B256::repeat_byte(name)));
     }
     assert_eq!(next_news(&mut heads)["hash"], block((0xa4, 0xa3, it.root))["hash"]);
+}
+
+#[test]
+fn a_connection_answers_while_its_logs_wait_for_the_source() {
+    let it = Sourced::start();
+    let mut socket = subscribe(&it, "logs");
+    let searches = Arc::<AtomicUsize>::default();
+    let counted = searches.clone();
+    it.source.set_fault(move |method, _| {
+        (method == "eth_getLogs").then(|| {
+            counted.fetch_add(1, SeqCst);
+            json!({ "status": 429, "retry-after": 20 })
+        })
+    });
+    it.reach(0xa2, 0xa1);
+    it.node.wait_until("the search", |_| searches.load(SeqCst) > 0);
+    socket.send(Message::text(call("eth_blockNumber", json!([])).to_string())).unwrap();
+    assert!(next_text(&mut socket).unwrap().contains(r#""result":"0x2""#));
 }

@@ -1,0 +1,122 @@
+//! Fetching the logs that a subscription is owed.
+//!
+//! The root source may take minutes to give them. So this is a task of its own, and the connection answers meanwhile.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use alloy_primitives::{B256, U64};
+use larkspur_chain::TrustedHeader;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Rpc;
+use super::answer::ask_on_thread;
+use super::error::Error;
+use super::logs::{self, Log, Step};
+use super::recent::Recent;
+use crate::head_log::{NewHeads, Place};
+use crate::http::listener::{AnswerSize, Caller, Turn};
+use crate::source_client::SourceClient;
+
+/// How often the root source is asked for a subscriber, and the pause between. A backend that lags soon catches up.
+const ATTEMPTS: usize = 3;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What has lately been fetched for some subscriber. It keeps failures too, or each subscriber would ask again.
+#[derive(Default)]
+pub(super) struct Fetched {
+    steps: Recent<(B256, B256), Option<Vec<Step>>>,
+    logs: Recent<B256, Option<Vec<Log>>>,
+}
+
+/// All logs of one block. If there are none to be had, the connection must end.
+pub(super) struct Delivery {
+    pub subscription: U64,
+    pub logs: Arc<Option<Vec<Log>>>,
+    pub is_removed: bool,
+}
+
+pub(super) struct LogFeed {
+    pub subscription: U64,
+    pub rpc: Arc<Rpc>,
+    pub caller: Caller,
+    pub deliveries: mpsc::Sender<Delivery>,
+    /// Closed when the subscription ends. The task is not aborted, since others may wait for what it is fetching.
+    pub subscriber: oneshot::Sender<()>,
+}
+
+impl LogFeed {
+    /// Delivers the logs of the heads after `place`, at which the client has the head `last`.
+    pub(super) async fn run(mut self, mut place: Place, mut last: Option<TrustedHeader>) {
+        let mut moves = self.rpc.heads.watch();
+        while Box::pin(self.catch_up(&mut place, &mut last)).await.is_some() {
+            tokio::select! {
+                Ok(()) = moves.changed() => {}
+                () = self.subscriber.closed() => return,
+            }
+        }
+        let failure =
+            Delivery { subscription: self.subscription, logs: Arc::new(None), is_removed: false };
+        self.deliveries.send(failure).await.ok();
+    }
+
+    async fn catch_up(&self, place: &mut Place, last: &mut Option<TrustedHeader>) -> Option<()> {
+        // While the node is syncing there are none.
+        let NewHeads { has_gap, heads } = self.rpc.heads.advance(place).unwrap_or_default();
+        if has_gap {
+            return None;
+        }
+        if let (None, Some(first)) = (&last, heads.first()) {
+            let known = self.rpc.heads.streams.log.first_known();
+            *last = known.filter(|known| known.number < first.number);
+        }
+        for head in heads {
+            self.go(last.replace(head.clone()), head).await?;
+        }
+        Some(())
+    }
+
+    async fn go(&self, from: Option<TrustedHeader>, to: TrustedHeader) -> Option<()> {
+        let Some(from) = from.filter(|from| from.hash() != to.parent) else {
+            return self.deliver(&Step { hash: to.hash(), is_removed: false }).await;
+        };
+        let key = (from.hash(), to.hash());
+        let turn = self.caller.take_source_turn(AnswerSize::Small);
+        let make = |turn| ask(&self.rpc, turn, move |source| logs::steps(source, &from, &to));
+        for step in self.rpc.fetched.steps.get(key, turn, make).await?.as_deref()? {
+            self.deliver(step).await?;
+        }
+        Some(())
+    }
+
+    async fn deliver(&self, &Step { hash, is_removed }: &Step) -> Option<()> {
+        // Room comes first, so that a client that does not read keeps no more logs in memory.
+        let room = self.deliveries.reserve().await.ok().filter(|_| !self.subscriber.is_closed())?;
+        let turn = self.caller.take_source_turn(AnswerSize::Small);
+        let make = |turn| ask(&self.rpc, turn, move |source| logs::of_block(source, hash));
+        let logs = self.rpc.fetched.logs.get(hash, turn, make).await?;
+        let has_logs = logs.is_some();
+        room.send(Delivery { subscription: self.subscription, logs, is_removed });
+        has_logs.then_some(())
+    }
+}
+
+/// The root source's answer, which is none if that keeps failing.
+async fn ask<T: Send + 'static>(
+    rpc: &Rpc,
+    turn: Turn,
+    question: impl Fn(&SourceClient) -> Result<T, Error> + Send + 'static,
+) -> Option<Option<T>> {
+    let source = rpc.source.root_source()?;
+    let keep_asking = move || {
+        for _ in 1..ATTEMPTS {
+            if let Ok(answer) = question(&source) {
+                return Ok(Some(answer));
+            }
+            thread::sleep(RETRY_INTERVAL.max(source.pause_left()));
+        }
+        Ok(question(&source).ok())
+    };
+    ask_on_thread(keep_asking, turn).await.ok()
+}
