@@ -56,10 +56,26 @@ impl Snapshot {
     /// The least number that the store may be taken to.
     pub(super) fn floor(&self, unix_ms: u64) -> u64 {
         let base = self.standing.base.as_ref().map(|(base, _)| base);
-        let base = base.filter(|base| !self.is_contradicted(base, unix_ms));
-        base.map_or(0, |base| base.number)
+        base.map_or(0, |base| self.floor_of(base, unix_ms))
             .max(self.standing.confirmed)
             .max(self.lost_number(unix_ms))
+    }
+
+    /// The floor that `base` sets. If the root source has left it, that is the common ancestor, or else the
+    /// lowest block that is known of the base's branch. A source that has gone back below all those leaves none.
+    fn floor_of(&self, base: &TrustedHeader, unix_ms: u64) -> u64 {
+        if !self.is_contradicted(base, unix_ms) {
+            return base.number;
+        }
+        let Some(head) = self.headers.newest().filter(|_| self.has_root_source()) else { return 0 };
+        let mut lowest = base.number;
+        for (number, hash) in self.line(base) {
+            lowest = number;
+            if self.headers.get(number).is_some_and(|kept| kept.hash() == hash) {
+                break;
+            }
+        }
+        if lowest <= head.number { lowest } else { 0 }
     }
 
     /// The number of the header that damage has cost the store, or zero. It does not count once its validators

@@ -119,6 +119,24 @@ fn a_node_that_restarts_on_a_longer_abandoned_branch_answers_nothing_until_it_ha
 }
 
 #[test]
+fn a_shorter_branch_takes_a_node_no_further_back_than_the_common_ancestor() {
+    let chain = chain();
+    let mut joiner = at_a1(&chain);
+    for (name, state) in [(0xa2, 1), (0xa3, 2), (0xa4, 3), (0xa5, 4)] {
+        reach(&mut joiner, &chain, &block(&chain, name, name - 1, state));
+    }
+    let b4 = Header { timestamp_ms: 1, ..*block(&chain, 0xb4, 0xa3, 5) };
+    let b4 = TrustedHeader::vouched(b4, B256::repeat_byte(0xb4));
+    joiner.claims.extend([(0, 1..=2), (1, 1..=2)]);
+    joiner.turn(&chain, |_| true);
+    tell(&mut joiner, &chain, &b4);
+    joiner.run_for(&chain, A_WHILE, all_but(&b4));
+    assert_eq!(joiner.synced_at(), None);
+    joiner.claims.clear();
+    reach(&mut joiner, &chain, &b4);
+}
+
+#[test]
 fn a_source_that_falls_back_to_an_old_block_stops_reads_and_costs_no_state() {
     let chain = chain();
     let mut joiner = at_a1(&chain);
