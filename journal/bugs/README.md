@@ -458,6 +458,9 @@ Root sources, other clients, and forks of a pinned state.
 - [A transaction that timed out at the source was called refused](ethereum/timed-out-transaction-refused.md)
 - [Only go-ethereum's refusals were understood](ethereum/other-clients-refusals.md)
 - [`gasUsedRatio` was passed on with another last digit](ethereum/last-digit-of-a-ratio.md)
+- [A pin refused `eth_gasPrice` once the chain's fees had halved](ethereum/pin-loses-the-gas-price.md)
+- [One indexer used up the machine's ports to the root source](ethereum/receipts-use-up-the-ports.md)
+- [A shorter branch took `latest` below `finalized`](ethereum/shorter-branch-drops-the-floor.md)
 
 ## Operating
 

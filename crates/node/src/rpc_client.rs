@@ -117,6 +117,9 @@ impl RpcClient {
             .https_only(url.scheme_str() == Some("https"))
             .timeout_global(Some(timeout))
             .http_status_as_error(false)
+            // A closed connection takes a port for a minute. There are never more than calls at once.
+            .max_idle_connections(usize::MAX)
+            .max_idle_connections_per_host(usize::MAX)
             .proxy(None);
         Self {
             agent: config.build().into(),
@@ -253,4 +256,44 @@ fn clock_lead(sent: SystemTime, reply: &HeaderMap) -> Option<Duration> {
     let date = httpdate::parse_http_date(reply.get(header::DATE)?.to_str().ok()?).ok()?;
     // A date is rounded down to the second.
     sent.duration_since(date + Duration::from_secs(1)).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::net::SocketAddr;
+    use std::thread;
+
+    use axum::extract::ConnectInfo;
+    use axum::{Json, Router};
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn calls_that_are_made_together_keep_their_connections_for_the_next() {
+        const CALLS: usize = 32;
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let all_have_come = Arc::new(Barrier::new(CALLS));
+        let name_the_port = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, _: String| {
+            all_have_come.wait().await;
+            Json(json!({ "id": 1, "result": from.port() }))
+        };
+        let service = Router::new()
+            .fallback(name_the_port)
+            .into_make_service_with_connect_info::<SocketAddr>();
+        runtime.spawn(axum::serve(listener, service).into_future());
+
+        let client = RpcClient::with_timeout(url.parse().unwrap(), Duration::from_secs(60));
+        let ports = || {
+            thread::scope(|scope| {
+                let calls =
+                    [(); CALLS].map(|()| scope.spawn(|| client.call::<u16>("port", json!([]))));
+                HashSet::from(calls.map(|call| call.join().unwrap().unwrap()))
+            })
+        };
+        assert_eq!(ports(), ports());
+    }
 }

@@ -101,8 +101,10 @@ fn suggest(method: &'static str, source: &dyn StateSource, least: U256) -> Resul
     };
     let chain = root_source.through(&head);
     // A base fee falls by at most an eighth in a block, and the source may be a few blocks ahead of us.
+    // A pinned block can be of any age.
+    let lowest = if source.is_pinned() { U256::ZERO } else { least / U256::from(2) };
     let judge = move |fee: U256| {
-        if fee < least / U256::from(2) {
+        if fee < lowest {
             return Err(SourceError::OtherBranch(head.number));
         }
         Ok(json!(fee))

@@ -86,6 +86,15 @@ fn a_pinned_state_makes_up_no_fees() {
 }
 
 #[test]
+fn a_pinned_state_passes_on_a_gas_price_that_has_fallen_since_its_block() {
+    let (it, line) = with_fees();
+    it.place.output("backup --datadir data --to backup");
+    it.source.reply_to("eth_gasPrice", json!({ "result": "0x1" }));
+    let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
+    assert_eq!(pinned.call("eth_gasPrice", json!([]))["result"], "0x1");
+}
+
+#[test]
 fn a_pinned_state_has_the_fees_that_the_source_gave_for_its_block_and_for_no_other() {
     let (it, line) = with_fees();
     it.source.set_fault(|method, params| {
