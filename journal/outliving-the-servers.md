@@ -31,8 +31,7 @@ One seed of the 10 and of the 6 was only slow: it finished 52 s after the death,
 and kept no blocks meanwhile. Now they wait until the ranges are in, keep the blocks, and can end a wide pass that nobody serves. With the four joiners 700 ms apart, 16 of 39 seeds had stuck, and now none of 15.
 Both sweeps ended early, at their fifth seed in which the crowd did not have every leaf after 120 s. With 300 s allowed, none of 60 seeds stuck at 700 ms, and one of 60 at 400 ms.
 
-**What is left.** A tree can be asked for only at a pivot at which the asker has seen its account. Where passes outlast pivots, nobody may have seen it at all the pivots that its parts came from.
-Asking a fellow for the account at its pivot would close that. It was not built, and the seed that `known_issue_a_crowd_finishes_without_its_server…` keeps was not traced.
+**What was left** has [been traced and fixed since](bugs/sync/crowd-is-stranded.md).
 
 **Wrong guesses.** A tenth of the harder seeds seemed to stick for another reason. There the chain had wiped a tree after the pivot, and the test took its leaves for unneeded.
 And the old test failed again with resting by rate, which had been put down to the deadlock. This time it was not: after 2.5 copies, 500 slots had reached nobody. It now waits for them.

@@ -29,7 +29,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md) | None: it takes a real scheduler and minutes. |
-| [A crowd whose last server dies may rarely not finish, though it has every piece](../outliving-the-servers.md) | `known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from` |
 | [Nodes that all heal at once are slow to come back](../one-rule-for-healing.md#copies-of-a-heals-requests) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
@@ -145,6 +144,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A block was fetched again after several faults in a row](sync/block-fetched-again-after-faults.md)
 - [Chosen keys made a joiner say that the state would not fit its disk](sync/chosen-keys-seem-endless.md)
 - [A crowd that had every code never finished, if there were a few thousand](sync/crowd-forgets-its-codes.md)
+- [A crowd that had every leaf never finished without its server](sync/crowd-is-stranded.md)
 - [Joiners that had met stalled on codes of over 64 KiB](sync/crowd-stalls-on-large-codes.md)
 - [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)
 - [A download was declared at a header before a block that it had applied](sync/declared-below-an-empty-block.md)

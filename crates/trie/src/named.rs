@@ -121,6 +121,22 @@ impl VerifiedNodes {
         anchor
     }
 
+    /// The account with this `key` under a trusted `root`, if there is one. The error is the first node on the way
+    /// to it that is not among these.
+    pub fn account(&self, root: B256, key: &B256) -> Result<Option<Vec<u8>>, (Path, NodeRef)> {
+        let mut at = (Path::ROOT, NodeRef::from(root));
+        loop {
+            let children = match self.open(Tree::Accounts, at).ok_or(at)? {
+                Node::Inner(children) => children,
+                Node::Leaf(its, value) => return Ok((its == *key).then_some(value)),
+            };
+            let Some(child) = children.into_iter().find(|(path, _)| path.covers(key)) else {
+                return Ok(None);
+            };
+            at = child;
+        }
+    }
+
     fn open(&self, tree: Tree, (path, node): (Path, NodeRef)) -> Option<Node> {
         match node.embedded() {
             Some(encoded) => Node::decode(tree.kind(), path, encoded).ok(),

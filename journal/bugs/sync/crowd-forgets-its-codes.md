@@ -1,6 +1,6 @@
 # A crowd that had every code never finished, if there were a few thousand
 
-Fixed. A tester of joins found it in 0.2.0.
+Fixed. A tester of joins found it in 0.2.0. The same case had [a second cause](crowd-is-stranded.md).
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A fellow was asked for a code or a small tree only if that was among the last 2,
 
 ## Fix
 
-While it has no server, a joiner asks idle fellows for the trees and codes that nobody has named (`guess` in `sync/src/snap/sharing.rs`). Those requests are small, and a refusal only makes the fellow rest.
+While it has no server, a joiner asks idle fellows for the trees and codes that nobody has named (`guess` in `sync/src/snap/stranded.rs`). Those requests are small, and a refusal only makes the fellow rest.
 That rest, of up to two seconds, also delays other requests to it. So the guessing begins only after five seconds in which nothing came: at first it began at once, and disturbed crowds that were still trading. Longer hints would only have moved the limit.
 
 ## Test

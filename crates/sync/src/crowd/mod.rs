@@ -17,6 +17,10 @@ pub(crate) use self::hints::{Hints, OFFER_INTERVAL, Offer};
 pub(crate) use self::lots::Lots;
 pub(crate) use self::stock::{Item, Piece, Stock};
 
+/// How many of its own and of each fellow's earlier pivots a joiner remembers. A fellow proves ranges at its last
+/// two, but may have passed over some of ours, and what no block has changed it proves at older ones too.
+pub(crate) const KEPT_PIVOTS: usize = 7;
+
 /// Cells that more fellows than this have are all equally common.
 const RARITIES: usize = 4;
 
@@ -44,10 +48,6 @@ pub(crate) struct Crowd {
     pub near: Vec<Arc<Stock>>,
     /// How many fellows take part in drawing lots.
     pub traders: usize,
-    /// Whether any credible peer holds a root.
-    pub has_server: bool,
-    /// Whether any peer has lately delivered.
-    pub is_delivering: bool,
     /// How long servers usually take to reply.
     pub server_time: Duration,
     /// Whether they are asked only for what no fellow has or is fetching.

@@ -7,6 +7,7 @@ use alloy_primitives::B256;
 use larkspur_trie::Span;
 use larkspur_wire::{Cells, Have, Part};
 
+use super::KEPT_PIVOTS;
 use super::parts::Parts;
 
 /// A fellow's word that it is fetching something counts for once to twice this long, and so does its
@@ -56,8 +57,8 @@ pub(crate) struct Stock {
     pivot: Option<u64>,
     has: Parts,
     account_cells: usize,
-    /// It still serves what it had when it left its last pivot.
-    earlier_pivot: Option<u64>,
+    /// The pivots that it has left and still serves, newest first, and what it had at the first of those.
+    earlier_pivots: Vec<u64>,
     had: Parts,
     /// These two have a newer generation and an older one.
     fetching: [Parts; 2],
@@ -74,6 +75,10 @@ impl Stock {
 
     pub(crate) fn pivot(&self) -> Option<u64> {
         self.pivot
+    }
+
+    pub(crate) fn has_had_pivot(&self, number: u64) -> bool {
+        self.pivot == Some(number) || self.earlier_pivots.contains(&number)
     }
 
     pub(crate) fn grown_at(&self) -> Duration {
@@ -94,7 +99,10 @@ impl Stock {
     pub(crate) fn on_have(&mut self, have: Have, now: Duration) {
         self.is_joining = have.is_joining;
         if have.pivot.is_some() {
-            self.earlier_pivot = std::mem::replace(&mut self.pivot, have.pivot);
+            if let Some(left) = std::mem::replace(&mut self.pivot, have.pivot) {
+                self.earlier_pivots.insert(0, left);
+                self.earlier_pivots.truncate(KEPT_PIVOTS);
+            }
             self.had = self.has.take_cells();
         }
         if !have.whole.is_empty() || have.cells.iter().any(|(_, cells)| !cells.is_empty()) {
@@ -146,7 +154,7 @@ impl Stock {
                 _ => Cells::NONE,
             }
         };
-        let cells = at(self.pivot, &self.has) | at(self.earlier_pivot, &self.had);
+        let cells = at(self.pivot, &self.has) | at(self.earlier_pivots.first().copied(), &self.had);
         if cells.is_empty() { cells } else { cells & !recent(&self.refused, item.part..=item.part) }
     }
 

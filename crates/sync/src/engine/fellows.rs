@@ -64,7 +64,7 @@ impl Engine {
         let is_sharing = is_joining
             && self.peers.all().any(|peer| peer.is_joining() || is_at_pivot(peer))
             && !syncer.is_better_alone(&self.peers, now);
-        syncer.set_sharing(is_sharing);
+        syncer.set_sharing(is_sharing, &self.peers, now);
         if !is_sharing || !self.hints.are_due(now) {
             return;
         }

@@ -94,9 +94,10 @@ impl Engine {
                 syncer.accept_prefetched(*pass, places, Vec::new(), reply.peer(), self.clock.now());
                 syncer.reconsider_pivot();
             }
-            // That a fellow lacks a code does not show the code to be large.
+            // That a fellow refuses a code seldom shows the code to be large, but a stranded node has no other sign.
             (Verdict::Refusal, _)
-                if self.peers.get(reply.peer()).is_some_and(|it| it.is_joining()) => {}
+                if !syncer.snap().is_stranded()
+                    && self.peers.get(reply.peer()).is_some_and(|it| it.is_joining()) => {}
             (Verdict::Refusal, task) => syncer.on_refused(task, self.peers.all().count()),
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);

@@ -54,6 +54,8 @@ pub(crate) struct Peer {
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
     delivered_at: Option<Duration>,
+    /// When it last sent ranges or code.
+    piece_at: Option<Duration>,
     /// The least time that it has taken to send chunks.
     chunks_time: Option<Duration>,
     handshake_time: Duration,
@@ -97,6 +99,7 @@ impl Peer {
             conduct: Conduct::default(),
             delivered_bytes: 0,
             delivered_at: None,
+            piece_at: None,
             chunks_time: None,
             handshake_time: Duration::MAX,
             allowance,

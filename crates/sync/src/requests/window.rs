@@ -79,7 +79,7 @@ impl Rates {
             limit_bytes,
             asked_bytes: Default::default(),
             spares_far_fellows: far_rate < servers_rate / NEGLIGIBLE_DIVISOR,
-            usual_rate: peers.usual_fellows_rate(),
+            usual_rate: peers.usual_fellows_rate(now),
             now,
             spares_servers: self.are_servers_the_limit(peers, now),
             has_near_fellows: !crowd.near.is_empty(),

@@ -14,6 +14,11 @@ use crate::task::{Assignment, Capacity, Pivot, Task};
 /// a few kilobytes a second of requests that it cannot answer.
 pub(super) const PROBE_BYTES: usize = 8 << 10;
 
+/// What `peer` can take on of work that it has not said it has.
+pub(super) fn probing(peer: &Capacity) -> Capacity {
+    peer.at_most(if peer.has_just_refused { PROBE_BYTES } else { usize::MAX })
+}
+
 impl SnapSync {
     /// Whether the pivot is fetched by hash.
     pub(crate) fn is_by_hash(&self) -> bool {
@@ -54,7 +59,7 @@ impl SnapSync {
     /// Work for a `peer` that answers by hash.
     pub(super) fn take_by_hash(&mut self, peer: &Capacity) -> Option<Assignment> {
         let pivot = self.pivot.filter(|_| self.is_by_hash() && peer.answers_by_hash)?;
-        let mut peer = peer.at_most(if peer.has_just_refused { PROBE_BYTES } else { usize::MAX });
+        let mut peer = probing(peer);
         peer.roots = Some(pivot.number..=pivot.number);
         // Nobody may have the one until the other has made some peer whole.
         let (heal, debts) = (&mut self.heal, &mut self.debts);

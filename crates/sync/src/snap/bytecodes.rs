@@ -10,14 +10,16 @@
 //! for alone, with that much room. Such a *suspect* goes before all other codes, so that its refusals add up.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_trie::Span;
 use larkspur_wire::{Cells, LARGE_ITEM_BYTES};
+use rand::Rng;
 
-use super::picker::{Picker, sample_from};
+use super::picker::{Need, Picker, sample_from};
 use crate::crowd::Item;
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
@@ -140,6 +142,14 @@ impl ByteCodes {
         self.missing.get(hash).is_some_and(|code| code.is_accepted && code.accounts == 1)
     }
 
+    /// The pivots at which the free ones were last confirmed.
+    pub(super) fn pivots(&self) -> impl Iterator<Item = Pivot> {
+        let after = |pivot: Option<Pivot>| {
+            self.free.requestable.range((Excluded((pivot, Span::ALL.last)), Unbounded)).next()?.0
+        };
+        std::iter::successors(after(None), move |pivot| after(Some(*pivot)))
+    }
+
     /// Code for `peer` to send.
     pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let (pivot, hashes) = super::first_held(&self.free.requestable, peer)?;
@@ -152,12 +162,17 @@ impl ByteCodes {
         let item = |hash: &B256| Item::code(hash, self.missing[hash].owner);
         let (count, _) = self.fit(picker.peer);
         let sample = picker.sample(&self.free.requestable, pivot, count);
+        // A code that no hint names may be refused because nobody has it, and must not take every guess.
+        let spares_suspects = picker.need == Need::Unnamed && picker.rng.random();
         let is_offered = |hash: &B256| picker.cells(item(hash), pivot) == Cells::ALL;
         let suspects =
             sample_from(&self.free.suspects, pivot, sample.clone().next()?, 1).filter(is_offered);
         let suspect =
             suspects.max_by_key(|hash| (self.missing[hash].is_large, self.missing[hash].refusals));
-        let others = sample.filter(|hash| Some(*hash) != suspect && is_offered(hash));
+        let suspect = suspect.filter(|_| !spares_suspects);
+        let is_spared = |hash: &B256| spares_suspects && self.missing[hash].is_large;
+        let others =
+            sample.filter(|hash| Some(*hash) != suspect && is_offered(hash) && !is_spared(hash));
         let hashes = Vec::from_iter(suspect.into_iter().chain(others).take(count));
         let pieces = Vec::from_iter(hashes.iter().map(|hash| item(hash).piece(Span::ALL)));
         (!hashes.is_empty()).then(|| self.assign(hashes, pivot, picker.peer).for_pieces(pieces))

@@ -19,6 +19,7 @@ mod prefetch;
 mod ranges;
 mod roll_forward;
 mod sharing;
+mod stranded;
 
 use std::collections::BTreeSet;
 
@@ -38,6 +39,7 @@ pub(crate) use self::prefetch::PrefetchResults;
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, RollInputs, Roller};
 use self::sharing::Sharing;
+use self::stranded::NO_PASS;
 use crate::Subnet;
 use crate::config::Config;
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
@@ -272,6 +274,9 @@ impl SnapSync {
         };
         if wanted {
             self.note_origin(&proven, assignment, write);
+            if !assignment.is_for_any_peer {
+                self.sharing.dry_since = None;
+            }
         }
         wanted.then_some(proven)
     }
@@ -369,6 +374,11 @@ impl SnapSync {
         self.stored_bytes = written.stored_bytes;
         self.debt_limit.on_written(write);
         self.sharing.on_written(write);
+        if write == self.last_accounts_write
+            && let Some(stranded) = &mut self.sharing.stranded
+        {
+            stranded.search_again();
+        }
         for change in written.debts {
             let account = change.account;
             self.debts.update(change, pivot, write);
@@ -595,6 +605,11 @@ impl SnapSync {
                 trees.iter().for_each(|(account, _)| self.debts.release_storage(*account, *span));
             }
             Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
+            Task::Heal { pass: NO_PASS, nodes, .. } => {
+                if let Some(stranded) = &mut self.sharing.stranded {
+                    stranded.release(nodes);
+                }
+            }
             Task::Heal { pass, nodes, .. } => self.heal.release(*pass, nodes),
             Task::Prefetch { pass, places } => self.heal.release_prefetches(*pass, places),
             Task::Blocks(_) | Task::Handovers(_) => {}

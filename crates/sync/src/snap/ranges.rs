@@ -96,7 +96,7 @@ impl Ranges {
         self.total_bytes().map_or(FIRST_CUT, |total| size as f64 / total.max(1.0))
     }
 
-    fn take_span(&mut self, span: Span, size: usize) -> (Span, usize) {
+    pub(super) fn take_span(&mut self, span: Span, size: usize) -> (Span, usize) {
         self.free.remove(span);
         (span, self.total_bytes().map_or(size, |total| (total * span.share()) as usize))
     }

@@ -145,7 +145,8 @@ impl Roller {
         };
         // After a long outage most blocks have expired. A heal must then visit nearly all that the
         // others change anyway.
-        let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block);
+        let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block)
+            && !(next..end).all(|number| blocks.contains(number));
         if !self.is_on || next >= end || are_most_gone {
             return self.finish(end, inputs);
         }

@@ -21,12 +21,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::SnapSync;
-use super::by_hash::PROBE_BYTES;
 use super::heal::Scope;
 use super::picker::{Need, Picker, complement, without};
 use super::ranges::Ranges;
+use super::stranded::Stranded;
 use crate::config::Config;
-use crate::crowd::{Crowd, Item, Lots, OFFER_INTERVAL, Offer, Piece, Source};
+use crate::crowd::{Crowd, Item, KEPT_PIVOTS, Lots, OFFER_INTERVAL, Offer, Piece, Source};
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// A joiner answers no request that names a state's root, so a span of accounts lies under one of its children.
@@ -52,7 +52,7 @@ const MAX_NODES_WAIT: Duration = Duration::from_secs(5);
 /// peers are left idle for as long as this many of their replies take.
 const WAITED_REPLIES: u32 = 3;
 
-/// How many pivots that have been left can still be traded at. In a short window some joiners are two moves behind the first.
+/// How many pivots that have been left are still traded at by hints. In a short window some joiners are two moves behind the first.
 pub(super) const EARLIER_PIVOTS: usize = 2;
 
 /// What a download keeps for its fellows' sake.
@@ -65,7 +65,7 @@ pub(super) struct Sharing {
     /// over the pivot, since a lone joiner would not have had them to lose.
     pub passes_lost: u32,
     pub rng: ChaCha8Rng,
-    /// The last [`EARLIER_PIVOTS`], newest first.
+    /// The last [`KEPT_PIVOTS`] that have been left, newest first.
     earlier: Vec<Pivot>,
     /// The first block that some stored ranges of an earlier pivot lack.
     lacked_block: Option<u64>,
@@ -81,9 +81,10 @@ pub(super) struct Sharing {
     /// For how many offers the pass has had nobody to ask.
     offers_stuck: u32,
     was_stuck: bool,
-    /// Whether fellows have been asked without a hint since there last was a server.
-    is_guessing: bool,
-    /// Whether any have come since the store last worked out storage roots.
+    /// Since when there has been no server, and no range or code has come but by a guess.
+    pub dry_since: Option<Duration>,
+    pub stranded: Option<Stranded>,
+    /// Whether any ranges or skipped blocks have come since the store last worked out storage roots.
     has_new_ranges: bool,
     lots: Lots,
     /// The ranges that are being written, each with the number of its write.
@@ -113,7 +114,8 @@ impl Sharing {
             offered: None,
             offers_stuck: 0,
             was_stuck: false,
-            is_guessing: false,
+            dry_since: None,
+            stranded: None,
             has_new_ranges: false,
             offers_at_pivot: 0,
             lots: Lots(config.seed),
@@ -128,7 +130,10 @@ impl Sharing {
             Some(from) => self.earlier.insert(0, from),
             None => self.earlier.clear(),
         }
-        self.keep_earlier(EARLIER_PIVOTS);
+        self.keep_earlier(KEPT_PIVOTS);
+        if let Some(stranded) = &mut self.stranded {
+            stranded.search_again();
+        }
         self.offers_at_pivot = 0;
     }
 
@@ -163,11 +168,32 @@ impl Sharing {
     /// Notes that a range of `pivot` goes into write number `write`.
     pub(super) fn on_accepted(&mut self, tree: Tree, span: Span, pivot: Pivot, write: u64) {
         if self.has_been_on() {
-            self.has_new_ranges = true;
             self.unwritten.push((write, tree, span));
-            let next = pivot.number.saturating_add(1);
-            self.lacked_block = Some(self.lacked_block.map_or(next, |first| first.min(next)));
+            self.roll_again_from(pivot.number.saturating_add(1));
         }
+        if let Some(stranded) = &mut self.stranded {
+            stranded.on_accepted(pivot);
+        }
+    }
+
+    pub(super) fn on_skipped_block(&mut self, block: (TrustedHeader, Bytes)) {
+        let number = block.0.number;
+        self.rolled.insert(self.rolled.partition_point(|it| it.0.number < number), block);
+        self.roll_again_from(number);
+        self.trim_rolled();
+    }
+
+    fn roll_again_from(&mut self, number: u64) {
+        self.has_new_ranges = true;
+        self.lacked_block = Some(self.lacked_block.map_or(number, |first| first.min(number)));
+    }
+
+    pub(super) fn earlier(&self) -> &[Pivot] {
+        &self.earlier
+    }
+
+    pub(super) fn rolled(&self) -> &[(TrustedHeader, Bytes)] {
+        &self.rolled
     }
 
     fn on_fetching(&mut self, pieces: &[Piece]) {
@@ -204,6 +230,10 @@ impl Sharing {
                 self.rolled.push(block.clone());
             }
         }
+        self.trim_rolled();
+    }
+
+    fn trim_rolled(&mut self) {
         while self.rolled.iter().map(|(_, block)| block.len()).sum::<usize>()
             > self.max_rolled_bytes
         {
@@ -241,6 +271,10 @@ impl SnapSync {
     pub(crate) fn set_sharing(&mut self, is_on: bool) {
         self.has_unconfirmed |= is_on && !self.sharing.is_on;
         self.sharing.is_on = is_on;
+        if !is_on {
+            self.sharing.dry_since = None;
+            self.sharing.stranded = None;
+        }
     }
 
     /// The blocks up to the pivot, if ranges from before them have come since they were applied, and the next
@@ -278,28 +312,12 @@ impl SnapSync {
         {
             return Some(assignment);
         }
-        self.pick(pivot, peer, crowd, Need::Any).or_else(|| self.guess(pivot, peer, crowd))
-    }
-
-    /// Debts that a fellow may have without having said so, if there is no server to ask. It is no failure to lack them.
-    /// But the fellow then rests, so this begins only once trade has run dry.
-    fn guess(&mut self, pivot: Pivot, peer: &Capacity, crowd: &Crowd) -> Option<Assignment> {
-        self.sharing.is_guessing &= !crowd.has_server;
-        if crowd.has_server
-            || (crowd.is_delivering && !self.sharing.is_guessing)
-            || peer.source == Source::Server
-            || peer.stock.is_none()
-            || !peer.takes_bulk
-        {
-            return None;
-        }
-        let peer = &peer.at_most(PROBE_BYTES);
-        let Sharing { rng, earlier, brought, .. } = &mut self.sharing;
-        let picker = &mut Picker { peer, crowd, need: Need::Unnamed, brought: *brought, rng };
-        let mut pivots = [pivot].into_iter().chain(earlier.iter().copied());
-        let assignment = pivots.find_map(|at| self.debts.pick(picker, at))?;
-        self.sharing.is_guessing = true;
-        Some(Assignment { is_for_any_peer: true, ..assignment })
+        let Some(assignment) = self.pick(pivot, peer, crowd, Need::Any) else {
+            return self.guess(peer, crowd);
+        };
+        // A code that is offered and has not come may be large, and then its size is the guess.
+        let is_for_any_peer = self.is_stranded() && matches!(assignment.task, Task::ByteCodes(_));
+        Some(Assignment { is_for_any_peer, ..assignment })
     }
 
     fn pick(
@@ -351,7 +369,7 @@ impl SnapSync {
         if assignment.is_some() {
             return assignment;
         }
-        for (index, &at) in earlier.iter().enumerate() {
+        for (index, &at) in earlier.iter().take(EARLIER_PIVOTS).enumerate() {
             let mut later = earlier[..index].iter().chain([&pivot]);
             let assignment = debts
                 .pick(picker, at)

@@ -290,3 +290,26 @@ fn a_joiner_without_a_server_gets_the_trees_and_codes_that_its_fellow_has_and_ha
     joiner.disconnect(0);
     joiner.finish(&chain);
 }
+
+#[test]
+fn a_joiner_without_a_server_gets_large_codes_from_its_fellow_whether_or_not_that_names_them() {
+    use larkspur_wire::{Cells, Have, Part};
+    let chain = Chain::with(|state| {
+        state
+            .values_mut()
+            .rev()
+            .zip(200..=205)
+            .for_each(|(account, code)| account.code = Some(code));
+    });
+    for paid in [Cells::ALL, Cells::NONE] {
+        let mut joiner = Joiner::with(&chain, 1, |config| config.max_request_bytes = usize::MAX);
+        joiner.run(&chain, |_| true, |joiner| joiner.store().root() == chain.head().root);
+        assert!(joiner.store().debts().filter(|(_, debt)| debt.code.is_some()).count() >= 6);
+        joiner.connect_quietly(1);
+        let cells = vec![(Part::ACCOUNTS, Cells::ALL), (Part::PAID, paid)];
+        let have = Have { is_joining: true, pivot: Some(0), cells, ..Have::default() };
+        joiner.gossip(1, &Gossip::Have(have));
+        joiner.disconnect(0);
+        joiner.finish(&chain);
+    }
+}

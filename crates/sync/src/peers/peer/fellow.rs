@@ -69,6 +69,14 @@ impl Peer {
         self.delivered_at.is_some_and(|at| now < at + IDLE_TIME)
     }
 
+    pub(crate) fn on_piece(&mut self, now: Duration) {
+        self.piece_at = Some(now);
+    }
+
+    pub(crate) fn has_lately_sent_a_piece(&self, now: Duration) -> bool {
+        self.piece_at.is_some_and(|at| now < at + IDLE_TIME)
+    }
+
     /// Whether it has dropped root `number`, and has a say in leaving that. One that has served us has it even if its last
     /// answers were refusals: it is asked for nothing until the pivot moves, and so could never make up for them.
     pub(crate) fn has_left(&self, number: u64, now: Duration) -> bool {

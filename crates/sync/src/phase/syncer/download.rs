@@ -29,6 +29,7 @@ impl Syncer {
         let left_tip = Some(self.follower.left_tip()).filter(|tip| *tip <= fresh_head).unwrap_or(0);
         let is_starting = complete && self.snap.pivot().is_none();
         let ahead = if is_starting { self.follower.patience().least_pivot(context) } else { 0 };
+        let past_debts = self.pivot_past_debts(chain);
         let inputs = PivotInputs {
             pivot: if self.snap.is_by_hash() { self.voted } else { self.snap.pivot() },
             lowest: lowest.max(ahead),
@@ -43,7 +44,7 @@ impl Syncer {
             now,
             unix_ms: context.unix_ms,
         };
-        self.voted = self.pivot.select(inputs);
+        self.voted = past_debts.or_else(|| self.pivot.select(inputs));
         let floor = self.pivot.least_number(inputs);
         let unserved = self.unserved_pivot(floor, context);
         if unserved.is_some() != self.snap.is_by_hash() {
@@ -58,7 +59,9 @@ impl Syncer {
         self.set_pivot(unserved.or(self.voted), now);
         self.snap.close_unnamed_ranges(self.base().is_none());
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
+        let mut skipped = None;
         if rolling.is_none() {
+            skipped = self.make_up_skipped_blocks(context);
             self.roll_late_ranges(context);
         }
         let heal_lead = rolling.is_none().then_some(lead_bytes);
@@ -75,7 +78,7 @@ impl Syncer {
                 let next = tip.saturating_add(1);
                 may_come(next, context) && is_worth_it(next)
             });
-            let wanted = self.last_blocks(rolling.as_ref(), peers).or(rolling);
+            let wanted = self.last_blocks(rolling.as_ref(), peers).or(rolling).or(skipped);
             match (replayable, wanted.or_else(|| self.blocks_to_share(context))) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
                 // Saved blocks that are older than the window must be kept until there is a pivot to roll to.

@@ -40,10 +40,40 @@ impl Syncer {
         servers > 0 && (is_ending || ((is_window_short || !self.roller.is_on()) && are_enough()))
     }
 
-    pub(crate) fn set_sharing(&mut self, is_on: bool) {
+    pub(crate) fn set_sharing(&mut self, is_on: bool, peers: &Peers, now: Duration) {
         if self.snap.is_sharing() != is_on {
             self.snap.set_sharing(is_on);
             self.reconsider_pivot();
+        }
+        if is_on {
+            self.snap.review_stranding(peers.has_server(now), now);
+        }
+    }
+
+    /// The root that a stranded download should move to, because it lacks nothing of that one.
+    pub(super) fn pivot_past_debts(&mut self, chain: &Chain) -> Option<Pivot> {
+        let header = self.snap.end_of_debts(chain.blocks()).filter(|_| self.roller.is_on())?;
+        let pivot = Pivot::of(&header);
+        if let Some(shared) = &mut self.shared_pivot {
+            *shared = header;
+        }
+        Some(pivot)
+    }
+
+    /// Takes in the blocks that a shared download without a server has skipped, and returns the next one to fetch.
+    pub(super) fn make_up_skipped_blocks(&mut self, context: Context<'_>) -> Option<Range<u64>> {
+        let Context { chain, peers, now, .. } = context;
+        if !self.roller.is_on() || !self.snap.is_sharing() || peers.has_server(now) {
+            return None;
+        }
+        loop {
+            let number = self.snap.last_skipped_block()?;
+            let Some(block) = chain.blocks().run(number, 1, 0).pop() else {
+                let has_it =
+                    |peer: &Peer| peer.is_credible(now) && peer.holdings().has_block(number);
+                return peers.all().any(has_it).then(|| number..number.saturating_add(1));
+            };
+            self.snap.on_skipped_block(block);
         }
     }
 

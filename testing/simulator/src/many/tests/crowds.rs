@@ -45,22 +45,34 @@ fn joiners_that_get_no_slot_at_the_server_join_through_those_that_do() {
     assert!(copies < 1.5, "{copies} copies");
 }
 
+/// Kills the server of a crowd that has every piece, and has that finish. Returns whether none of it had by then.
+fn outlives_its_server(seed: u64, start: Duration) -> bool {
+    // The rest takes longer than a root lasts.
+    let mut plan = crowd(seed, joiner(640, start));
+    plan.machines[0] = peer(4_000);
+    let mut had_finished = 0;
+    run(plan, |world| {
+        while copies_from_server(world.figures()) < 2.5 && world.now() < seconds(60) {
+            world.run_until(world.now() + Duration::from_millis(100));
+        }
+        // It may have sent some pieces many times, and others not yet.
+        dead_server::run_until_the_crowd_has_all(world, seconds(120));
+        had_finished = synced(world, JOINERS);
+        world.strike(0, Fault::Kill, None);
+        finish(world);
+    });
+    had_finished == 0
+}
+
 #[test]
 fn a_crowd_that_has_every_piece_finishes_without_its_server_whenever_in_a_move_that_dies() {
     for start in 0..4 {
-        // The rest takes longer than a root lasts.
-        let mut plan = crowd(start, joiner(640, seconds(start)));
-        plan.machines[0] = peer(4_000);
-        run(plan, |world| {
-            while copies_from_server(world.figures()) < 2.5 && world.now() < seconds(60) {
-                world.run_until(world.now() + Duration::from_millis(100));
-            }
-            // It may have sent some pieces many times, and others not yet.
-            dead_server::run_until_the_crowd_has_all(world, seconds(120));
-            assert_eq!(synced(world, JOINERS), 0);
-            world.strike(0, Fault::Kill, None);
-            finish(world);
-        });
+        // In about a third of the seeds the last piece completes the joiner that gets it.
+        let mut seeds = (start..64).step_by(4);
+        assert!(
+            seeds.any(|seed| outlives_its_server(seed, seconds(start))),
+            "not staged at {start} s"
+        );
     }
 }
 

@@ -121,24 +121,19 @@ fn a_crowd_that_keeps_losing_its_passes_finishes_without_its_server_too() {
     }
 }
 
-/// About one run in thirty sticks, and any change in the node's timing makes it another.
+/// About one run in thirty ends with ranges that only one joiner can prove, a skipped block, or a wiped tree.
+/// Any change in the node's timing makes it another run.
 #[test]
-#[should_panic = "the crowd has every leaf, and does not finish"]
-fn known_issue_a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from() {
-    let mut stuck = 0;
+fn a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from() {
     for (round_trip_ms, wipes_per_root) in [(700, 0.1), (400, 0.1), (400, 0.0)] {
         let round_trip = Duration::from_millis(round_trip_ms);
-        let finish = move |seed| far_joiners_that_finish(seed, round_trip, wipes_per_root);
-        let counts = std::thread::scope(|scope| {
-            let runs = Vec::from_iter((1..=40).map(|seed| scope.spawn(move || finish(seed))));
+        let finish = move |seed| (seed, far_joiners_that_finish(seed, round_trip, wipes_per_root));
+        let mut counts = std::thread::scope(|scope| {
+            let seeds = (1..=40).chain([114, 144]);
+            let runs = Vec::from_iter(seeds.map(|seed| scope.spawn(move || finish(seed))));
             Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
         });
-        let unfinished = counts.iter().filter(|count| **count < 4).count();
-        assert!(
-            unfinished <= 4,
-            "it is worse at {round_trip:?}, {wipes_per_root} wipes: {counts:?}"
-        );
-        stuck += unfinished;
+        counts.retain(|(_, finished)| *finished < 4);
+        assert_eq!(counts, [], "at {round_trip:?}, with {wipes_per_root} wipes");
     }
-    assert_eq!(stuck, 0, "the crowd has every leaf, and does not finish");
 }
