@@ -35,6 +35,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [A gang can fill the pool for servers that call](../peer-pools.md) | `known_issue_a_gang_that_claims_state_fills_the_pool_for_servers_that_call` |
+| [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [A flooded bootnode that takes no peers is of no use](discovery/forged-flood-hides-the-network.md) | `known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it` |
 
 ## Blocks
@@ -461,6 +462,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A pin refused `eth_gasPrice` once the chain's fees had halved](ethereum/pin-loses-the-gas-price.md)
 - [One indexer used up the machine's ports to the root source](ethereum/receipts-use-up-the-ports.md)
 - [A shorter branch took `latest` below `finalized`](ethereum/shorter-branch-drops-the-floor.md)
+- [A receipt came before its state](ethereum/receipt-before-its-state.md)
 
 ## Operating
 
@@ -515,6 +517,7 @@ Commands, backups, RPC and `/status`.
 - [A node said `no_fresh_root` while it held a fresh one](operating/reason-from-an-old-report.md)
 - [The unit hid the interfaces, and an early reload ended the service](operating/gaps-in-the-unit.md)
 - [`memory.high` was not read](operating/memory-high-ignored.md)
+- [A client that shuts its sending side gets no answer](operating/half-closed-client.md)
 
 ## Tests
 

@@ -177,24 +177,37 @@ fn ask_of_block(
 }
 
 pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
-    look_up("eth_getTransactionByHash", source, params)
+    let unmined = if source.is_pinned() { |_| Value::Null } else { as_pending };
+    look_up("eth_getTransactionByHash", source, params, unmined)
+}
+
+fn as_pending(mut transaction: Value) -> Value {
+    for field in ["blockHash", "blockNumber", "blockTimestamp", "transactionIndex"] {
+        if let Some(value) = transaction.get_mut(field) {
+            *value = Value::Null;
+        }
+    }
+    transaction
 }
 
 pub(super) fn receipt(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
-    look_up("eth_getTransactionReceipt", source, params)
+    look_up("eth_getTransactionReceipt", source, params, |_| Value::Null)
 }
 
+/// A client that is told of a mined transaction reads its effects next. So one in a block that we have not
+/// reached is given as `unmined`.
 fn look_up(
     method: &'static str,
     source: &dyn StateSource,
     params: &mut Params,
+    unmined: fn(Value) -> Value,
 ) -> Result<Answer, Error> {
     let hash = params.hash()?;
     // A node that is not synced has nothing to judge the source by, or was started without its source.
     let (header, _) = source.open(BlockId::Latest)?;
     if let Some(root_source) = source.root_source() {
         let chain = root_source.through(&header);
-        let last = U64::from(if source.is_pinned() { header.number } else { u64::MAX });
+        let last = U64::from(header.number);
         return Ok(Answer::passed_on(move || {
             let judge = |found| judge_found(&chain, hash, found);
             // Our own block then shows whether the answer is right, which saves the source a probe.
@@ -204,7 +217,7 @@ fn look_up(
                 chain.ask(method, json!([hash]), judge)?
             };
             let is_later = U64::deserialize(&found["blockNumber"]).is_ok_and(|it| it > last);
-            Ok(if is_later { Value::Null } else { found })
+            Ok(if is_later { unmined(found) } else { found })
         }));
     }
     if blocks::outline(&header)?.transactions.contains(&hash) {

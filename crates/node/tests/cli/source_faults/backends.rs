@@ -462,10 +462,29 @@ fn the_block_of_a_receipt_is_not_denied_before_the_node_has_heard_of_it() {
     let headers = [header(0xa2, it.root), header(0xa3, it.root)];
     it.reach_block(headers[0].clone());
     balance(&it, &headers, |_| Backend::On(ABANDONED.split_at(4).0));
-    let answer = it.node.call("eth_getTransactionReceipt", json!([transaction(0xa3)]));
-    assert_eq!(answer["result"], receipt(0xa3));
     let answer = it.node.call("eth_getBlockByHash", json!([hash(0xa3), false]));
     assert_ne!(answer.get("result"), Some(&Value::Null), "{answer}");
+}
+
+#[test]
+fn a_transaction_is_pending_until_the_node_has_reached_its_block() {
+    let it = Sourced::start();
+    let headers = [header(0xa2, it.root), header(0xa3, it.root)];
+    it.reach_block(headers[0].clone());
+    balance(&it, &headers, |_| Backend::On(ABANDONED.split_at(4).0));
+    let answers = || {
+        let ask = |method| it.node.call(method, json!([transaction(0xa3)])).get("result").cloned();
+        ["eth_getTransactionByHash", "eth_getTransactionReceipt"].map(|method| ask(method).unwrap())
+    };
+    let [pending, no_receipt] = answers();
+    assert!(
+        pending.is_object() && pending["blockNumber"].is_null() && pending["blockHash"].is_null()
+    );
+    assert_eq!(no_receipt, Value::Null);
+
+    it.reach_block(headers[1].clone());
+    let [mined, its_receipt] = answers();
+    assert_eq!((&mined["blockNumber"], its_receipt), (&json!("0x3"), receipt(0xa3)));
 }
 
 /// Has the node join a chain of a thousand blocks. If `is_busy`, each has a log, and the source refuses to give
