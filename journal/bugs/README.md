@@ -434,6 +434,7 @@ Root sources, other clients, and forks of a pinned state.
 - [`finalized` and `safe` went back](ethereum/finalized-goes-back.md)
 - [A block that the node had just given was `null`](ethereum/given-block-is-null.md)
 - [A heal from a peer that admits requests as reth does never ended](ethereum/heal-from-reth.md)
+- [Three busy seconds held a peer to one request at a time for good](ethereum/busy-moment-caps-a-peer.md)
 - [One access list of over 10 MiB stopped a node for a whole window](ethereum/large-list-stalls-the-node.md)
 - [A late backend took the node back to the abandoned branch](ethereum/late-backend-brings-back-a-branch.md)
 - [A late backend made the node deny a transaction of its own newest block](ethereum/late-backend-denies-a-transaction.md)

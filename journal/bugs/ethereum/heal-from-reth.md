@@ -1,5 +1,7 @@
 # A heal from a peer that admits requests as reth does never ended
 
+Partly [overturned](busy-moment-caps-a-peer.md): answers raise the limit again, and one lone refusal is not believed.
+
 Found by a tester of root sources, against real go-ethereum, behind a relay with reth's rule.
 
 ## How it showed

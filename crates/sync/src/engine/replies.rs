@@ -6,6 +6,7 @@ use super::Engine;
 use crate::chain::{Freshness, Handovers};
 use crate::event::Action;
 use crate::jobs::{Verdict, Verified};
+use crate::peers::Wanted;
 use crate::report::Contents;
 use crate::requests::Reply;
 use crate::task::{Assignment, Task};
@@ -42,10 +43,14 @@ impl Engine {
         let Some(peer) = self.peers.get_mut(reply.peer()) else { return };
         match (verdict, task) {
             // It need not have the lists of an abandoned branch.
-            (Verdict::Refusal, Task::Blocks(numbers))
+            (Verdict::Refusal | Verdict::NoLists, Task::Blocks(numbers))
                 if lists.last().is_some_and(|last| self.chain.headers().contains(last)) =>
             {
-                peer.on_lists_refused(numbers.clone());
+                let was_busy = matches!(verdict, Verdict::Refusal)
+                    && peer.excuse_as_busy(Wanted::Lists, numbers.start, reply.others_open());
+                if !was_busy {
+                    peer.on_lists_refused(numbers.clone());
+                }
             }
             (Verdict::AccessLists(lists), _) => {
                 if let Some((newest, _)) = lists.last() {
@@ -58,7 +63,7 @@ impl Engine {
             // An answer is empty also if the first prefetch was of an account that has gone.
             (_, Task::Prefetch { .. }) => {}
             (Verdict::Refusal, _) => {
-                if peer.excuse_as_busy(pivot.number, reply.others_open()) {
+                if peer.excuse_as_busy(Wanted::State, pivot.number, reply.others_open()) {
                     return;
                 }
                 let waited_ms = (self.clock.now() - reply.asked_at()).as_millis() as u64;
@@ -98,7 +103,9 @@ impl Engine {
             (Verdict::Refusal, _)
                 if !syncer.snap().is_stranded()
                     && self.peers.get(reply.peer()).is_some_and(|it| it.is_joining()) => {}
-            (Verdict::Refusal, task) => syncer.on_refused(task, self.peers.all().count()),
+            (Verdict::Refusal | Verdict::NoLists, task) => {
+                syncer.on_refused(task, self.peers.all().count())
+            }
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
                 if syncer.accept(assignment, proven, self.clock.now()) {

@@ -54,6 +54,8 @@ pub(crate) enum Verdict {
     OwnFault,
     /// The peer says that it lacks the root, the code or the blocks.
     Refusal,
+    /// It has marked each access list as one that it lacks. A peer that is only busy sends no entry at all.
+    NoLists,
     /// Ranges or code.
     Proven(Packed),
     Healed(HealReply),
@@ -174,6 +176,11 @@ impl Verify {
     fn verify(&self, reply: Response, reader: &Reader) -> Result<Verdict, Forgery> {
         let pack = |proven: Proven| Verdict::Proven(reader.pack(&proven));
         match (&self.assignment.task, reply) {
+            (Task::Blocks(_), Response::AccessLists(lists))
+                if !lists.is_empty() && lists.iter().all(|list| list.is_empty()) =>
+            {
+                Ok(Verdict::NoLists)
+            }
             (_, reply) if reply.is_refusal() => Ok(Verdict::Refusal),
             (Task::Heal { nodes, .. }, reply) if matches!(self.asked, Asked::ByRange) => {
                 verify_heal_range(&nodes[0], reply)
@@ -269,7 +276,9 @@ impl Verdict {
     /// The size of what it proves.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Lie(_) | Self::OwnFault | Self::Refusal | Self::Prefetched(_) => 0,
+            Self::Lie(_) | Self::OwnFault | Self::Refusal | Self::NoLists | Self::Prefetched(_) => {
+                0
+            }
             Self::Proven(proven) => proven.bytes(),
             Self::Healed(reply) => reply.bytes,
             Self::Blocks(blocks) | Self::AccessLists(blocks) => {

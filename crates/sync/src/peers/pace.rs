@@ -78,8 +78,6 @@ pub(crate) struct Pace {
     /// The most that it is asked for in a heal, once it has ended an answer early. Servers limit their
     /// lookups and their time too, and in some states those run out long before the bytes.
     heal_limit_bytes: Option<f64>,
-    /// The most requests that it takes at once, if it has refused one more.
-    admitted_requests: Option<usize>,
     /// The requests that it has not answered, and the bytes expected of them.
     requests: usize,
     expected_bytes: usize,
@@ -126,18 +124,6 @@ impl Pace {
 
     pub(crate) fn open_requests(&self) -> usize {
         self.requests
-    }
-
-    pub(crate) fn admits_another(&self) -> bool {
-        self.admitted_requests.is_none_or(|most| self.requests < most)
-    }
-
-    /// Notes that it refused a root which it has served, beside `others` that were open. Returns whether it may
-    /// just have been busy. Otherwise it has dropped that root, and its earlier refusals showed no limit.
-    pub(super) fn on_refused_beside(&mut self, others: usize) -> bool {
-        let most = others.min(self.admitted_requests.unwrap_or(usize::MAX));
-        self.admitted_requests = Some(most).filter(|most| *most > 0);
-        most > 0
     }
 
     /// How many bytes to ask of it at once, with `seconds_left` of the download to go. Requests

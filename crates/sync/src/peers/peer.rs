@@ -8,6 +8,7 @@ use larkspur_wire::{Allowance, Baseline, Reputation, Subnet};
 
 mod fellow;
 
+use super::admission::{Admission, Wanted};
 use super::arrival::Arrival;
 use super::conduct::{Conduct, PATIENCE};
 use super::holdings::Holdings;
@@ -49,6 +50,7 @@ pub(crate) struct Peer {
     /// Whether it speaks snap/2 in place of snap/1, and so sends trie nodes only in the proofs of ranges.
     speaks_snap_2: bool,
     pace: Pace,
+    admission: Admission,
     arrival: Arrival,
     conduct: Conduct,
     /// The size of its answers that have proved something new.
@@ -95,6 +97,7 @@ impl Peer {
             serves_lists: false,
             speaks_snap_2: false,
             pace: Pace::new(request_limit_bytes),
+            admission: Admission::default(),
             arrival: Arrival::default(),
             conduct: Conduct::default(),
             delivered_bytes: 0,
@@ -205,7 +208,7 @@ impl Peer {
     /// Another client has a list because it has executed that block, so it has been at that root.
     pub(crate) fn on_list_served(&mut self, number: u64) {
         if !self.connection.lark {
-            self.on_root_served(number);
+            self.on_served(Wanted::Lists, number);
         }
     }
 
@@ -220,15 +223,25 @@ impl Peer {
         }
     }
 
-    /// Takes in its refusal of root `number` if that may mean that it was busy with `others`, and returns whether so.
-    /// Another client has no word for that: reth answers empty whatever it has no room for.
-    pub(crate) fn excuse_as_busy(&mut self, number: u64, others: usize) -> bool {
+    /// Takes in its empty answer for what was `wanted` of block `number`, if that may mean that it was busy, and
+    /// returns whether so. It had so many `others` of our requests to answer.
+    pub(crate) fn excuse_as_busy(&mut self, wanted: Wanted, number: u64, others: usize) -> bool {
         !self.connection.lark
             && self.holdings.has_served_from(number)
-            && self.pace.on_refused_beside(others)
+            && self.admission.on_refused(wanted, others)
+    }
+
+    /// Whether it would take another request, to judge by its refusals.
+    pub(crate) fn admits_another(&self) -> bool {
+        self.admission.has_room(self.pace.open_requests())
     }
 
     pub(crate) fn on_root_served(&mut self, number: u64) {
+        self.on_served(Wanted::State, number);
+    }
+
+    fn on_served(&mut self, wanted: Wanted, number: u64) {
+        self.admission.on_served(wanted);
         self.holdings.on_served(number);
         self.awaits_root = false;
     }

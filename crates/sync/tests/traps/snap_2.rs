@@ -153,18 +153,40 @@ fn nodes_that_a_snap_1_peer_sits_on_come_as_ranges_from_the_others() {
     assert!(joiner.now - began < REPLY_TIMEOUT);
 }
 
-#[test]
-fn the_ranges_of_a_wide_level_are_asked_for_together() {
+/// Heals a wide level from one peer. If that `is_busy`, it answers only one of the first requests that come
+/// together. Returns the most that it had in a later round trip.
+fn most_ranges_in_a_round_trip(mut is_busy: bool) -> usize {
     let mut chain = Chain::with(|state| _ = state.insert(GIANT, Contents::contract(5000)));
     let mut joiner = synced(&chain, 1);
     chain.change_slots(GIANT, |slots| slots.values_mut().step_by(10).for_each(|it| *it += 1));
     joiner.handle(Event::Header(chain.head().clone()));
-    let mut most_in_a_round_trip = 0;
+    let mut most = 0;
     for _ in 0..1000 {
-        joiner.turn(&chain, by_snap_2);
-        most_in_a_round_trip = most_in_a_round_trip.max(joiner.answered.len());
-        joiner.answered.clear();
+        let mut open = 0;
+        joiner.turn(&chain, |exchange| {
+            open += 1;
+            if is_busy && open > 1 {
+                exchange.response = Response::refusal(&exchange.request);
+            }
+            by_snap_2(exchange)
+        });
+        if !is_busy {
+            most = most.max(open);
+        }
+        is_busy &= open <= 1;
     }
-    assert!(most_in_a_round_trip >= 24, "{most_in_a_round_trip}");
     finish(&mut joiner, &chain);
+    most
+}
+
+#[test]
+fn the_ranges_of_a_wide_level_are_asked_for_together() {
+    let most = most_ranges_in_a_round_trip(false);
+    assert!(most >= 24, "{most}");
+}
+
+#[test]
+fn a_peer_that_was_busy_for_a_moment_is_asked_for_many_ranges_together_again() {
+    let most = most_ranges_in_a_round_trip(true);
+    assert!(most >= 16, "{most}");
 }
