@@ -18,7 +18,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, `known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` |
 | A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
-| [A bad sector in the middle of a heal that has ended costs the root under it too](damage/end-of-a-heal.md#what-is-left) | `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [A twin store's file that is older than the saved blocks can hide sound pages](damage/file-of-a-twin-hides-pages.md#what-is-left) | `known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
@@ -241,6 +240,7 @@ Crashes, bit rot and lost files in the store.
 - [On a full disk that copies on write, damage could pass for a torn write](damage/mark-on-a-disk-that-copies.md)
 - [After an opening on a full disk, damage could pass for a torn write](damage/mark-stays-behind-on-a-full-disk.md)
 - [Mending kept a failed trial, and gave up a sound base](damage/mending-over-provisional-writes.md)
+- [A bad sector in a heal that had ended cost its root and the confirmed one under it](damage/middle-of-a-heal.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
 - [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)

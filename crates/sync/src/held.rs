@@ -40,4 +40,14 @@ impl Held {
             waiting: store.waiting_hashes(),
         }
     }
+
+    /// The number of the root that the store has had, if it has only parts of that now. A base that lies below
+    /// the `floor`, under a heal, is no root that it could answer at.
+    pub(crate) fn lost_root(&self, floor: u64) -> Option<u64> {
+        let base = self.position.base()?.number;
+        if !self.position.has_base() {
+            return Some(base);
+        }
+        (base < floor && self.position.progress().highest_target >= floor).then_some(floor)
+    }
 }

@@ -1,6 +1,6 @@
 # Damage to the end of a heal cost the root under it
 
-Fixed for the end of a heal, and open for its middle. Found by a tester who followed up other testers' leads.
+Fixed, as is [damage to its middle](middle-of-a-heal.md). Found by a tester who followed up other testers' leads.
 
 ## How it showed
 
@@ -23,8 +23,3 @@ The heal is fetched again.
 ## Test
 
 `a_heal_whose_end_is_lost_is_rolled_back` and `no_sector_costs_a_base_that_has_just_been_pinned`, in `crates/store/tests/store/last_writes.rs`.
-
-## What is left
-
-If the declaration is sound and a page of the heal is not, the node has no root until a peer gives it that page. The first fix went back in that case too, which [lost more](going-back-with-no-way-forward.md).
-A repair could keep both, by pinning the earlier root under the later pages. That has not been tried. The test is `known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it`.

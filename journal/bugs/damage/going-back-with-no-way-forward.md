@@ -19,7 +19,7 @@ That takes a block log which has the block of the root under it, and so shows th
 
 ## Cost
 
-A lone node with a bad sector [in the middle of a finished heal](end-of-a-heal.md#what-is-left) needs a peer or a backup, as in 0.2.0.
+A lone node with a bad sector in the middle of a finished heal needed a peer or a backup, as in 0.2.0, until [a repair could keep both states](middle-of-a-heal.md).
 
 ## Test
 

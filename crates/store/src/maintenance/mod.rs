@@ -20,7 +20,7 @@ use self::collect::Collector;
 use self::compact::Compaction;
 pub(crate) use self::repack::{Repacking, join_branches};
 use self::reserve::Reserve;
-pub(crate) use self::snapshot::{Loaded, load_snapshot};
+pub(crate) use self::snapshot::{Loaded, load_snapshot, write_base_snapshot};
 use self::snapshot_schedule::SnapshotSchedule;
 use crate::Result;
 use crate::files::{Name, Snapshot};

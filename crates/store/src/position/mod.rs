@@ -8,7 +8,8 @@
 //!
 //! A `Moving` store that runs short of room becomes `Pinned`, and goes on from there in the same ways.
 //! A `Partial` store that has to write a validator's unchecked blocks becomes `Tentative`, so that they can be rolled back.
-//! A declaration makes any of them `Complete`, and is all that moves the base. Damage makes any of them `Partial`.
+//! A declaration makes any of them `Complete`, and is all that moves the base on. Damage makes any of them `Partial`.
+//! A repair makes that `Pinned` if it finds the root under a damaged heal whole.
 
 mod encoding;
 mod format_10;
@@ -87,6 +88,8 @@ pub(crate) enum Step {
     Write { keeps_base: bool, progress: Progress },
     /// The base is [pinned](crate::files::BaseMark) at this place in the log, and the writes since become final.
     Pin(files::LogPosition),
+    /// This earlier state, whose log ends at this place, is whole. It becomes the base of a heal to the present one.
+    PinEarlier(TrustedHeader, files::LogPosition),
     /// The writes from now on are provisional, in a store whose base is gone.
     BeginTentative,
     /// The provisional writes, and any that follow, are not to outlast this opening.
@@ -130,6 +133,9 @@ impl Position {
             (Self::Complete(base) | Self::Moving(base, _), Step::Pin(end)) => {
                 Self::Pinned(base.clone(), self.progress(), end.to_word())
             }
+            (Self::Partial { base: Some(healed), .. }, Step::PinEarlier(base, end)) => {
+                Self::Pinned(base, Progress::toward(healed.number), end.to_word())
+            }
             (Self::Pinned(base, _, end), Step::Write { keeps_base: true, progress }) => {
                 Self::Pinned(base.clone(), self.progress().then(progress), *end)
             }
@@ -151,7 +157,7 @@ impl Position {
             (Self::Tentative { base, .. }, Step::RollBack) => {
                 tentative(base, self.progress(), true)
             }
-            (_, step @ (Step::Pin(_) | Step::BeginTentative))
+            (_, step @ (Step::Pin(_) | Step::PinEarlier(..) | Step::BeginTentative))
             | (Self::Returning(_), step @ (Step::Write { .. } | Step::GiveUpBase))
             | (
                 Self::Partial { .. },

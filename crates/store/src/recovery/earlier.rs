@@ -2,6 +2,7 @@
 //!
 //! No record is overwritten, so the log up to any commit is the store as it was then, less what compaction has
 //! removed since. Going back there cuts off all later writes. So it must not pass a block that only those writes have.
+//! A state from before a heal is pinned under the later writes instead, which cuts nothing off.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use alloy_primitives::map::B256Set;
 use larkspur_chain::TrustedHeader;
 
 use crate::Result;
+use crate::block_log::BlockLog;
 use crate::files::{BaseMark, File, Found, HEADER_BYTES, Log, LogPosition, RecordKind, Scanner};
 use crate::meta::{Commit, Meta};
 use crate::shared::Shared;
@@ -23,12 +25,13 @@ pub(crate) struct Reach {
     starts: B256Set,
     /// The hash of the header under a heal to the goal, if no commit is left that ends that heal.
     under_heal: Option<B256>,
+    /// The least number of a state that may be kept under a heal that has ended.
+    least_kept: Option<u64>,
 }
 
 /// A commit, as far as it matters here.
 struct Stop {
     end: LogPosition,
-    /// Its base, if that is within reach.
     base: Option<TrustedHeader>,
     /// Whether the store may have had just the state of that base.
     is_at_base: bool,
@@ -54,7 +57,9 @@ impl Reach {
         {
             under_heal = Some(base.hash());
         }
-        Ok(Some(Self { goal, starts, under_heal }))
+        let healed_to = goal.number.saturating_sub(line.len() as u64);
+        let least_kept = least_kept(&shared.blocks, healed_to)?;
+        Ok(Some(Self { goal, starts, under_heal, least_kept }))
     }
 
     /// Whether the state of `header` is enough by itself. From any other, saved blocks have to give the goal's root.
@@ -68,53 +73,87 @@ impl Reach {
         log: &Log,
         damaged: &BTreeSet<LogPosition>,
     ) -> Result<Vec<BaseMark>> {
-        let mut states = Vec::new();
-        let mut damaged = damaged.iter().rev().peekable();
-        for (number, file) in log.files().into_iter().rev() {
-            if damaged.peek().is_none_or(|place| place.file < number) {
-                continue;
-            }
-            let stops = log.folder().read_until_sure(|| self.stops_in(log, number, &file))?;
-            for Stop { end, base, is_at_base } in stops.into_iter().rev() {
-                let Some(place) = damaged.peek().filter(|place| end <= ***place) else { continue };
-                let base = match base {
-                    Some(base) => base,
-                    // The damaged file may be another store's, whose commits say nothing of ours.
-                    None if place.file == number => continue,
-                    None => return Ok(states),
-                };
-                if is_at_base {
-                    states.push(log.base_mark(end, Some(base)));
-                    while damaged.next_if(|place| end <= **place).is_some() {}
-                }
-            }
-        }
-        Ok(states)
+        states_before(log, damaged, |base| {
+            self.starts.contains(&base.hash()) || self.may_end_at(base)
+        })
     }
 
-    fn includes(&self, base: &TrustedHeader) -> bool {
-        self.starts.contains(&base.hash()) || self.may_end_at(base)
+    /// The last state before all `damaged` places, if a heal has led on from there and it may be kept under that.
+    pub(crate) fn state_under_heal(
+        &self,
+        log: &Log,
+        damaged: &BTreeSet<LogPosition>,
+    ) -> Result<Option<BaseMark>> {
+        let (Some(least), Some(first)) = (self.least_kept, damaged.first()) else {
+            return Ok(None);
+        };
+        let mark =
+            states_before(log, &BTreeSet::from([*first]), |base| base.number >= least)?.pop();
+        let is_under_heal = |base: &TrustedHeader| {
+            base.number < self.goal.number && !self.starts.contains(&base.hash())
+        };
+        Ok(mark.filter(|mark| mark.note.base.as_ref().is_some_and(is_under_heal)))
     }
+}
 
-    /// The commits that can be read in one file of the log.
-    fn stops_in(&self, log: &Log, number: u32, file: &Arc<dyn File>) -> Result<Vec<Stop>> {
-        let start = LogPosition { file: number, offset: HEADER_BYTES };
-        let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
-        let mut scanner = Scanner::new(log.folder(), file, log.salt(), start, size);
-        let mut stops = Vec::new();
-        while let Some(found) = scanner.next()? {
-            if let Found::Record(location, RecordKind::Commit, body) = found
-                && let Ok(Commit { meta, .. }) = alloy_rlp::decode_exact(body)
-            {
-                let Meta { root, position, repairing, .. } = meta;
-                let base = position.base().filter(|base| self.includes(base)).cloned();
-                let is_final = !position.is_provisional() && position.pinned_end().is_none();
-                // Only the snapshot of a repair has the root that it found.
-                let has_root = repairing || base.as_ref().is_some_and(|base| base.root == root);
-                let end = LogPosition { file: number, offset: location.end() as u32 };
-                stops.push(Stop { end, base, is_at_base: is_final && has_root });
+/// The number from which saved blocks lead to the last confirmed one, if a heal has taken the store from there to
+/// block `healed_to`. A node that has only followed needs no earlier state, since its peers have given it all.
+fn least_kept(blocks: &BlockLog, healed_to: u64) -> Result<Option<u64>> {
+    let Some(confirmed) = blocks.floor().confirmed.filter(|it| it.number < healed_to) else {
+        return Ok(None);
+    };
+    let line = blocks.blocks_up_to(&confirmed, u64::MAX)?;
+    Ok(line.first().map(|oldest| oldest.number().saturating_sub(1)))
+}
+
+/// The last state before each of the `damaged` places, newest first, for as long as their bases are `within_reach`.
+fn states_before(
+    log: &Log,
+    damaged: &BTreeSet<LogPosition>,
+    within_reach: impl Fn(&TrustedHeader) -> bool,
+) -> Result<Vec<BaseMark>> {
+    let mut states = Vec::new();
+    let mut damaged = damaged.iter().rev().peekable();
+    for (number, file) in log.files().into_iter().rev() {
+        if damaged.peek().is_none_or(|place| place.file < number) {
+            continue;
+        }
+        let stops = log.folder().read_until_sure(|| stops_in(log, number, &file))?;
+        for Stop { end, base, is_at_base } in stops.into_iter().rev() {
+            let Some(place) = damaged.peek().filter(|place| end <= ***place) else { continue };
+            let base = match base.filter(&within_reach) {
+                Some(base) => base,
+                // The damaged file may be another store's, whose commits say nothing of ours.
+                None if place.file == number => continue,
+                None => return Ok(states),
+            };
+            if is_at_base {
+                states.push(log.base_mark(end, Some(base)));
+                while damaged.next_if(|place| end <= **place).is_some() {}
             }
         }
-        Ok(stops)
     }
+    Ok(states)
+}
+
+/// The commits that can be read in one file of the log.
+fn stops_in(log: &Log, number: u32, file: &Arc<dyn File>) -> Result<Vec<Stop>> {
+    let start = LogPosition { file: number, offset: HEADER_BYTES };
+    let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+    let mut scanner = Scanner::new(log.folder(), file, log.salt(), start, size);
+    let mut stops = Vec::new();
+    while let Some(found) = scanner.next()? {
+        if let Found::Record(location, RecordKind::Commit, body) = found
+            && let Ok(Commit { meta, .. }) = alloy_rlp::decode_exact(body)
+        {
+            let Meta { root, position, repairing, .. } = meta;
+            let base = position.base().cloned();
+            let is_final = !position.is_provisional() && position.pinned_end().is_none();
+            // Only the snapshot of a repair has the root that it found.
+            let has_root = repairing || base.as_ref().is_some_and(|base| base.root == root);
+            let end = LogPosition { file: number, offset: location.end() as u32 };
+            stops.push(Stop { end, base, is_at_base: is_final && has_root });
+        }
+    }
+    Ok(stops)
 }

@@ -17,7 +17,7 @@ use super::unfinished::OnDamage;
 use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
 use crate::error::unless_damaged;
-use crate::files::{Folder, Location};
+use crate::files::{BaseMark, Folder, Location};
 use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
@@ -100,10 +100,11 @@ impl fmt::Display for Repair {
     }
 }
 
-/// Makes what [`drop_damage`] has left the store, for good.
+/// Makes what [`drop_damage`] has left the store, for good. If an earlier state is `pinned` under it, that becomes its base.
 pub(super) fn keep_what_is_left(
     replayed: Replayed,
     repair: &Repair,
+    pinned: Option<BaseMark>,
     options: Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<()> {
@@ -123,7 +124,8 @@ pub(super) fn keep_what_is_left(
     writer.name_all_holes(&repair.lost_pages)?;
     rehash(&mut writer.shared().index.write())?;
 
-    let (mut meta, debts) = list_what_is_left(&writer, go_on)?;
+    let (mut meta, debts) =
+        list_what_is_left(writer.shared(), writer.meta(), writer.debts(), go_on)?;
     let root = meta.root;
     if root != writer.meta().root || !debts.is_empty() || may_differ {
         meta.stored_bytes = repair.kept_bytes;
@@ -146,13 +148,22 @@ pub(super) fn keep_what_is_left(
         writer.drop_orphans(&mut meta, &mut changes)?;
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;
     }
+    if let Some(BaseMark { header, note }) = pinned
+        && let Some(base) = note.base
+    {
+        meta = meta.after(Step::PinEarlier(base, header.position));
+    }
     maintenance.snapshot_as(&mut writer, &meta, &debts)
 }
 
 /// The root, the orphaned trees and the debts of the pages that a repair has kept.
-fn list_what_is_left(writer: &Writer, go_on: &dyn Fn() -> bool) -> Result<(Meta, Debts)> {
-    let shared = writer.shared();
-    let listing = list_debts(shared, B256::ZERO, writer.debts(), go_on)?;
+pub(super) fn list_what_is_left(
+    shared: &Shared,
+    meta: &Meta,
+    debts: &Debts,
+    go_on: &dyn Fn() -> bool,
+) -> Result<(Meta, Debts)> {
+    let listing = list_debts(shared, B256::ZERO, debts, go_on)?;
     let debts = listing.to_debts();
     let index = shared.index.read();
     let mut orphans =
@@ -161,7 +172,7 @@ fn list_what_is_left(writer: &Writer, go_on: &dyn Fn() -> bool) -> Result<(Meta,
     let root = index.root_hash(Tree::Accounts);
     let unlisted = listing.unlisted;
     drop(index);
-    let meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
+    let meta = Meta { root, orphans, unlisted, repairing: false, ..meta.clone() };
     Ok((meta, debts))
 }
 

@@ -2,6 +2,7 @@
 //!
 //! 1. Roll back what is unfinished: a heal over the base, or a block in pieces.
 //! 2. Unless what is left leads to a root, go back to the last [earlier state](super::earlier) that does.
+//!    If none does, a heal that has lost pages counts as unfinished again, and the root under it is pinned.
 //! 3. [Drop](super::repair) what is still damaged. The next opening applies the [saved blocks](super::saved).
 //! 4. Peers have to give the rest.
 //!
@@ -13,13 +14,18 @@ use larkspur_trie::Tree;
 use super::debts::list_debts;
 use super::earlier::Reach;
 use super::open::renew_mark;
-use super::repair::{Repair, drop_damage, keep_what_is_left, refuse_to_drop_much};
+use super::repair::{
+    Repair, drop_damage, keep_what_is_left, list_what_is_left, refuse_to_drop_much,
+};
 use super::replay::{Replayed, Source};
 use super::saved::blocks_that_restore;
 use super::unfinished::OnDamage;
 use crate::error::unless_damaged;
 use crate::files::{BaseMark, Folder};
 use crate::index::{prune, rehash};
+use crate::maintenance::write_base_snapshot;
+use crate::meta::Meta;
+use crate::position::Step;
 use crate::write::{UndoLog, root_of_pages_after};
 use crate::{Error, Options, Result};
 
@@ -31,22 +37,37 @@ pub(crate) fn repair(
 ) -> Result<Repair> {
     let steps = Steps { folder, options: &options, go_on };
     let (mut replayed, mut repair) = steps.roll_back()?;
+    let mut pinned = None;
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
+        let log = &replayed.shared.log;
         let states = states_to_try(&replayed, &reach)?;
-        if !states.is_empty() && !steps.leads_to_a_root(&replayed, &reach)? {
-            // Once the log is cut, only the floor knows how far the store had got.
+        let under_heal = reach.state_under_heal(log, &replayed.damaged_places)?;
+        if (!states.is_empty() || under_heal.is_some())
+            && !steps.leads_to_a_root(&replayed, &reach)?
+        {
+            // Once the base has moved back, only the floor knows how far the store had got.
             if !replayed.has_floor {
                 return Err(Error::Full);
             }
+            // An interrupted repair may have left one, which would stand in for the snapshot.
+            log.unpin_snapshot()?;
             // One index at a time is in memory.
             drop(replayed);
-            let went_back_to = steps.go_back(&states, &reach)?;
+            let returned = steps.go_back(&states, &reach)?;
+            if let Some(mark) = under_heal.filter(|_| returned.is_none())
+                && steps.pin_if_whole(&mark)?
+            {
+                pinned = Some(mark);
+            }
+            let earlier = returned.as_ref().or(pinned.as_ref());
+            let went_back_to =
+                earlier.and_then(|mark| mark.note.base.as_ref()).map(|base| base.number);
             let first = repair;
             (replayed, repair) = steps.roll_back()?;
             repair = Repair { went_back_to, ..repair.after(first) };
         }
     }
-    keep_what_is_left(replayed, &repair, options, go_on)?;
+    keep_what_is_left(replayed, &repair, pinned, options, go_on)?;
     Ok(repair)
 }
 
@@ -102,23 +123,54 @@ impl Steps<'_> {
         Ok((replayed, repair))
     }
 
-    /// Has the store return to the first of `states` that leads to a root, and gives the number of its base.
-    fn go_back(&self, states: &[(BaseMark, Source)], reach: &Reach) -> Result<Option<u64>> {
-        let options = Options { read_only: true, ..self.options.clone() };
+    /// Has the store return to the first of `states` that leads to a root, and gives its mark.
+    fn go_back(&self, states: &[(BaseMark, Source)], reach: &Reach) -> Result<Option<BaseMark>> {
         for (mark, source) in states {
-            let then = self.folder.at_base(mark)?;
-            let (replayed, _) =
-                then.read_until_sure(|| drop_damage(&then, &options, *source, self.go_on))?;
+            let (replayed, _) = self.read_at(mark, *source)?;
             replayed.shared.blocks.load(&replayed.shared.log, None)?;
             if self.leads_to_a_root(&replayed, reach)? {
                 if *source == Source::LogAlone {
                     self.folder.pin_no_snapshot()?;
                 }
                 self.folder.begin_return(mark)?;
-                return Ok(mark.note.base.as_ref().map(|base| base.number));
+                return Ok(Some(mark.clone()));
             }
         }
         Ok(None)
+    }
+
+    /// Writes the snapshot that pins the state at `mark`, and returns true, if all of that state can be read.
+    fn pin_if_whole(&self, mark: &BaseMark) -> Result<bool> {
+        let Some(base) = &mark.note.base else { return Ok(false) };
+        for source in [Source::Snapshot, Source::LogAlone] {
+            let (replayed, repair) = self.read_at(mark, source)?;
+            let Replayed { shared, meta, debts, last_commit, .. } = replayed;
+            let lone = prune(&mut shared.index.write());
+            if !lone.is_empty() || unless_damaged(rehash(&mut shared.index.write()))?.is_none() {
+                continue;
+            }
+            let (meta, debts) = list_what_is_left(&shared, &meta, &debts, self.go_on)?;
+            if meta.is_complete_at(base.root, &debts) {
+                let meta = Meta { stored_bytes: repair.kept_bytes, ..meta }
+                    .after(Step::Declare(base.clone()));
+                write_base_snapshot(
+                    self.folder,
+                    mark.header,
+                    last_commit,
+                    &shared.index.read(),
+                    &meta,
+                )?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Reads all of the store as it was at `mark`.
+    fn read_at(&self, mark: &BaseMark, source: Source) -> Result<(Replayed, Repair)> {
+        let options = Options { read_only: true, ..self.options.clone() };
+        let then = self.folder.at_base(mark)?;
+        then.read_until_sure(|| drop_damage(&then, &options, source, self.go_on))
     }
 
     /// Whether it has all of a state that it may end at, or the saved blocks would give it that of the goal.

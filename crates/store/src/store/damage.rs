@@ -111,6 +111,8 @@ impl Store {
         let Some(reach) = Reach::of(shared, self.position().head(), self.writer.meta())? else {
             return Ok(false);
         };
-        Ok(!reach.states_before(&shared.log, &(&places & suspects))?.is_empty())
+        let damaged = &places & suspects;
+        Ok(!reach.states_before(&shared.log, &damaged)?.is_empty()
+            || reach.state_under_heal(&shared.log, &damaged)?.is_some())
     }
 }

@@ -1,6 +1,7 @@
 //! Whichever sector of its last writes goes bad, a validator's store gets its confirmed root back from its own
 //! disk, whether it was running or not.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -299,26 +300,109 @@ fn a_heal_whose_end_is_lost_is_rolled_back() {
     }
 }
 
-/// The store cannot have both the root under a heal that has ended, and the sound pages of that heal.
+/// Asserts that a store which has healed still has one of its two roots, and its floor.
+fn assert_has_a_root(store: &Store, confirmed: &TrustedHeader, healed: &TrustedHeader) {
+    world::assert_consistent(store);
+    assert!(store.has_base(), "a sector has cost both roots");
+    if store.head().is_some() {
+        store.audit(|_| {}).unwrap();
+    }
+    if store.head().as_ref() != Some(healed) {
+        assert_eq!(store.base().as_ref(), Some(confirmed));
+        assert_eq!(store.lost_base().as_ref(), Some(healed), "its floor has fallen");
+    }
+}
+
 #[test]
-#[should_panic(expected = "a sector has cost both roots")]
-fn known_issue_no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it() {
-    let has_lost_both = AtomicBool::new(false);
+fn no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it() {
     for seed in sweep_seeds() {
-        let (validator, earlier, healed) = after_a_heal(seed);
-        validator.sweep(&earlier, |store| match store.head() {
-            Some(head) if head == healed => drop(store.audit(|_| {}).unwrap()),
-            Some(_) => {
-                validator.assert_has_confirmed_root(store);
-                assert_eq!(store.lost_base().as_ref(), Some(&healed), "its floor has fallen");
-            }
-            None => {
-                assert_has_cut_nothing_off(store, &healed);
-                has_lost_both.store(true, Relaxed);
-            }
+        let (mut validator, earlier, healed) = after_a_heal(seed);
+        validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
+        // This writes a snapshot, which has only the heal's pages.
+        validator.disk = validator.disk.copy();
+        validator.disk.repair_store(options()).unwrap();
+        validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
+    }
+}
+
+#[test]
+fn nor_does_one_in_a_store_whose_first_files_are_gone() {
+    let small_files = Options { file_bytes: 100_000, retained_roots: 2, ..options() };
+    let mut validator = Validator::new(World::sized(0, 100, 400), small_files);
+    while validator.disk.files().contains(&"/state/00000001.log".into()) {
+        validator.confirm(World::block);
+    }
+    validator.options = Options { file_bytes: 16 << 20, ..options() };
+    let (mut validator, earlier) = validator.restart();
+    let mut later = validator.world.clone();
+    later.block();
+    later.large_block(500, 0, 0);
+    let healed = signed(*later.header());
+    later.finish(&later.import(&SimFs::default(), options()), &mut validator.store);
+    validator.store.declare(healed.clone()).unwrap();
+    validator.store.save_applied(&[]).unwrap();
+    validator.disk = validator.disk.copy();
+    validator.disk.repair_store(validator.options.clone()).unwrap();
+    validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
+}
+
+/// The disk of one that has healed and has a bad sector in the middle of that heal, with or without a snapshot
+/// from before. Also its confirmed state, and the healed one with a peer that has it.
+fn with_a_damaged_heal(has_snapshot: bool) -> (SimFs, Validator, World, Store) {
+    let (mut validator, _, later, peer) = before_a_heal(0, options());
+    if has_snapshot {
+        validator.disk = validator.disk.copy();
+        validator.disk.repair_store(options()).unwrap();
+    }
+    let (mut validator, earlier) = validator.restart();
+    later.finish(&peer, &mut validator.store);
+    validator.store.declare(signed(*later.header())).unwrap();
+    validator.store.save_applied(&[]).unwrap();
+    let disk = validator.disk.copy();
+    let sectors = sectors_since(&disk, &earlier);
+    let (path, at) = &sectors[sectors.len() / 2];
+    disk.make_unreadable(path, at.clone());
+    (disk, validator, later, peer)
+}
+
+#[test]
+fn either_a_peer_or_the_next_block_leads_on_from_a_damaged_heal_wherever_its_repair_crashes() {
+    for has_snapshot in [false, true] {
+        let (disk, validator, later, peer) = with_a_damaged_heal(has_snapshot);
+        let healed = signed(*later.header());
+        let giant = Tree::Storage(B256::repeat_byte(7));
+        let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
+        moments.par_iter().chain([&disk]).enumerate().for_each(|(at, moment)| {
+            in_case(format_args!("snapshot: {has_snapshot}, change {at}"), || {
+                let disk = crashed(moment, at % CRASHES.len(), at);
+                let mut store = recover(&disk, &options(), None);
+                assert_has_a_root(&store, &validator.head, &healed);
+                while store.maintain().unwrap() {}
+                let kept = world::read(&store.reader().working(), giant);
+                let all = later.state.leaves(giant);
+                let all = BTreeSet::from_iter(all.iter());
+                let sound = kept.iter().filter(|leaf| all.contains(leaf));
+                assert!(sound.count() > all.len() * 3 / 4, "it has cut off sound pages");
+
+                let alone = disk.copy();
+                later.finish(&peer, &mut store);
+                store.declare(healed.clone()).unwrap();
+                drop(store);
+                assert_eq!(recover(&disk, &options(), None).audit(|_| {}).unwrap().header, healed);
+
+                let mut world = validator.world.clone();
+                let block = [world.block()];
+                let mut store = alone.open_store(options()).unwrap();
+                let applied = world::submit(&mut store, &block, world.header());
+                assert!(matches!(applied, Ok(Applied::MustReopen)), "{applied:?}");
+                drop(store);
+                let mut store = alone.open_store(options()).unwrap();
+                validator.assert_has_confirmed_root(&store);
+                let applied = world::submit(&mut store, &block, world.header());
+                assert!(matches!(applied, Ok(Applied::Checked)), "{applied:?}");
+            });
         });
     }
-    assert!(!has_lost_both.into_inner(), "a sector has cost both roots");
 }
 
 /// Another damaged node may need the sound pages of `head`.

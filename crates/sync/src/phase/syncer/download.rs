@@ -100,9 +100,9 @@ impl Syncer {
     /// Has the blocks after a lost root applied to what is left of it, if they can be had. A page that a peer has
     /// lost at a later root may be nowhere else.
     fn roll_damaged_store(&mut self, Context { chain, peers, .. }: Context<'_>) {
-        let Some(base) = self.base().filter(|_| !self.held.position.has_base()) else { return };
-        let next =
-            self.held.position.progress().next_block.unwrap_or(NextBlock::after(base)).number;
+        let Some(lost) = self.held.lost_root(chain.floor()) else { return };
+        let rolled = self.held.position.progress().next_block;
+        let next = rolled.map_or(lost.saturating_add(1), |next| next.number);
         if chain.blocks().contains(next) || peers.all().any(|it| it.holdings().has_block(next)) {
             self.roller.roll_from(next);
         }
@@ -120,7 +120,7 @@ impl Syncer {
             self.unserved = Unserved::default();
             return None;
         };
-        let has_lost_its_root = self.base().is_some() && !self.held.position.has_base();
+        let has_lost_its_root = self.held.lost_root(chain.floor()).is_some();
         let candidates = Candidates { voted: self.voted, floor, has_lost_its_root, headers, peers };
         self.unserved.select(candidates, self.follower.served_at(), now)
     }

@@ -2,14 +2,17 @@
 
 mod group;
 
+use std::path::PathBuf;
+
 use alloy_primitives::B256;
-use larkspur_simfs::Holds;
+use larkspur_simfs::{Holds, StoreFile};
 use larkspur_trie::{Outline, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::group::{Group, damage, is_at, lose, lose_blocks, node};
+use crate::blocks::submit_real;
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
 use crate::joiner::Joiner;
 
@@ -154,6 +157,59 @@ fn damaged_nodes_that_stopped_at_different_blocks_mend_each_other() {
                 }
             });
         }
+        Group::new(nodes).finish(&chain);
+    }
+}
+
+/// Two nodes that have confirmed block 1, and have then healed to block 3.
+fn healed_validators() -> (Chain, [Joiner; 2]) {
+    let mut chain = chain();
+    let mut nodes = [node(&chain, PAGE_BYTES), node(&chain, PAGE_BYTES)];
+    chain.change_every(400);
+    for node in &mut nodes {
+        // Nothing is compacted from now on.
+        node.options.file_bytes = 4 << 20;
+        submit_real(node, &chain, 1).unwrap();
+        node.crash();
+    }
+    (0..2).for_each(|_| chain.change_every(1));
+    nodes.iter_mut().for_each(|node| node.finish(&chain));
+    (chain, nodes)
+}
+
+/// Spoils what the heal of `node` has written of the accounts that start with `byte`.
+fn damage_heal(node: &mut Joiner, byte: u8) {
+    damage(node, |disk| {
+        let is_log = |file: &PathBuf| file.extension() == Some("log".as_ref());
+        let last = disk.files().into_iter().rfind(is_log).unwrap();
+        for record in StoreFile::sound_records(disk, &last) {
+            if is_under(record.holds(), Tree::Accounts, &[byte]) {
+                disk.flip_bit(&last, record.at.end - 1);
+            }
+        }
+    });
+    assert!(node.store().has_base(), "it has lost the root under its heal");
+}
+
+#[test]
+fn a_lone_validator_whose_heal_is_damaged_goes_on_from_its_confirmed_block() {
+    let (chain, [mut node, _]) = healed_validators();
+    [0, 1].into_iter().for_each(|peer| node.disconnect(peer));
+    damage_heal(&mut node, 0x2a);
+    for number in 2..=3 {
+        assert!(node.synced_at().is_none());
+        submit_real(&mut node, &chain, number).unwrap();
+    }
+    assert_eq!(node.store().audit(|_| {}).unwrap().header, chain.headers[3]);
+}
+
+#[test]
+fn validators_whose_heals_are_damaged_mend_each_other() {
+    for later_blocks in [0, 3] {
+        let (mut chain, mut nodes) = healed_validators();
+        (0..later_blocks).for_each(|_| follow(&mut chain, &mut nodes[1..], 2));
+        damage_heal(&mut nodes[0], 0x2a);
+        damage_heal(&mut nodes[1], 0x7a);
         Group::new(nodes).finish(&chain);
     }
 }
