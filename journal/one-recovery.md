@@ -29,5 +29,4 @@ The newest state is tried first, so that nothing is cut when the saved blocks ar
 ## What is left
 
 - [A page that is older than the saved blocks](bugs/damage/bad-sector-in-a-live-page.md).
-- [A bad sector in the middle of a heal that has ended](bugs/damage/end-of-a-heal.md#what-is-left).
 - The whole store goes back or none of it. So a page that was split or merged does not come back once compaction has removed any file that the earlier state needs, even if its own old record is still there.

@@ -13,13 +13,11 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
 | [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
-| [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
-| [Rot in a block that a full disk serves past its torn mark passes for a torn write](damage/rotted-mark-holds-a-block-back.md) | `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported` |
+| [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
 | [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, `known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` |
 | A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
-| [A twin store's file that is older than the saved blocks can hide sound pages](damage/file-of-a-twin-hides-pages.md#what-is-left) | `known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside a tree of the smallest pages passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages` |
@@ -241,6 +239,7 @@ Crashes, bit rot and lost files in the store.
 - [After an opening on a full disk, damage could pass for a torn write](damage/mark-stays-behind-on-a-full-disk.md)
 - [Mending kept a failed trial, and gave up a sound base](damage/mending-over-provisional-writes.md)
 - [A bad sector in a heal that had ended cost its root and the confirmed one under it](damage/middle-of-a-heal.md)
+- [A second bad sector was not made good from the saved blocks](damage/second-bad-sector.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
 - [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)

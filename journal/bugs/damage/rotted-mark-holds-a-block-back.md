@@ -14,11 +14,14 @@ Such an opening [ends the log at the mark](mark-on-a-disk-that-copies.md), since
 
 It does so only if three copies or more can be read. One of those is from the last sync that has returned.
 
+A power cut can tear both newest copies too. The block after them was then served before the mark had passed it, and rot in that block passed for a torn write. A review found that.
+The two cases leave the same bytes, so neither serving the block nor leaving it out is right in both. The floor cannot decide either, since a root is served before its floor is synced.
+Such an opening now keeps the block, and counts as one that lacks room.
+
 ## Cost
 
-A power cut can tear both newest copies too. On such a disk the block after them is then served before the mark has passed it. If that block rots as well before the next write, it passes for a torn write.
-That is open: `known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported`. A fix that has not been tried is to hold the block back unless the block log's floor has reached it.
+With two bad copies of the mark, a node on a full disk that copies on write answers nothing until there is room.
 
 ## Test
 
-`a_full_disk_that_copies_on_write_holds_no_confirmed_block_back_whichever_two_copies_have_rotted` in `crates/store/tests/store/marks.rs`.
+`a_full_disk_that_copies_on_write_holds_no_confirmed_block_back_whichever_two_copies_have_rotted` and `a_full_disk_serves_no_block_past_its_torn_mark` in `crates/store/tests/store/marks.rs`.

@@ -139,12 +139,17 @@ impl Folder {
 
     /// The same folder, for reading, as it would be after a return to the base at `mark`.
     pub(crate) fn at_base(&self, mark: &BaseMark) -> Result<Self> {
+        self.at_base_without(mark, None)
+    }
+
+    /// The same, without the file of the log that has the number `left_out`.
+    pub(crate) fn at_base_without(&self, mark: &BaseMark, left_out: Option<u32>) -> Result<Self> {
         let end = mark.header.position;
         let mut files = BTreeMap::new();
         for name in self.names()? {
             let Some(file) = self.open(name)? else { continue };
             let file = match name {
-                Name::Log(number) if number > end.file => continue,
+                Name::Log(number) if number > end.file || Some(number) == left_out => continue,
                 Name::Log(number) if number == end.file => {
                     Arc::new(Prefix { file, bytes: end.offset.into() })
                 }

@@ -21,6 +21,9 @@ pub(crate) struct Opened {
     /// Whether it is open for reading at its base, and the folder has a heal from there.
     pub hides_heal: bool,
     pub torn: Torn,
+    /// Whether it has writes that may have been relied on, and that a full disk keeps the mark from passing.
+    /// They can be neither left out nor served.
+    pub has_unmarked_writes: bool,
 }
 
 /// Opens the store in `folder`, or makes an empty one.
@@ -55,7 +58,9 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
     if !options.read_only {
         replayed.unfinished.roll_back_if_unwanted(&replayed.shared.log, OnDamage::Fail)?;
     }
-    if !renew_mark(&replayed.shared.log, &options)? && replayed.is_past_mark {
+    let is_past_mark = !renew_mark(&replayed.shared.log, &options)? && replayed.is_past_mark;
+    let has_unmarked_writes = is_past_mark && !replayed.has_last_sync && !replayed.torn.mark;
+    if is_past_mark && replayed.has_last_sync {
         // Nobody has been told of the writes after the mark, and nobody may be while damage to them
         // would pass for a torn write. The store must still open, to be compacted.
         drop(replayed);
@@ -87,7 +92,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
         writer.shared().log.unpin_snapshot()?;
     }
     let hides_heal = read_only && unfinished.is_heal() && writer.meta().position.has_base();
-    Ok(Opened { writer, maintenance, unfinished, hides_heal, torn })
+    Ok(Opened { writer, maintenance, unfinished, hides_heal, torn, has_unmarked_writes })
 }
 
 /// Reads a store's files, and fails if it meets damage.

@@ -131,10 +131,12 @@ pub(super) fn keep_what_is_left(
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
+    // Replay cannot tell which of such a store's debts are new, if the commit that paid one is lost.
     let had_root = meta.position.base().is_some_and(|base| base.root == writer.meta().root);
-    let has_lost_records = root != writer.meta().root
+    let has_lost_records = had_root
+        || root != writer.meta().root
         || noted_base.as_ref().is_some_and(|noted| Some(noted) != meta.position.base())
-        || (!debts.iter().eq(writer.debts().iter()) && (had_root || !lacks_only_snapshot));
+        || (!debts.iter().eq(writer.debts().iter()) && !lacks_only_snapshot);
     // If that header's state is not all here, its block can still be applied to the base before it.
     if let Some(base) = noted_base.filter(|base| base.root == root && debts.is_empty()) {
         meta = meta.after(Step::Declare(base));

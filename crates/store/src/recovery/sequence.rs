@@ -2,7 +2,7 @@
 //!
 //! 1. Roll back what is unfinished: a heal over the base, or a block in pieces.
 //! 2. Unless what is left leads to a root, go back to the last [earlier state](super::earlier) that does.
-//!    If none does, a heal that has lost pages counts as unfinished again, and the root under it is pinned.
+//!    If none does, do without a file that is another store's, or pin the root under a heal that has lost pages.
 //! 3. [Drop](super::repair) what is still damaged. The next opening applies the [saved blocks](super::saved).
 //! 4. Peers have to give the rest.
 //!
@@ -21,7 +21,7 @@ use super::replay::{Replayed, Source};
 use super::saved::blocks_that_restore;
 use super::unfinished::OnDamage;
 use crate::error::unless_damaged;
-use crate::files::{BaseMark, Folder};
+use crate::files::{BaseMark, Folder, Name};
 use crate::index::{prune, rehash};
 use crate::maintenance::write_base_snapshot;
 use crate::meta::Meta;
@@ -39,29 +39,21 @@ pub(crate) fn repair(
     let (mut replayed, mut repair) = steps.roll_back()?;
     let mut pinned = None;
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
-        let log = &replayed.shared.log;
-        let states = states_to_try(&replayed, &reach)?;
-        let under_heal = reach.state_under_heal(log, &replayed.damaged_places)?;
-        if (!states.is_empty() || under_heal.is_some())
-            && !steps.leads_to_a_root(&replayed, &reach)?
-        {
+        let ways = ways_to_try(&replayed, &reach)?;
+        if !ways.is_empty() && !steps.leads_to_a_root(&replayed, &reach)? {
             // Once the base has moved back, only the floor knows how far the store had got.
             if !replayed.has_floor {
                 return Err(Error::Full);
             }
             // An interrupted repair may have left one, which would stand in for the snapshot.
-            log.unpin_snapshot()?;
+            replayed.shared.log.unpin_snapshot()?;
             // One index at a time is in memory.
             drop(replayed);
-            let returned = steps.go_back(&states, &reach)?;
-            if let Some(mark) = under_heal.filter(|_| returned.is_none())
-                && steps.pin_if_whole(&mark)?
-            {
+            let taken = steps.take_first(ways, &reach)?;
+            let went_back_to = taken.as_ref().and_then(Way::earlier_block);
+            if let Some(Way::Pin(mark, _)) = taken {
                 pinned = Some(mark);
             }
-            let earlier = returned.as_ref().or(pinned.as_ref());
-            let went_back_to =
-                earlier.and_then(|mark| mark.note.base.as_ref()).map(|base| base.number);
             let first = repair;
             (replayed, repair) = steps.roll_back()?;
             repair = Repair { went_back_to, ..repair.after(first) };
@@ -71,20 +63,49 @@ pub(crate) fn repair(
     Ok(repair)
 }
 
+/// A way in which a damaged store may get a root from its own disk.
+enum Way {
+    /// It returns to an earlier state.
+    GoBack(BaseMark, Source),
+    /// It stays at the end of its log, and removes the file with this number.
+    LeaveOut(BaseMark, u32),
+    /// It pins an earlier state under its later writes.
+    Pin(BaseMark, Source),
+}
+
+impl Way {
+    fn earlier_block(&self) -> Option<u64> {
+        let (Self::GoBack(mark, _) | Self::Pin(mark, _)) = self else { return None };
+        mark.note.base.as_ref().map(|base| base.number)
+    }
+}
+
 /// Each try reads the whole store, so they are few: the states before the last damage and before all of it.
-fn states_to_try(replayed: &Replayed, reach: &Reach) -> Result<Vec<(BaseMark, Source)>> {
+fn ways_to_try(replayed: &Replayed, reach: &Reach) -> Result<Vec<Way>> {
     let log = &replayed.shared.log;
+    let end = log.base_mark(log.end(), replayed.declared().cloned());
     let mut marks = reach.states_before(log, &replayed.damaged_places)?;
     if marks.len() > 2 {
         marks.drain(1..marks.len() - 1);
     }
-    let mut states = Vec::from_iter(marks.iter().map(|mark| (mark.clone(), Source::Snapshot)));
+    let mut ways =
+        Vec::from_iter(marks.iter().map(|mark| Way::GoBack(mark.clone(), Source::Snapshot)));
     // A snapshot hides the records that a damaged one has replaced, and may be ahead of those states.
-    if !marks.is_empty() && replayed.snapshot.bytes > 0 {
-        marks.insert(0, log.base_mark(log.end(), replayed.declared().cloned()));
-        states.extend(marks.into_iter().map(|mark| (mark, Source::LogAlone)));
+    let has_snapshot = replayed.snapshot.bytes > 0;
+    if !marks.is_empty() && has_snapshot {
+        marks.insert(0, end.clone());
+        ways.extend(marks.into_iter().map(|mark| Way::GoBack(mark, Source::LogAlone)));
     }
-    Ok(states)
+    if let Some(file) = replayed.foreign_file.filter(|file| *file < log.end().file) {
+        ways.push(Way::LeaveOut(end, file));
+    }
+    if let Some(mark) = reach.state_under_heal(log, &replayed.damaged_places)? {
+        if has_snapshot && replayed.snapshot.position <= mark.header.position {
+            ways.push(Way::Pin(mark.clone(), Source::Snapshot));
+        }
+        ways.push(Way::Pin(mark, Source::LogAlone));
+    }
+    Ok(ways)
 }
 
 struct Steps<'a> {
@@ -123,54 +144,69 @@ impl Steps<'_> {
         Ok((replayed, repair))
     }
 
-    /// Has the store return to the first of `states` that leads to a root, and gives its mark.
-    fn go_back(&self, states: &[(BaseMark, Source)], reach: &Reach) -> Result<Option<BaseMark>> {
-        for (mark, source) in states {
-            let (replayed, _) = self.read_at(mark, *source)?;
-            replayed.shared.blocks.load(&replayed.shared.log, None)?;
-            if self.leads_to_a_root(&replayed, reach)? {
-                if *source == Source::LogAlone {
-                    self.folder.pin_no_snapshot()?;
-                }
-                self.folder.begin_return(mark)?;
-                return Ok(Some(mark.clone()));
+    /// Takes the first of `ways` that leads to a root, and returns it.
+    fn take_first(&self, ways: Vec<Way>, reach: &Reach) -> Result<Option<Way>> {
+        for way in ways {
+            let is_taken = match &way {
+                Way::GoBack(mark, source) => self.go_back(mark, *source, reach)?,
+                Way::LeaveOut(end, file) => self.leave_out(end, *file, reach)?,
+                Way::Pin(mark, source) => self.pin(mark, *source)?,
+            };
+            if is_taken {
+                return Ok(Some(way));
             }
         }
         Ok(None)
     }
 
-    /// Writes the snapshot that pins the state at `mark`, and returns true, if all of that state can be read.
-    fn pin_if_whole(&self, mark: &BaseMark) -> Result<bool> {
-        let Some(base) = &mark.note.base else { return Ok(false) };
-        for source in [Source::Snapshot, Source::LogAlone] {
-            let (replayed, repair) = self.read_at(mark, source)?;
-            let Replayed { shared, meta, debts, last_commit, .. } = replayed;
-            let lone = prune(&mut shared.index.write());
-            if !lone.is_empty() || unless_damaged(rehash(&mut shared.index.write()))?.is_none() {
-                continue;
-            }
-            let (meta, debts) = list_what_is_left(&shared, &meta, &debts, self.go_on)?;
-            if meta.is_complete_at(base.root, &debts) {
-                let meta = Meta { stored_bytes: repair.kept_bytes, ..meta }
-                    .after(Step::Declare(base.clone()));
-                write_base_snapshot(
-                    self.folder,
-                    mark.header,
-                    last_commit,
-                    &shared.index.read(),
-                    &meta,
-                )?;
-                return Ok(true);
-            }
+    fn go_back(&self, mark: &BaseMark, source: Source, reach: &Reach) -> Result<bool> {
+        let (replayed, _) = self.read(&self.folder.at_base(mark)?, source)?;
+        if !self.leads_to_a_root(&replayed, reach)? {
+            return Ok(false);
         }
-        Ok(false)
+        if source == Source::LogAlone {
+            self.folder.pin_no_snapshot()?;
+        }
+        self.folder.begin_return(mark)?;
+        Ok(true)
     }
 
-    /// Reads all of the store as it was at `mark`.
-    fn read_at(&self, mark: &BaseMark, source: Source) -> Result<(Replayed, Repair)> {
+    fn leave_out(&self, end: &BaseMark, file: u32, reach: &Reach) -> Result<bool> {
+        let view = self.folder.at_base_without(end, Some(file))?;
+        let (replayed, _) = self.read(&view, Source::Snapshot)?;
+        if !self.leads_to_a_root(&replayed, reach)? {
+            return Ok(false);
+        }
+        self.folder.remove(Name::Log(file))?;
+        self.folder.sync()?;
+        Ok(true)
+    }
+
+    fn pin(&self, mark: &BaseMark, source: Source) -> Result<bool> {
+        let Some(base) = &mark.note.base else { return Ok(false) };
+        let (replayed, repair) = self.read(&self.folder.at_base(mark)?, source)?;
+        let Replayed { shared, meta, debts, last_commit, .. } = replayed;
+        let lone = prune(&mut shared.index.write());
+        if !lone.is_empty() || unless_damaged(rehash(&mut shared.index.write()))?.is_none() {
+            return Ok(false);
+        }
+        let (meta, debts) = list_what_is_left(&shared, &meta, &debts, self.go_on)?;
+        if !meta.is_complete_at(base.root, &debts) {
+            return Ok(false);
+        }
+        let meta =
+            Meta { stored_bytes: repair.kept_bytes, ..meta }.after(Step::Declare(base.clone()));
+        write_base_snapshot(self.folder, mark.header, last_commit, &shared.index.read(), &meta)?;
+        Ok(true)
+    }
+
+    /// Reads all of a `view` of the store.
+    fn read(&self, view: &Folder, source: Source) -> Result<(Replayed, Repair)> {
         let options = Options { read_only: true, ..self.options.clone() };
-        let then = self.folder.at_base(mark)?;
-        then.read_until_sure(|| drop_damage(&then, &options, source, self.go_on))
+        let (replayed, repair) =
+            view.read_until_sure(|| drop_damage(view, &options, source, self.go_on))?;
+        replayed.shared.blocks.load(&replayed.shared.log, None)?;
+        Ok((replayed, repair))
     }
 
     /// Whether it has all of a state that it may end at, or the saved blocks would give it that of the goal.

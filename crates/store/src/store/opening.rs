@@ -24,8 +24,14 @@ impl Store {
         options: Options,
     ) -> Result<Self> {
         let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
-        let Opened { mut writer, mut maintenance, unfinished, hides_heal, torn } =
-            recovery::open(&folder, options)?;
+        let Opened {
+            mut writer,
+            mut maintenance,
+            unfinished,
+            hides_heal,
+            torn,
+            has_unmarked_writes,
+        } = recovery::open(&folder, options)?;
         // A full disk must still open, to be compacted.
         writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
         let mut earlier_roots = Vec::new();
@@ -51,7 +57,7 @@ impl Store {
             layout: Layout::Usual,
             mended_bytes: 0,
             torn,
-            lacked_room: false,
+            lacked_room: has_unmarked_writes,
             last_blocks: BlockCost::default(),
             cache_credit_bytes: 0,
         };

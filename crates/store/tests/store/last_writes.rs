@@ -1,7 +1,7 @@
 //! Whichever sector of its last writes goes bad, a validator's store gets its confirmed root back from its own
 //! disk, whether it was running or not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,7 +10,7 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountState, Block, Header, Signature, SignedHeader, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Applied, Error, Options, Position, SavedBlock, Sender, Store, Submitted};
-use larkspur_trie::{Span, Tree};
+use larkspur_trie::{Account, Span, Tree};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
@@ -200,6 +200,21 @@ fn nor_does_one_of_the_first_blocks_after_a_repair() {
     }
 }
 
+/// The first repair's snapshot has a debt, and the sector may take the commit that has paid it.
+#[test]
+fn nor_does_one_of_what_the_saved_blocks_have_brought_back() {
+    let (mut validator, _) = Validator::new(World::sized(0, 60, 0), options()).restart();
+    validator.confirm(|world| deploy(world, &code(0), 1));
+    validator.disk = validator.disk.copy();
+    rot(&validator.disk, &code(0));
+    validator.disk.repair_store(options()).unwrap();
+    let (mut validator, earlier) = validator.restart();
+    for _ in 0..20 {
+        validator.confirm(|world| world.set(&[], &[]));
+    }
+    validator.sweep(&earlier, |it| validator.assert_has_confirmed_root(it));
+}
+
 /// A block after which a file has been removed is left out. What it replaced may be gone.
 #[test]
 fn nor_does_one_of_the_last_block_in_a_store_that_is_being_compacted() {
@@ -241,6 +256,38 @@ fn known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root() {
         }
     });
     assert!(!has_lost_root.into_inner(), "a sector has cost the root");
+}
+
+/// Keys are hashes, so nothing can work one out.
+#[test]
+fn a_sector_costs_the_root_only_if_a_key_or_a_code_is_nowhere_else_on_the_disk() {
+    let (validator, _) = after_blocks(0);
+    let state = &validator.world.state;
+    let accounts = state.leaves(Tree::Accounts);
+    let mut needed = Vec::new();
+    for (account, slim) in accounts.iter() {
+        // A page leaves out the bytes that its keys share.
+        needed.push(account[16..].to_vec());
+        needed.extend(
+            state.leaves(Tree::Storage(*account)).iter().map(|(key, _)| key[16..].to_vec()),
+        );
+        let code = validator.store.reader().code(&Account::links(slim).1).unwrap();
+        needed.extend(code.unwrap_or_default().chunks_exact(16).map(<[u8]>::to_vec));
+    }
+    sectors_since(&validator.disk, &[]).into_par_iter().for_each(|(path, at)| {
+        let disk = validator.disk.copy();
+        let mut bytes = disk.read(&path);
+        bytes[at.clone()].fill(0);
+        disk.replace(&path, Some(bytes));
+        let files = Vec::from_iter(disk.files().iter().map(|file| disk.read(file)));
+        let left = HashSet::<&[u8]>::from_iter(files.iter().flat_map(|it| it.windows(16)));
+        if needed.iter().all(|it| left.contains(&it[..])) {
+            let store = recover(&disk, &options(), None);
+            in_case(format_args!("{path:?}, {at:?}"), || {
+                validator.assert_has_confirmed_root(&store)
+            });
+        }
+    });
 }
 
 #[test]
@@ -543,11 +590,25 @@ fn the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_i
     assert!(!store.has_base() && !store.has_lost_records());
 }
 
-/// One whose second file is a twin's, which has replaced pages of the first. Its own had nothing that is still live.
-fn with_a_file_of_a_twin(saves_blocks: bool) -> Validator {
+/// One whose second file is a twin's, which has replaced pages of the first. Its own had nothing that is still live,
+/// unless it `splits` the page of accounts.
+fn with_a_file_of_a_twin(saves_blocks: bool, splits: bool) -> Validator {
+    let accounts = |nonce| {
+        let state = AccountState { nonce, balance: U256::ONE, code_hash: keccak256([]) };
+        Vec::from_iter((1..=255).map(|it| (B256::with_last_byte(it), Some(state))))
+    };
     let mut world = World::sized(0, 5, 0);
     world.large_block(1_000, 0, 0);
-    let (mut validator, _) = Validator::new(world, options()).restart();
+    if !splits {
+        world.set(&accounts(9), &[]);
+    }
+    let mut validator = Validator::new(world, options());
+    if !splits {
+        // Without a snapshot, replay would pass over a file that a later opening has listed as dead.
+        validator.disk = validator.disk.copy();
+        validator.disk.repair_store(options()).unwrap();
+    }
+    let (mut validator, _) = validator.restart();
     let (world, disk, head) =
         (validator.world.clone(), validator.disk.copy(), validator.head.clone());
     let store = disk.open_store(options()).unwrap();
@@ -555,9 +616,7 @@ fn with_a_file_of_a_twin(saves_blocks: bool) -> Validator {
     twin.confirm(|world| world.large_block(0, 0, 0x80));
     let path = twin.disk.files().into_iter().filter(|path| is_log(path)).max().unwrap();
     for at in 0..3 {
-        let state = AccountState { nonce: at, balance: U256::ONE, code_hash: keccak256([]) };
-        let accounts = Vec::from_iter((1..=255).map(|it| (B256::with_last_byte(it), Some(state))));
-        let block = validator.apply(|world| world.set(&accounts, &[]));
+        let block = validator.apply(|world| world.set(&accounts(at), &[]));
         let block = if saves_blocks { block } else { Bytes::new() };
         validator
             .store
@@ -572,14 +631,26 @@ fn with_a_file_of_a_twin(saves_blocks: bool) -> Validator {
 
 #[test]
 fn the_saved_blocks_lead_past_a_file_of_a_twin() {
-    let validator = with_a_file_of_a_twin(true);
+    let validator = with_a_file_of_a_twin(true, true);
     validator.assert_has_confirmed_root(&recover(&validator.disk, &options(), None));
 }
 
 #[test]
+fn a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page() {
+    let validator = with_a_file_of_a_twin(false, false);
+    let disk = &validator.disk;
+    let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
+    moments.par_iter().chain([disk]).enumerate().for_each(|(at, moment)| {
+        let store = recover(&crashed(moment, at % CRASHES.len(), at), &options(), None);
+        in_case(at, || validator.assert_has_confirmed_root(&store));
+    });
+}
+
+/// The lost pages have only accounts that are still in the page which they were split from.
+#[test]
 #[should_panic(expected = "it has lost its confirmed root")]
-fn known_issue_a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page() {
-    let validator = with_a_file_of_a_twin(false);
+fn known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split() {
+    let validator = with_a_file_of_a_twin(false, true);
     let store = recover(&validator.disk, &options(), None);
     assert_has_cut_nothing_off(&store, &validator.head);
     validator.assert_has_confirmed_root(&store);

@@ -155,27 +155,30 @@ fn a_mark_that_is_damaged_while_the_store_is_open_is_replaced() {
     }
 }
 
-/// The last block is served though the mark is behind it, since the disk takes no write that could say so.
+/// Rot in such a block would pass for a torn write, and the disk takes no write that could say otherwise.
 #[test]
-#[should_panic(expected = "has passed for a torn write")]
-fn known_issue_rot_in_a_block_that_a_full_disk_serves_past_its_torn_mark_is_reported() {
+fn a_full_disk_serves_no_block_past_its_torn_mark() {
     let (_, sound, store, last) = followed();
-    let served = store.head().unwrap().number;
-    let mut unnoticed = Vec::new();
+    let is_rot_reported = |disk: SimFs| {
+        let records = StoreFile::read(&disk, &last).records;
+        let page = records.iter().rfind(|it| it.holds() != larkspur_simfs::Holds::Commit).unwrap();
+        disk.flip_bit(&last, page.at.end - 1);
+        matches!(disk.open_store(one_file()), Err(Error::Damaged(_)))
+    };
     for first in [0, 1] {
         let disk = sound.copy();
         disk.flip_bit(Path::new(MARK), first * COPY_BYTES);
         disk.flip_bit(Path::new(MARK), (first + 2) * COPY_BYTES);
-        disk.set_full(true);
-        assert_eq!(disk.open_store(one_file()).unwrap().head(), store.head());
-        let records = larkspur_simfs::StoreFile::read(&disk, &last).records;
-        let page = records.iter().rfind(|it| it.holds() != larkspur_simfs::Holds::Commit).unwrap();
-        disk.flip_bit(&last, page.at.end - 1);
-        if let Ok(opened) = disk.open_store(one_file()) {
-            assert_eq!(opened.head().unwrap().number, served - 1, "it has become worse");
-            unnoticed.push(first);
+        for is_full in [true, false] {
+            disk.set_full(is_full);
+            let opened = disk.open_store(one_file()).unwrap();
+            assert_eq!(opened.head(), store.head());
+            match opened.ensure_recovered() {
+                Ok(()) => {
+                    assert!(is_rot_reported(disk.copy()), "the block has passed for a torn write")
+                }
+                Err(error) => assert!(is_full && error == Error::Full),
+            }
         }
     }
-    assert!(unnoticed.len() <= 1, "it has become worse");
-    assert!(unnoticed.is_empty(), "the block has passed for a torn write");
 }
