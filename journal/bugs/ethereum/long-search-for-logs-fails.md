@@ -17,3 +17,9 @@ If the wider search has too many logs (at first any failure counted, and a teste
 ## Test
 
 `a_long_search_for_a_quiet_contract_needs_neither_a_busy_ones_logs_nor_each_header`, which fails without the fix.
+
+## Again, behind a slow link or with reth's words
+
+A tester of clients got -32603 for the same search when the wider one timed out, or was refused in words that the node did not know. Now a timeout narrows it, and so does any refusal that comes twice. HTTP 5xx and 429 stay errors.
+If the source takes batches, the witness is sought in the last 128 blocks at most, since [the probe](../../many-backends.md#a-probe-in-the-same-batch) shows a backend that is further behind. It cannot replace the witness, because nothing shows whether a balancer splits batches.
+A search that meets a rate limit by itself waits out one pause. The test's last case fails without this.

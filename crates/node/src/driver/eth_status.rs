@@ -63,8 +63,10 @@ pub(super) fn keep_current(
         while new_heads.recv().is_ok() {
             told.is_config_current = false;
             loop {
-                let is_unanswered =
-                    matches!(told.ask(&source, &forks), Err(SourceError::Unreachable(_)));
+                let is_unanswered = matches!(
+                    told.ask(&source, &forks),
+                    Err(SourceError::Unreachable(_) | SourceError::TimedOut(_))
+                );
                 let network_id = from_file.and_then(|it| it.network_id);
                 let chain = told.chain.map(|it| EthChain { network_id, ..it }).or(from_file);
                 if let Some(chain) = &chain {

@@ -193,14 +193,19 @@ impl SourceChain {
         let rest = shown.map_or(first, |shown| shown + 1);
         let Some((number, all)) = self.last_logs(rest..=last)? else { return Ok(logs) };
         if number > rest {
-            let mut first = rest;
+            // The probe has shown that its backend is not far behind, unless a balancer has split the batch.
+            let most_blocks = if self.source.takes_batches() { LINKED_BLOCKS } else { u64::MAX };
+            let mut first = rest.max(number.saturating_sub(most_blocks));
             let before = loop {
-                match self.logs_before(first..=number, witness(&all, filter), filter) {
+                let search = || self.logs_before(first..=number, witness(&all, filter), filter);
+                let found = match search() {
+                    // A limit is met again, whatever its words. A backend's bad moment is not.
+                    Err(SourceError::Refused(..)) => search(),
+                    found => found,
+                };
+                match found {
                     // The witness's contract may have too many logs. The range's end is where backends differ.
-                    Err(
-                        SourceError::TooLarge(_)
-                        | SourceError::Objects { words: "query returned more than", .. },
-                    ) if number - first > 1 => {
+                    Err(failure) if failure.may_be_of_size() && number - first > 1 => {
                         first = number - (number - first).div_ceil(8).min(LINKED_BLOCKS);
                     }
                     found => break found?,
@@ -302,12 +307,11 @@ impl SourceChain {
             match self.source.ask(GET_LOGS, any.params(first, last), judge) {
                 Ok(None) => blocks.end = first,
                 // The source allows no such search, so its probe is all that there is.
-                Err(
-                    SourceError::TooLarge(_)
-                    | SourceError::Objects { .. }
-                    | SourceError::Refused(..)
-                    | SourceError::NoMethod(..),
-                ) => break,
+                Err(failure)
+                    if failure.may_be_of_size() || matches!(failure, SourceError::NoMethod(..)) =>
+                {
+                    break;
+                }
                 found => return found,
             }
             count *= 4;

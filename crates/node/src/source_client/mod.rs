@@ -42,6 +42,8 @@ pub(crate) const UNKNOWN_BLOCK: SourceError =
 pub(crate) enum SourceError {
     #[error("does not answer: {0}")]
     Unreachable(String),
+    #[error("does not answer: {0}")]
+    TimedOut(String),
     #[error("refuses {0}{code}", code = .1.map(|it| format!(" with error {it}")).unwrap_or_default())]
     Refused(&'static str, Option<i64>),
     #[error("does not offer {0}{code}", code = .1.map(|it| format!(": error {it}")).unwrap_or_default())]
@@ -67,6 +69,14 @@ pub(crate) enum SourceError {
 }
 
 impl SourceError {
+    /// Whether a search that has fewer results may succeed.
+    fn may_be_of_size(&self) -> bool {
+        match self {
+            Self::Objects { .. } => !self.may_be_late(),
+            _ => matches!(self, Self::TooLarge(_) | Self::TimedOut(_) | Self::Refused(..)),
+        }
+    }
+
     /// Whether a backend that is not late may answer otherwise.
     fn may_be_late(&self) -> bool {
         matches!(
@@ -170,6 +180,9 @@ impl SourceClient {
 
     fn explain(&self, failure: CallError) -> SourceError {
         match failure {
+            CallError::Unreachable(why @ ureq::Error::Timeout(_)) => {
+                SourceError::TimedOut(self.describe(&why))
+            }
             CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
             CallError::Refused { method, code, message } => refusal(method, code, &message),
             CallError::Malformed(method, _) => SourceError::Malformed(method),

@@ -27,6 +27,10 @@ pub(super) enum Batches {
 }
 
 impl SourceClient {
+    pub(super) fn takes_batches(&self) -> bool {
+        matches!(*self.batches.lock(), Batches::Taken)
+    }
+
     /// The result of `probe`, and the outcome of the `question` after it. There are none if the source takes no batches.
     pub(crate) fn call_with_probe<P: DeserializeOwned, T: DeserializeOwned>(
         &self,

@@ -56,8 +56,8 @@ pub(super) struct Batch {
     arrival_time_left: Duration,
     /// When the client stops waiting.
     deadline: Instant,
-    /// Whether the root source has answered one of the calls since its last pause.
-    has_source_answered: bool,
+    /// Whether the root source has answered one of the calls since its last pause, once it has been asked.
+    has_source_answered: Option<bool>,
     reply: String,
 }
 
@@ -76,7 +76,7 @@ impl Batch {
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
             deadline: Instant::now() + CALL_TIMEOUT,
-            has_source_answered: false,
+            has_source_answered: None,
             reply: if is_batch { "[" } else { "" }.into(),
         });
         while let Some(waits) = batch.next_waits() {
@@ -194,9 +194,12 @@ impl Batch {
     async fn provide(&mut self, need: Need) {
         match need {
             Need::Source(question) => {
+                // The first call may meet the limit by itself, and keeps the headers that it has fetched.
+                let is_open = self.source_pause().is_zero();
+                self.has_source_answered.get_or_insert(is_open);
                 let answer = pass_on(question, &self.caller).await;
                 let pause = answer.as_ref().err().and_then(|error| self.pause_to_wait_out(error));
-                self.has_source_answered = answer.is_ok();
+                self.has_source_answered = Some(answer.is_ok());
                 match pause {
                     Some(pause) => tokio::time::sleep(pause).await,
                     None => self.finish_call(answer),
@@ -222,12 +225,16 @@ impl Batch {
         }
     }
 
-    /// A batch that has run into the root source's rate limit goes on at the pace of that, for as long as it gains.
+    fn source_pause(&self) -> Duration {
+        self.rpc.source.root_source().map_or(Duration::ZERO, |source| source.pause_left())
+    }
+
+    /// A request that has run into the root source's rate limit goes on at the pace of that, for as long as it gains.
     fn pause_to_wait_out(&self, error: &Error) -> Option<Duration> {
-        let pause = self.rpc.source.root_source()?.pause_left();
+        let pause = self.source_pause();
         let is_paused =
             !pause.is_zero() && matches!(error, Error::RootSource(SourceError::Unreachable(_)));
-        (is_paused && self.has_source_answered && Instant::now() + pause < self.deadline)
+        (is_paused && self.has_source_answered? && Instant::now() + pause < self.deadline)
             .then_some(pause)
     }
 

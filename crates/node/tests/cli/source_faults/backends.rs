@@ -488,8 +488,8 @@ fn a_transaction_is_pending_until_the_node_has_reached_its_block() {
 }
 
 /// Has the node join a chain of a thousand blocks. If `is_busy`, each has a log, and the source refuses to give
-/// over 200. Returns how many headers have been fetched by hash.
-fn join_a_long_chain(it: &Sourced, is_busy: bool) -> Arc<AtomicUsize> {
+/// over 200, with this `message`. Returns how many headers have been fetched by hash.
+fn join_a_long_chain(it: &Sourced, is_busy: bool, message: &'static str) -> Arc<AtomicUsize> {
     let hash = |number: u64| B256::left_padding_from(&number.to_be_bytes());
     let root = it.root;
     let mut model = header(0xa2, root);
@@ -524,7 +524,6 @@ fn join_a_long_chain(it: &Sourced, is_busy: bool) -> Arc<AtomicUsize> {
             "eth_getLogs" if first["address"].as_array()?.contains(&log(0xa2)["address"]) => {
                 let numbers = number(&first["fromBlock"])?..=number(&first["toBlock"])?;
                 if numbers.clone().count() > 200 {
-                    let message = "query returned more than 200 results";
                     return Some(json!({ "error": { "code": -32005, "message": message } }));
                 }
                 numbers.map(busy_log).collect()
@@ -541,9 +540,18 @@ fn join_a_long_chain(it: &Sourced, is_busy: bool) -> Arc<AtomicUsize> {
 
 #[test]
 fn a_long_search_for_a_quiet_contract_needs_neither_a_busy_ones_logs_nor_each_header() {
-    for is_busy in [true, false] {
+    const KNOWN_WORDS: &str = "query returned more than 200 results";
+    for (is_busy, takes_batches, message) in [
+        (true, true, KNOWN_WORDS),
+        (false, true, KNOWN_WORDS),
+        (true, false, KNOWN_WORDS),
+        (true, false, "over the limit of your plan"),
+    ] {
         let it = Sourced::start();
-        let fetched = join_a_long_chain(&it, is_busy);
+        if !takes_batches {
+            it.source.set_batcher(|_, _| json!({ "status": 403 }));
+        }
+        let fetched = join_a_long_chain(&it, is_busy, message);
         let filter = json!({ "address": Address::ZERO, "fromBlock": "0x2", "toBlock": "0x300" });
         let answer = it.node.call("eth_getLogs", json!([filter]));
         assert_eq!(answer["result"], json!([]), "{answer}");
