@@ -15,7 +15,7 @@ The node took it for one machine: it checked the source by some calls, and belie
 Two cases remain. An unseen branch of the same second is followed, since nothing says that it is the older. An unseen branch that is dated earlier is what a late backend shows, but also a test chain that dates its blocks ahead.
 A source that has left our head still has it by hash and not by number, and a late one has never had it. Other backends may answer those two calls, so every poll must find so for 0.8 root intervals.
 
-On a chain with several blocks a second, a late backend's block that is as high as ours, of the same second and never seen before is still followed, until the chain's next block.
+Since then, other backends are [asked before a branch is left](bugs/ethereum/unseen-orphan-is-followed.md).
 
 ## Answers
 

@@ -64,6 +64,8 @@ pub(crate) enum SourceError {
     SlowToLink(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]
     Behind { now: u64, before: u64 },
+    #[error("names heads of two branches, blocks {ours} and {rival}: the next block will decide")]
+    Disagrees { ours: u64, rival: u64 },
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

@@ -3,12 +3,13 @@
 //! The operator names the endpoint and so trusts it, for roots only: all state still comes from
 //! peers and is verified. Each head is passed on as it is found, so a reorganisation is just another
 //! root to heal to. Its header also has the hash of its access list.
-//! Nothing is taken from another chain, nor from a backend that is late. `seen` tells which heads those are.
+//! Nothing is taken from another chain, nor from a backend that is late. `seen` and `dispute` tell which heads those are.
 //!
 //! The engine treats every header that it cannot link to the head as abandoned. So when the head has
 //! moved by more than one block, the blocks between are fetched and passed on first. Meanwhile nobody
 //! knows whether the chain has left our root, and so nothing is read.
 
+mod dispute;
 mod seen;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use serde_json::{Value, json};
 use tracing::{info, warn};
 use ureq::http::Uri;
 
+use self::dispute::Dispute;
 use self::seen::{Seen, Sort};
 use super::eth_status;
 use super::shared::Shared;
@@ -70,6 +72,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             late_since: None,
             left_since: None,
             unchecked: None,
+            dispute: None,
             void_above: None,
         };
         let mut last = None;
@@ -141,8 +144,9 @@ struct Watcher {
     late_since: Option<Instant>,
     /// Since when every answer has said that the source has left our head for an older branch.
     left_since: Option<Instant>,
-    /// A newer head that may be of another branch, if the source failed before that was checked.
+    /// A newer head that may be of another branch, if the source failed before that was checked, or disputes it.
     unchecked: Option<TrustedHeader>,
+    dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
     void_above: Option<u64>,
 }
@@ -254,7 +258,25 @@ impl Watcher {
         let is_settled = matches!(checked, Ok(()) | Err(SourceError::OtherChain { .. }));
         self.unchecked = if is_settled { None } else { newer };
         checked?;
+        self.ensure_is_undisputed(&branch)?;
         self.tell(branch);
+        Ok(())
+    }
+
+    fn ensure_is_undisputed(&mut self, branch: &[TrustedHeader]) -> Result<(), SourceError> {
+        let open = self.dispute.take();
+        if let Some((ours, rival)) = self.seen.head().zip(branch.last())
+            && self.seen.sort(rival) == Sort::New
+            && branch.iter().any(|header| header.contradicts(ours) || header.number < ours.number)
+            && branch.iter().all(|header| header.parent != ours.hash())
+        {
+            let patience = self.interval * LATE_POLLS;
+            self.dispute = Dispute::over(&self.source, ours, rival, open, patience);
+            if self.dispute.is_some() {
+                self.unchecked = Some(rival.clone());
+                return Err(SourceError::Disagrees { ours: ours.number, rival: rival.number });
+            }
+        }
         Ok(())
     }
 

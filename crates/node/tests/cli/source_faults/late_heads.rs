@@ -238,3 +238,67 @@ fn one_failed_check_of_the_stores_own_head_after_a_restart_does_not_stop_reads()
     });
     Sourced::run(&it.place, &it.source).wait_for_block(2);
 }
+
+#[test]
+fn an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents() {
+    // It is of our head's second, or is later and known to the other backend. Either branch may go on.
+    for (later, next, parent) in
+        [(0, 0xa3, 0xa2), (1, 0xa3, 0xa2), (0, 0xb3, 0xb2), (1, 0xb3, 0xb2)]
+    {
+        let it = Sourced::start();
+        let now = Now::unix_ms() / 1_000;
+        it.reach_block(dated(&it, 0xa2, 0xa1, now));
+        let orphan = dated(&it, 0xb2, 0xa1, now + later);
+        if later > 0 {
+            it.source.blocks.lock().insert(0, orphan.clone());
+        }
+        let name_in_turns = |head: &Value| {
+            let (polls, reply) = (AtomicUsize::new(0), json!({ "result": head }));
+            it.source.set_fault(move |_, params| {
+                (params[0] == "latest" && polls.fetch_add(1, SeqCst) % 2 == 0)
+                    .then(|| reply.clone())
+            });
+        };
+        name_in_turns(&orphan);
+        it.node.wait_until("the true reason", |status| {
+            assert_ne!(it.latest()["result"]["hash"], orphan["hash"]);
+            status["reason_code"] == "root_source"
+        });
+        assert_eq!(it.latest()["error"]["code"], -32002);
+        let next = dated(&it, next, parent, now + 2);
+        it.source.blocks.lock().splice(..0, [orphan, next.clone()]);
+        name_in_turns(&next);
+        it.node.wait_until("the next block", |_| it.latest()["result"]["hash"] == next["hash"]);
+    }
+}
+
+#[test]
+fn a_disputed_head_is_followed_without_a_new_block_once_all_backends_name_it() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    let b2 = dated(&it, 0xb2, 0xa1, now);
+    let (polls, reply) = (AtomicUsize::new(0), json!({ "result": b2 }));
+    it.source.set_fault(move |_, params| {
+        (params[0] == "latest" && polls.fetch_add(1, SeqCst) == 0).then(|| reply.clone())
+    });
+    it.node.wait_for("root_source");
+    it.reach_block(b2);
+}
+
+/// These very answers also come from a real reorganisation that one backend has not heard of.
+#[test]
+fn known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block()
+ {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
+    let (polls, reply) = (AtomicUsize::new(0), json!({ "result": orphan }));
+    it.source.set_fault(move |_, params| {
+        (params[0] == "latest" && polls.fetch_add(1, SeqCst) % 2 == 0).then(|| reply.clone())
+    });
+    it.node.wait_until("the orphan", |_| it.latest()["result"]["hash"] == orphan["hash"]);
+    it.source.set_fault(|_, _| None);
+    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
+}

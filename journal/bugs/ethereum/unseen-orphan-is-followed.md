@@ -1,0 +1,35 @@
+# A late backend led a node to an orphan that it had never seen
+
+Fixed wherever an answer of the source can show it. It was what the fix of [an abandoned head](abandoned-head-followed-again.md), which a tester of root sources had found, left open.
+
+## How it showed
+
+One of two backends stood at an orphan that was dated no earlier than the node's head. The node gave it as `latest`, and took the true head for a late one.
+
+## Cause
+
+One answer that named a newer head was enough to leave a branch.
+
+## What can tell
+
+| the orphan | evidence |
+|---|---|
+| is of our head's second | Another backend still names ours. Dates do not say which of the two is late. |
+| is later, and the other backends have had it | One batch shows that a backend has the orphan and still names ours. |
+| is later, and no other backend has had it | None. "Backend 1 names the newer block, and backend 2 names ours and lacks it" is also every real reorganisation with a late backend. |
+
+Even the second row proves nothing, since a backend has a block a moment before it chooses it. So evidence against a rival does not make ours readable.
+
+## Fix
+
+Before it leaves a branch, the node asks for the head three more times. If a backend dissents, neither branch is read. That ends with our branch's next block, with a block of a later second on the other, or after 0.8 root intervals without dissent.
+
+The third row is still followed, until the chain's next block. To doubt it would stop reads for a block after each ordinary reorganisation behind a balancer. The node then gives the newest block that its source has ever called its head.
+
+## Cost
+
+Each reorganisation takes three more calls and one more round trip. A disputed one stops reads for up to a block. A dissenter that gets none of the three calls is not heard.
+
+## Test
+
+`an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents`, which fails without the fix, and the two after it.
