@@ -8,7 +8,7 @@ use alloy_evm::eth::{EthEvmBuilder, EthEvmContext};
 use alloy_evm::overrides::apply_block_overrides;
 use alloy_evm::precompiles::PrecompilesMap;
 use alloy_evm::{Evm, EvmEnv};
-use alloy_primitives::{Address, Bytes, U256, keccak256};
+use alloy_primitives::{Address, Bytes, Log, U256, keccak256};
 use alloy_rpc_types_eth::state::{AccountOverride, StateOverride};
 use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 use revm::Inspector;
@@ -16,6 +16,7 @@ use revm::context::result::{ExecutionResult, ResultGas};
 use revm::context::{BlockEnv, CfgEnv, JournalTr, TxEnv};
 use revm::database::{AccountState, CacheDB};
 use revm::inspector::NoOpInspector;
+use revm::state::EvmState;
 
 use crate::database::Database;
 use crate::payments::WrappingPayments;
@@ -52,6 +53,8 @@ pub struct Call<S> {
 pub(crate) struct Run {
     pub gas: ResultGas,
     pub output: Result<Bytes, Failure>,
+    pub logs: Vec<Log>,
+    pub state: EvmState,
 }
 
 impl<S: State> Call<S> {
@@ -120,15 +123,17 @@ impl<S: State> Call<S> {
             .build();
         // The fork's own addresses are the warm ones, whatever is overridden.
         evm.ctx_mut().journaled_state.warm_precompiles(self.fork.precompiles().addresses_set());
-        Ok(match evm.transact_raw(self.transaction.clone())?.result {
-            ExecutionResult::Success { gas, output, .. } => {
-                Run { gas, output: Ok(output.into_data()) }
+        let ended = evm.transact_raw(self.transaction.clone())?;
+        let (gas, output, logs) = match ended.result {
+            ExecutionResult::Success { gas, output, logs, .. } => {
+                (gas, Ok(output.into_data()), logs)
             }
             ExecutionResult::Revert { gas, output, .. } => {
-                Run { gas, output: Err(Failure::Reverted(output)) }
+                (gas, Err(Failure::Reverted(output)), Vec::new())
             }
-            ExecutionResult::Halt { gas, reason, .. } => Run { gas, output: Err(reason.into()) },
-        })
+            ExecutionResult::Halt { gas, reason, .. } => (gas, Err(reason.into()), Vec::new()),
+        };
+        Ok(Run { gas, output, logs, state: ended.state })
     }
 
     /// Only `eth_call` lets an override change the precompiles.

@@ -64,6 +64,8 @@ pub(crate) struct Database<S> {
     state: S,
     /// The number of the state's block.
     number: u64,
+    /// The other number that an estimate takes that block to have.
+    renumbered: Option<u64>,
     fork: Fork,
     pub deadline: Instant,
     code_bytes: Cell<usize>,
@@ -71,7 +73,12 @@ pub(crate) struct Database<S> {
 
 impl<S> Database<S> {
     pub(crate) fn new(state: S, number: u64, fork: Fork, deadline: Instant) -> Self {
-        Self { state, number, fork, deadline, code_bytes: Cell::new(0) }
+        Self { state, number, renumbered: None, fork, deadline, code_bytes: Cell::new(0) }
+    }
+
+    /// As in go-ethereum's estimates, a block under another `number` keeps its parent's hash, and has no earlier ones.
+    pub(crate) fn renumber(&mut self, number: u64) {
+        self.renumbered = (number != self.number).then_some(number);
     }
 
     pub(crate) fn check_deadline(&self) -> Result<(), Failure> {
@@ -117,6 +124,11 @@ impl<S: State> DatabaseRef for Database<S> {
 
     fn block_hash_ref(&self, number: u64) -> Result<B256, Self::Error> {
         self.check_deadline()?;
+        let number = match self.renumbered {
+            None => number,
+            Some(own) if own.checked_sub(1) == Some(number) => self.number.saturating_sub(1),
+            Some(_) => return Ok(B256::ZERO),
+        };
         // Only a call that overrides the block's number can ask for these.
         if number >= self.number {
             return Ok(B256::ZERO);

@@ -6,6 +6,7 @@
 mod access_list;
 mod call;
 mod database;
+mod effects;
 mod error;
 mod estimate;
 mod payments;

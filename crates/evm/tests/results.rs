@@ -33,8 +33,8 @@ impl State for Empty {
         Ok(Bytes::new().into())
     }
 
-    fn block_hash(&self, _: u64) -> Result<B256, Infallible> {
-        Ok(B256::ZERO)
+    fn block_hash(&self, number: u64) -> Result<B256, Infallible> {
+        Ok(U256::from(number).into())
     }
 }
 
@@ -166,10 +166,8 @@ fn an_override_that_sets_nothing_makes_no_account() {
     assert_eq!(overridden, plain);
 }
 
-/// go-ethereum's estimate is as high.
 #[test]
-#[should_panic = "less gas will do"]
-fn known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns() {
+fn an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns() {
     for burns in ["0xfe", "0x5f5f55", "0x5f63ffffffff52"] {
         let state = json!({ OUTER: { "code": "0x5f5f5f5f60aa5afa00" }, INNER: { "code": burns } });
         let gas = estimate(&state);
@@ -189,4 +187,39 @@ fn such_an_estimate_still_has_the_gas_for_the_inner_calls_that_can_succeed() {
         OTHER: { "code": "0x60015f55" },
     });
     assert_eq!(U256::from_be_slice(&output_with(estimate(&state), &state).unwrap()), U256::ONE);
+}
+
+#[test]
+fn such_an_estimate_cuts_no_work_short_that_shows_only_in_a_value() {
+    // A probe of 5,000 gas fails. Then it counts to 20,000, or until less than 60,000 gas is left.
+    let counts = "0x5f5f5f5f60aa611388fa505f5b60010180614e201161ea605a1116600c57";
+    // It stores the count, logs it, or pays it to the sender.
+    for shows in ["5f55", "5f5fa1", "5f5f5f5f84335af1"] {
+        let code = format!("{counts}{shows}00");
+        let state =
+            json!({ OUTER: { "code": code, "balance": "0xffff" }, INNER: { "code": "0xfe" } });
+        assert!(estimate(&state) > 20_000 * 40, "{shows}: {}", estimate(&state));
+    }
+}
+
+#[test]
+fn the_fee_does_not_count_as_an_effect_of_burnt_gas() {
+    let state = json!({
+        OUTER: { "code": "0x5f5f5f5f60aa5afa00" },
+        INNER: { "code": "0xfe" },
+        OTHER: { "balance": "0xffffffffff" },
+    });
+    let params = json!([{ "from": OTHER, "to": OUTER, "gasPrice": "0x9" }, state]);
+    assert!(call(Fork::Osaka, params).unwrap().estimate_gas().unwrap() < 25_000);
+}
+
+#[test]
+fn an_estimate_under_another_number_sees_only_the_parents_hash() {
+    // It fails unless the hash of block `asked` is `hash`.
+    for (number, asked, hash) in [(10, 9, 8), (10, 8, 0), (5, 4, 8), (5, 3, 0), (9, 7, 7)] {
+        let state =
+            json!({ OUTER: { "code": format!("0x60{asked:02x}4060{hash:02x}14600a57fe5b") } });
+        let params = json!([{ "to": OUTER }, state, { "number": U256::from(number) }]);
+        assert!(call(Fork::Osaka, params).unwrap().estimate_gas().is_ok(), "{asked} at {number}");
+    }
 }
