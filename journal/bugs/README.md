@@ -193,6 +193,7 @@ Keeping up with the head, and passing blocks on.
 - [Peers that sat on their first request for blocks were asked for nothing for half a minute](following/first-request-for-blocks.md)
 - [A gang that asked for blocks kept followers on thin uplinks behind](following/gang-takes-thin-uplinks.md)
 - [Followers on thin uplinks fell behind without end](following/jam-on-thin-uplinks.md)
+- [A large block went stale if its only holder's replies jittered](following/jitter-starves-a-block.md)
 - [A node whose peers had no blocks stayed three or four roots behind](following/lag-without-blocks.md)
 - [A large block stayed with a slow peer for five roots](following/large-block-waits.md)
 - [One bad peer could keep a node on late blocks, beside a peer that had the head](following/late-blocks-hold-a-node-back.md)

@@ -1,14 +1,16 @@
 //! A follower that fetches large blocks in chunks, from peers of which some forge, repeat or withhold them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{ChunkList, Chunking, Header};
 use larkspur_sync::{Event, PeerId, Reputation};
 use larkspur_wire::{ChunkSet, Chunks, Gossip, Raw, Request, Response, WantedChunks};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
-use crate::chain::{Chain, GIANT};
+use crate::chain::{Chain, GIANT, hashed};
 use crate::joiner::{Exchange, Joiner};
 
 const PEERS: PeerId = 6;
@@ -307,4 +309,53 @@ fn a_peer_that_forges_a_chunk_and_hangs_up_is_reported_once_the_block_shows_it()
     node.disconnect(BAD);
     follow(&mut node, &chain, |_| true);
     assert_eq!(liars(&node), [BAD].into());
+}
+
+/// How many roots a node falls behind at worst, if only one of its peers has the blocks of 600 kB that come every 4 s.
+/// That one sends 2 MB a second, and stalls for up to 400 ms before most replies, as it does on a starved processor.
+fn worst_lag_beside_a_stalling_holder(signs_chunks: bool, seed: u64) -> u64 {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    chain.signs_chunks = signs_chunks;
+    chain.network.root_interval = Duration::from_secs(4);
+    let mut node = Joiner::with(&chain, PEERS, |config| config.seed = seed);
+    node.finish(&chain);
+    (0..PEERS).for_each(|peer| node.gossip(peer, &Gossip::NO_CHUNKS));
+    node.claims.extend((1..PEERS).map(|peer| (peer, 0..=0)));
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut on_the_way = VecDeque::new();
+    let mut last_at = node.now;
+    let mut worst_lag = 0;
+    for number in 1..=20 {
+        chain.change(|state| {
+            let account = state.get_mut(&hashed(0)).unwrap();
+            account.code = Some(200);
+            account.nonce += 1;
+        });
+        chain.window = 0..=number;
+        let next_at = node.now + chain.network.root_interval;
+        while node.now < next_at {
+            node.turn(&chain, |_| false);
+            for exchange in std::mem::take(&mut node.withheld) {
+                let stall = Duration::from_millis(rng.random_range(0..500u64).saturating_sub(100));
+                let sending = Duration::from_micros(exchange.response.bytes() as u64 / 2);
+                last_at = last_at.max(node.now + stall) + sending;
+                on_the_way.push_back((last_at, exchange));
+            }
+            while let Some((_, exchange)) = on_the_way.pop_front_if(|(at, _)| *at <= node.now) {
+                node.deliver(exchange);
+            }
+        }
+        worst_lag = worst_lag.max(number - node.store().head().map_or(0, |head| head.number));
+    }
+    worst_lag
+}
+
+/// Its other peers get blocks only through it, so nobody gains if it leaves the holder to them.
+#[test]
+fn a_node_keeps_up_with_one_holder_whose_replies_jitter_whether_or_not_chunks_are_signed() {
+    let lags = [true, false].map(|signs_chunks| {
+        [0, 1, 2, 3].map(|seed| worst_lag_beside_a_stalling_holder(signs_chunks, seed))
+    });
+    assert!(lags.as_flattened().iter().all(|lag| *lag <= 7), "a root went stale: {lags:?}");
 }

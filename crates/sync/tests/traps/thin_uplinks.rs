@@ -8,9 +8,9 @@ use std::time::Duration;
 use larkspur_queue::Class;
 use larkspur_sync::{Connection, Event, PeerId, TICK};
 use larkspur_wire::{Encoding, Gossip, Host, Raw, Request, Response};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::chain::{Chain, GIANT};
 use crate::joiner::{Exchange, Joiner, TURN};
@@ -18,6 +18,7 @@ use crate::uplink::Uplink;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 const ONE_WAY: Duration = Duration::from_millis(30);
+const STALL: Duration = Duration::from_millis(200);
 const FOLLOWERS: PeerId = 24;
 
 /// The first few followers get each block from this peer, whose uplink has no limit.
@@ -85,6 +86,8 @@ struct Network {
     claimer_answers: BTreeMap<PeerId, usize>,
     /// Of so many blocks only one is large.
     large_block_every: usize,
+    /// If there is one, it draws the moments at which a sender stalls, as it does on a starved processor.
+    jitter: Option<StdRng>,
     /// When each message arrives, its sender and its recipient.
     on_the_way: VecDeque<(Duration, PeerId, PeerId, Raw)>,
     now: Duration,
@@ -136,6 +139,7 @@ impl Network {
             posers_lag: 0,
             claimer_answers: BTreeMap::new(),
             large_block_every: 1,
+            jitter: None,
             on_the_way: VecDeque::new(),
             now: Duration::ZERO,
         };
@@ -200,7 +204,14 @@ impl Network {
     }
 
     fn send_after(&mut self, delay: Duration, from: PeerId, to: PeerId, raw: Raw) {
-        let arrives = self.now + delay + ONE_WAY;
+        let mut arrives = self.now + delay + ONE_WAY;
+        if let Some(rng) = &mut self.jitter {
+            if rng.random_ratio(1, 5) {
+                arrives += STALL;
+            }
+            let before = self.on_the_way.iter().rfind(|it| (it.1, it.2) == (from, to));
+            arrives = before.map_or(arrives, |it| it.0.max(arrives));
+        }
         let at = self.on_the_way.partition_point(|it| it.0 <= arrives);
         self.on_the_way.insert(at, (arrives, from, to, raw));
     }
@@ -349,6 +360,15 @@ fn followers_whose_uplinks_are_a_third_full_keep_up_and_make_up_for_ten_blocks_a
     (0..10).for_each(|_| network.make_block());
     network.worst_lag(30);
     network.assert_lag(5, 3);
+}
+
+#[test]
+fn followers_keep_up_though_a_fifth_of_all_messages_stall() {
+    for seed in 0..2 {
+        let mut network = Network::drawn(5, seed);
+        network.jitter = Some(StdRng::seed_from_u64(seed));
+        network.assert_lag(20, 3);
+    }
 }
 
 #[test]

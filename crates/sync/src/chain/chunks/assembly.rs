@@ -20,8 +20,9 @@ pub(super) struct Assembly {
     pub began_at: Duration,
     /// A random number from 0 to 1, by which nodes that want the same blocks differ in which they finish first.
     pub lot: f64,
-    /// How many suppliers have the whole block.
+    /// How many suppliers have the whole block, and when that number last grew.
     pub holders: usize,
+    pub spread_at: Duration,
     /// The chunks that have ever been asked for.
     pub asked: ChunkSet,
     /// The peers that have answered without the list, and those that have refused.
@@ -41,6 +42,7 @@ impl Assembly {
             began_at: now,
             lot,
             holders: 0,
+            spread_at: now,
             asked: ChunkSet::NONE,
             without_list: BTreeSet::new(),
             refusers: BTreeSet::new(),

@@ -10,6 +10,9 @@
 //! 5. **Without a signed list, nodes see to it that they finish at different times.** Only a whole block is passed on
 //!    then, so if all shared its first holders equally, every other uplink would be idle. Each node draws which
 //!    block it finishes first, and how far it gives way to others at a crowded peer.
+//! 6. **A node holds back only while its next block is spreading.** Slow replies may come from a starved processor, and
+//!    not from a crowd. If no further peer has got that block for two root intervals, it gives way to nobody, and asks
+//!    for as much as is not late.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +31,7 @@ use rand_chacha::ChaCha8Rng;
 use super::assembly::Assembly;
 use super::supplier::{OpenRequest, Supplier};
 use crate::chain::Chain;
-use crate::config::Config;
+use crate::config::{Config, LATE_ROOTS};
 use crate::peers::{Peer, Peers, quantile};
 
 /// The scheduler's ids count from one, and never get here.
@@ -152,6 +155,7 @@ impl ChunkFetcher {
         now: Duration,
     ) -> (u64, Received) {
         let suppliers = self.suppliers.len();
+        let holds_back = self.holds_back(now);
         let supplier = self.suppliers.get_mut(&from).expect("the reply is awaited");
         let request = supplier.open.extract_if(.., |it| it.id == id).next().expect("it is awaited");
         let number = request.wanted.number;
@@ -170,11 +174,16 @@ impl ChunkFetcher {
                 }
             }
             Ok(Response::Chunks(reply)) if answers(&reply, &request) => {
-                supplier.on_reply(&request, reply.bytes(), now);
+                let harmless = if holds_back || request.is_late {
+                    Duration::ZERO
+                } else {
+                    self.root_interval / LATE_FACTOR
+                };
+                supplier.on_reply(&request, reply.bytes(), harmless, now);
                 if let Some(assembly) = assembly {
                     received = take_in(reply, (from, &request), assembly, chain);
                     let is_unsigned = !assembly.has_list() && assembly.without_list.contains(&from);
-                    if is_unsigned && 2 * assembly.holders < suppliers {
+                    if holds_back && is_unsigned && 2 * assembly.holders < suppliers {
                         let lot = assembly.lot * (1.0 - assembly.progress());
                         supplier.give_way(&request, lot, self.root_interval, now);
                     }
@@ -197,6 +206,12 @@ impl ChunkFetcher {
         }
         received.liars.iter().for_each(|liar| self.on_lie(*liar));
         (number, received)
+    }
+
+    /// Rule 6.
+    fn holds_back(&self, now: Duration) -> bool {
+        let next = self.assemblies.values().next();
+        next.is_none_or(|it| now < it.spread_at + self.root_interval * LATE_ROOTS)
     }
 
     /// It is asked no more while it is being disconnected.
@@ -255,7 +270,11 @@ impl ChunkFetcher {
         for (number, assembly) in &mut self.assemblies {
             let holders =
                 self.suppliers.keys().filter(|id| peers[**id].holdings().has_block(*number));
-            assembly.holders = holders.count();
+            let holders = holders.count();
+            if holders > assembly.holders {
+                assembly.spread_at = now;
+            }
+            assembly.holders = holders;
         }
         for number in self.order() {
             self.ask_for_block(number, peers, now, &mut requests);

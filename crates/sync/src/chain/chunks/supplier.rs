@@ -125,8 +125,14 @@ impl Supplier {
         WINDOW_DELAY.max(self.round_trip.unwrap_or_default())
     }
 
-    /// Notes that `bytes` have come for `request`.
-    pub(super) fn on_reply(&mut self, request: &OpenRequest, bytes: usize, now: Duration) {
+    /// Notes that `bytes` have come for `request`. A reply that took no longer than is `harmless` lets the window grow.
+    pub(super) fn on_reply(
+        &mut self,
+        request: &OpenRequest,
+        bytes: usize,
+        harmless: Duration,
+        now: Duration,
+    ) {
         let took = now - request.sent_at;
         let round_trip = took.min(self.round_trip.unwrap_or(took));
         let delay = took - round_trip;
@@ -145,7 +151,7 @@ impl Supplier {
 
         let least_time = took.min(self.least_recent_time.unwrap_or(took));
         self.least_recent_time = Some(least_time);
-        let window_bytes = if took <= least_time + WINDOW_DELAY.max(least_time) {
+        let window_bytes = if took <= harmless.max(least_time + WINDOW_DELAY.max(least_time)) {
             // A window that was not filled has shown nothing.
             (self.window_bytes + bytes).min(self.window_bytes.max(2 * self.most_open_bytes))
         } else {
