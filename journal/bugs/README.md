@@ -26,7 +26,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
-| [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md) | None: it takes a real scheduler and minutes. |
 | [Nodes that all heal at once are slow to come back](../one-rule-for-healing.md#copies-of-a-heals-requests) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
@@ -171,7 +170,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A node never joined from snap/1 peers that were two roots behind](sync/refusal-of-a-new-root.md)
 - [A saved block was dropped when the block that it waited for left the window](sync/saved-block-dropped.md)
 - [A sketch from an earlier opening made an honest peer a liar](sync/sketch-of-an-earlier-opening.md)
-- [A join without blocks does not end while its only honest peer's processor is overloaded](sync/starved-server-stalls-a-heal.md)
+- [A join without blocks did not end while its only honest peer's processor was overloaded](sync/starved-server-stalls-a-heal.md)
 - [The vote's turns could keep a slow honest peer from ever getting its heals in a row](sync/turns-starve-a-slow-peer.md)
 - [One near peer could void all of a heal's guesses](sync/voided-guesses.md)
 - [Blocks that wait had to be sent again after a repair had led back to the base](sync/waiting-blocks-sent-again.md)

@@ -1,6 +1,6 @@
-# A join without blocks does not end while its only honest peer's processor is overloaded
+# A join without blocks did not end while its only honest peer's processor was overloaded
 
-Open. Only the rate that the joiner reported is fixed.
+Fixed, as long as a fair share of that processor is enough for the heal. A run of the lab on a busy machine found it.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ When the pivot moved, one node was put on one core with some busy loops, for at 
 
 ## Cause
 
-A server's threads for state yield to all others, and an answer ends after 100 ms by the clock. Beside 24 loops the honest peer stayed connected and had one or two requests open, but often took a second
+A server's threads for state yielded to all others, and an answer ends after 100 ms by the clock. Beside 24 loops the honest peer stayed connected and had one or two requests open, but often took a second
 to answer part of one: 11 to 21 kB/s. With the peers that trickle, the heal closed about 400 nodes a second, and always had more to ask for.
 Each move of the pivot, every 30 s, opens about 10,000. So the heal only kept level with the chain, and six passes were lost.
 
@@ -27,14 +27,27 @@ The reported rate left out healed bytes, which made that look like a node that a
 Wrong guesses:
 
 - "Healing again from the root". Liars cause that line, and quick runs have it too.
+- That answers need a least amount of work. The serving threads already used all that their niceness gave them, which was 1% of the core.
 - A pivot that stays. The report counts only those at which a range came.
 - The honest peer being suspended or rested. Neither was seen in the trace.
 
 ## Fix
 
-`rate` counts healed bytes too. The rest needs a second honest peer, or processor time for that one. Rolling forward, which is the default, should leave little to heal, but was not tried in this case.
-While ranges are open the node says that it is downloading, and does not warn that the heal is not gaining.
+Niceness was meant to put serving behind the node's own following and reads. But it also puts it behind every other program. Now one thread for state keeps the usual priority, is asked first,
+and rests once it has used a tenth of a core. The nice threads take the rest. `rate` counts healed bytes too.
 
-## Test
+The case was staged again with two real nodes: 400,000 accounts, 2,000 changes every 2 s, a window of 16 and no blocks. The server shared one core with 24 busy loops from the 30th second on, and its link needed 40 s for the download.
 
-`the_rate_counts_what_is_healed_as_well_as_what_is_downloaded` in `crates/node/src/monitor/limit.rs`. The stall has none: it takes a real scheduler and minutes.
+| | join |
+|---|---|
+| before | not ended after 151 s, with 8 MB healed |
+| after | 60 and 61 s, and 64 s with the loops from the 10th second on |
+
+## Cost
+
+One more thread. A flood of requests can take a tenth of one core at the priority of following and reads. A server that cannot serve a heal at the chain's pace with its fair share of the processor still ends none.
+
+## Tests
+
+`a_light_load_of_requests_for_state_does_not_yield_to_other_programs`, in `crates/node/tests/cli/serving.rs`, fails without the fix. It checks which threads answer, since the stall takes a starved core and minutes.
+`the_rate_counts_what_is_healed_as_well_as_what_is_downloaded` is in `crates/node/src/monitor/limit.rs`.

@@ -222,9 +222,9 @@ impl Node {
         node.spawn("peers", move |shared, net| {
             known_peers::save_periodically(&peers, &own_record, &shared, &net)
         })?;
-        for service in server::threads() {
+        for role in server::threads() {
             let server = node.server.clone();
-            node.spawn("server", move |_, net| server.run(service, &net))?;
+            node.spawn("server", move |_, net| server.run(role, &net))?;
         }
         if let Some(url) = settings.root_source {
             root_source::start(url, &node.network, node.shared.clone(), node.net.clone())?;

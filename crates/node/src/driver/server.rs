@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Refill, Reputation};
-use larkspur_queue::{RequestTurn, Requests, Service};
+use larkspur_queue::{Pacer, RequestTurn, Requests, Service};
 use larkspur_serve::{RequestLog, cost};
 use larkspur_sync::Event;
 use larkspur_wire::{Answer, Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::shared::Shared;
 use crate::allocator::release_spare_memory;
@@ -39,19 +40,39 @@ const ROOM_POLL: Duration = Duration::from_millis(20);
 /// Beside one busy thread it still gets a tenth.
 const NICENESS: i32 = 10;
 
-/// The service of each thread.
-pub(super) fn threads() -> impl Iterator<Item = Service> {
+/// A nice thread yields to every other program too, and beside dozens it could serve no heal to its end. So one thread
+/// for state keeps the usual priority. It takes at most this share of a core, saved up for at most so long.
+const ASSURED_SHARE: f64 = 0.1;
+const ASSURED_BURST: Duration = Duration::from_secs(1);
+
+/// What a thread serves, and how.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Blocks,
+    /// State, within the [`ASSURED_SHARE`].
+    Assured,
+    /// Any more state, at [`NICENESS`].
+    Yielding,
+}
+
+/// The role of each thread.
+pub(super) fn threads() -> impl Iterator<Item = Role> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let count = (cores / CORES_PER_THREAD).clamp(USUAL_THREADS, MAX_THREADS).min(cores);
-    std::iter::repeat_n(Service::State, count).chain([Service::Blocks])
+    std::iter::repeat_n(Role::Yielding, count).chain([Role::Assured, Role::Blocks])
+}
+
+/// The processor time that the calling thread has used.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// The requests that wait for one service, and its threads that wait for requests.
 struct Pending {
     queue: Mutex<Requests<Work>>,
-    /// The thread that worked last is woken first. If they took turns, each would fault in
-    /// megabytes of buffers.
-    idle: Mutex<Vec<Thread>>,
+    /// The assured thread is woken first, and then the one that worked last. If they took turns, each would
+    /// fault in megabytes of buffers.
+    idle: Mutex<Vec<(Thread, Role)>>,
 }
 
 /// A request that has been read, and limited.
@@ -75,8 +96,10 @@ impl Wake for Pending {
     fn wake(self: Arc<Self>) {
         // With this lock, no thread is between finding the queue empty and listing itself as idle.
         let _queue = self.queue.lock();
-        if let Some(thread) = self.idle.lock().pop() {
-            thread.unpark();
+        let mut idle = self.idle.lock();
+        let assured = idle.iter().position(|(_, role)| *role == Role::Assured);
+        if let Some(at) = assured.or(idle.len().checked_sub(1)) {
+            idle.remove(at).0.unpark();
         }
     }
 }
@@ -149,18 +172,22 @@ impl Server {
     pub(super) fn wake_all(&self) {
         for pending in &self.pending {
             let _queue = pending.queue.lock();
-            pending.idle.lock().iter().for_each(Thread::unpark);
+            pending.idle.lock().iter().for_each(|(thread, _)| thread.unpark());
         }
     }
 
-    pub(super) fn run(&self, service: Service, net: &NetworkHandle) {
+    pub(super) fn run(&self, role: Role, net: &NetworkHandle) {
+        let service = if role == Role::Blocks { Service::Blocks } else { Service::State };
         // On Linux this applies to the calling thread alone.
         #[cfg(target_os = "linux")]
-        if service == Service::State {
+        if role == Role::Yielding {
             rustix::process::nice(NICENESS).ok();
         }
         let pending = &self.pending[service as usize];
-        while let Some((turn, work)) = self.next(service, net) {
+        // It counts microseconds.
+        let mut share = Pacer::new(Some(ASSURED_SHARE * 1e6), ASSURED_BURST);
+        let mut paid = Duration::ZERO;
+        while let Some((turn, work)) = self.next(service, role, net) {
             let charge = match work {
                 Work::New(raw, permit) => {
                     let asked = self.read(turn.peer(), &raw, permit, net);
@@ -169,6 +196,22 @@ impl Server {
                 Work::Again { asked, items, refill } => self.serve_again(&asked, items, refill),
             };
             pending.queue.lock().charge(turn, charge);
+            if role == Role::Assured {
+                let used = thread_time();
+                share.pay(used.saturating_sub(paid).as_micros() as usize, self.now());
+                paid = used;
+                self.rest_until(share.ready_at(), pending);
+            }
+        }
+    }
+
+    /// Leaves what is `pending` to the other threads until `end`.
+    fn rest_until(&self, end: Duration, pending: &Arc<Pending>) {
+        if self.now() < end {
+            pending.wake_by_ref();
+        }
+        while self.now() < end && !self.shared.is_stopping() {
+            thread::sleep(ROOM_POLL);
         }
     }
 
@@ -236,7 +279,12 @@ impl Server {
     }
 
     /// Waits for a request whose answer has room, and meanwhile says `Busy` to those that have waited too long.
-    fn next(&self, service: Service, net: &NetworkHandle) -> Option<(RequestTurn, Work)> {
+    fn next(
+        &self,
+        service: Service,
+        role: Role,
+        net: &NetworkHandle,
+    ) -> Option<(RequestTurn, Work)> {
         let pending = &self.pending[service as usize];
         let waker = Waker::from(pending.clone());
         let this = thread::current();
@@ -244,7 +292,7 @@ impl Server {
         let mut is_idle = false;
         loop {
             let mut queue = pending.queue.lock();
-            pending.idle.lock().retain(|thread| thread.id() != this.id());
+            pending.idle.lock().retain(|(thread, _)| thread.id() != this.id());
             if self.shared.is_stopping() {
                 return None;
             }
@@ -259,7 +307,7 @@ impl Server {
                 return Some(next);
             }
             let timeout = queue.poll_timeout();
-            pending.idle.lock().push(this.clone());
+            pending.idle.lock().push((this.clone(), role));
             drop(queue);
             if !is_idle && began.elapsed() >= IDLE_TIME {
                 is_idle = true;

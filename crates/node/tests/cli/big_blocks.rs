@@ -120,7 +120,7 @@ fn slow_joiners_keep_no_fast_one_from_a_large_code_and_none_is_dropped() {
 }
 
 /// A network with no node behind it, its name for `server`, and its events.
-fn bare_joiner(
+pub(crate) fn bare_joiner(
     place: &Place,
     server: &Running,
     download_rate: Option<u64>,

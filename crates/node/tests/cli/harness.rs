@@ -236,6 +236,26 @@ impl Running {
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
+    /// How often its serving threads have slept: those with the process's own priority, and the nicer ones.
+    pub(crate) fn sleeps_of_servers(&self) -> [u64; 2] {
+        let niceness = |task: &Path| {
+            let stat = fs::read_to_string(task.join("stat")).unwrap();
+            stat.rsplit(") ").next().unwrap().split(' ').nth(16).unwrap().to_owned()
+        };
+        let process = PathBuf::from(format!("/proc/{}", self.child.id()));
+        let mut sleeps = [0; 2];
+        for task in fs::read_dir(process.join("task")).unwrap().map(|it| it.unwrap().path()) {
+            let status = fs::read_to_string(task.join("status")).unwrap_or_default();
+            if status.starts_with("Name:\tserver\n") {
+                let mut words =
+                    status.split_whitespace().skip_while(|it| *it != "voluntary_ctxt_switches:");
+                let is_nicer = niceness(&task) != niceness(&process);
+                sleeps[usize::from(is_nicer)] += words.nth(1).unwrap().parse::<u64>().unwrap();
+            }
+        }
+        sleeps
+    }
+
     pub(crate) fn open_sockets(&self) -> usize {
         let open = fs::read_dir(format!("/proc/{}/fd", self.child.id())).unwrap();
         let targets = open.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
