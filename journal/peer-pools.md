@@ -74,6 +74,6 @@ These are about who leaves *within* a pool, which pools do not decide. One cycle
 
 ## Left
 
-- A gang that says it holds the state can fill the pool for servers that call. Honest ones then wait with the other callers, as all did before. So does a follower behind NAT, whose record we lack.
+- A follower behind NAT, whose record we lack, waits with the other callers. So did every server while [a gang filled their pool](bugs/connections/gang-fills-the-pool-of-servers.md).
 - A full server gives a whole site one subnet's share. The site then depends on its far fellows.
 - A joiner whose servers are all useless tries four a second once its burst is spent. It could try as many as it had slots.

@@ -31,7 +31,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
-| [A gang can fill the pool for servers that call](../peer-pools.md) | `known_issue_a_gang_that_claims_state_fills_the_pool_for_servers_that_call` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [A flooded bootnode that takes no peers is of no use](discovery/forged-flood-hides-the-network.md) | `known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it` |
 
@@ -327,6 +326,7 @@ Peer slots, dialling, and what a connection may cost.
 - [Empty connections from 130 subnets kept a joiner out of an idle server](connections/empty-connections.md)
 - [A node with no free slot never got a peer that took over a second to answer its dial](connections/far-peer-loses-every-swap.md)
 - [One host kept a synced node unready with requests](connections/flood-of-requests.md)
+- [A gang that claimed to hold the state filled the pool for servers that call](connections/gang-fills-the-pool-of-servers.md)
 - [A gang kept a slot from every swap by handing it on](connections/gang-hands-a-slot-on.md)
 - [The heads of large frames could get an honest peer evicted](connections/heads-of-large-frames.md)
 - [An `auth` with an altered first byte was accepted](connections/hybrid-point-in-auth.md)

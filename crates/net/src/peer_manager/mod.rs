@@ -277,6 +277,25 @@ impl PeerManager {
         if let Some(baseline) = baseline {
             connection.allowance.earn(total_bytes.saturating_sub(before) as usize, baseline, now);
         }
+        if total_bytes > before && connection.pool == Pool::Callers {
+            self.promote_caller(peer);
+        }
+    }
+
+    /// Anyone can claim to hold the state. So a server among the callers that delivers changes pools with a server
+    /// caller that does not. Neither is disconnected.
+    fn promote_caller(&mut self, peer: PeerId) {
+        if !self.table.node_of(peer).is_some_and(|node| node.holds_state()) {
+            return;
+        }
+        let is_useless = |it: &Connection| it.reputation == Reputation::Useless;
+        let idlers = (self.table.connections().map(|(_, it)| it))
+            .filter(|it| it.pool == Pool::ServerCallers)
+            .filter(|it| is_useless(it) || it.delivered_at.is_none());
+        let Some(idler) = idlers.min_by_key(|it| (!is_useless(it), it.since)) else { return };
+        for (peer, pool) in [(idler.peer, Pool::Callers), (peer, Pool::ServerCallers)] {
+            self.table.connection_mut(peer).expect("both are connected").pool = pool;
+        }
     }
 
     /// Notes the newest header. Every peer may announce each new one, and as much again besides, so

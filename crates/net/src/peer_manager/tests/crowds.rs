@@ -350,17 +350,17 @@ fn a_joiner_whose_dials_are_slow_makes_few_more_and_gets_no_more_fellows() {
 }
 
 #[test]
-fn known_issue_a_gang_that_claims_state_fills_the_pool_for_servers_that_call() {
+fn a_gang_that_claims_state_keeps_no_server_that_delivers_out_of_the_pool_for_servers_that_call() {
     let mut world = World::new(150, false);
     world.address = |n| n << 8;
-    let honest = 100;
-    for n in (1..=20).chain([honest]) {
+    world.rate = |n| (n >= 100).then_some(1000);
+    for n in (1..=20).chain(100..120) {
         world.discover([n], true);
-        world.inbound(n).expect("it has become worse: a server gets no slot at all");
-        world.run(30, |n| Some(if n == honest { Useful } else { Useless }));
+        world.inbound(n).unwrap();
+        world.run(30, |n| Some(if n >= 100 { Useful } else { [Useless, Unknown][n as usize % 2] }));
     }
-    let mut slots = world.manager.table.connections().map(|(_, it)| it);
-    let pool = slots.find(|it| world.peers[&it.peer] == honest).map(|it| it.pool);
-    assert_eq!(pool, Some(Pool::Callers), "if it is among the server callers, this is fixed");
-    assert_eq!(count(&world, Pool::ServerCallers), 12);
+    let slots = world.manager.table.connections().filter(|(_, it)| it.pool == Pool::ServerCallers);
+    let members = BTreeSet::from_iter(slots.map(|(_, it)| world.peers[&it.peer]));
+    assert_eq!(members, (100..112).collect());
+    assert_eq!(world.connected().len(), 40);
 }
