@@ -17,6 +17,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
 | [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, `known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` |
+| [Old blocks that peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_peers_have_only_on_disk` |
 | A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
@@ -200,6 +201,7 @@ Keeping up with the head, and passing blocks on.
 - [Very many posers, or a gang that takes old blocks, can keep followers on thin uplinks behind](following/many-posers.md)
 - [A network with time to spare did not come back from an outage](following/network-stays-behind.md)
 - [Some nodes whose honest peers have no blocks do not settle near the head](following/no-blocks-and-behind.md)
+- [Old large blocks crossed a thin link two or three times](following/old-blocks-come-twice.md)
 - [One old block for each root kept a node from healing](following/old-blocks-end-heals.md)
 - [Peers that only posed as followers held up every run on a thin uplink](following/posers-hold-up-runs.md)
 - [Nodes that restarted together answered several roots behind the network](following/restarted-together.md)

@@ -1,6 +1,6 @@
 # True replies were thrown away as late, and asked for again in the same way
 
-Fixed, except that old blocks on a thin link still cost two copies or a heal in some runs. A tester of joins found it in 0.2.0, and a tester of Ethereum found it for access lists.
+Fixed, except for [old blocks that peers have only on disk](../following/old-blocks-come-twice.md). A tester of joins found it in 0.2.0, and a tester of Ethereum found it for access lists.
 
 ## How it showed
 

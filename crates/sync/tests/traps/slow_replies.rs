@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use larkspur_sync::{Event, PeerId, REPLY_TIMEOUT};
-use larkspur_wire::Request;
+use larkspur_wire::{Request, Response};
 
 use crate::chain::{Chain, GIANT, LONG_VALUE, hashed};
 use crate::joiner::{Exchange, Joiner, TURN};
@@ -51,8 +51,8 @@ impl Link {
     }
 
     /// Lets a turn pass. Answers that `bypass` the link come at once.
-    fn turn(&mut self, node: &mut Joiner, chain: &Chain, bypass: impl Fn(&Exchange) -> bool) {
-        node.turn(chain, |exchange| bypass(exchange));
+    fn turn(&mut self, node: &mut Joiner, chain: &Chain, bypass: impl Fn(&mut Exchange) -> bool) {
+        node.turn(chain, bypass);
         for exchange in std::mem::take(&mut node.withheld) {
             self.queues.entry(exchange.peer).or_default().1.push_back(exchange);
         }
@@ -93,7 +93,7 @@ fn behind(peers: u64, blocks: u64) -> (Chain, Joiner) {
 fn a_reply_that_arrives_for_minutes_is_asked_for_once_and_counts_as_being_served() {
     let (chain, mut node) = behind(1, 1);
     let mut link = Link::new(5_000.0);
-    let is_for_state = |it: &Exchange| !matches!(it.request, Request::GetBlocks { .. });
+    let is_for_state = |it: &mut Exchange| !matches!(it.request, Request::GetBlocks { .. });
     node.turn(&chain, |_| false);
     let holding =
         larkspur_wire::Gossip::Holding { roots: None, blocks: Some(0..=1), state_bytes: None };
@@ -131,8 +131,8 @@ fn a_third_of_the_peers_cannot_hold_blocks_up_by_sending_them_slowly() {
     assert!(node.answered.iter().all(|it| it.peer >= 4), "it has waited for the slow ones");
 }
 
-/// How many large blocks a restarted node receives that lacks four, and so many `small` ones after them.
-fn large_blocks_received(small: u64, seed: u64) -> usize {
+/// A restarted node that lacks four large blocks, and so many `small` ones after them.
+fn restarted_behind(small: u64, seed: u64) -> (Chain, Joiner) {
     let (mut chain, mut node) = behind(12, 4);
     (0..small).for_each(|_| chain.change(|state| state.get_mut(&hashed(0)).unwrap().code = None));
     chain.window = 0..=4 + small;
@@ -142,6 +142,12 @@ fn large_blocks_received(small: u64, seed: u64) -> usize {
         let headers = headers.iter().map(|header| header.signed().clone()).collect();
         node.gossip(0, &larkspur_wire::Gossip::Headers(headers));
     }
+    (chain, node)
+}
+
+/// How many large blocks that node receives.
+fn large_blocks_received(small: u64, seed: u64) -> usize {
+    let (chain, mut node) = restarted_behind(small, seed);
     let mut link = Link::new(250_000.0);
     while node.store().head().as_ref() != Some(chain.head()) || !link.queues.is_empty() {
         link.turn(&mut node, &chain, |_| false);
@@ -153,4 +159,36 @@ fn large_blocks_received(small: u64, seed: u64) -> usize {
 fn a_few_blocks_that_fill_a_thin_link_are_not_all_asked_for_twice() {
     let received = [0, 36].map(|small| [0, 1, 2].map(|seed| large_blocks_received(small, seed)));
     assert!(received.as_flattened().iter().all(|blocks| *blocks < 7), "{received:?}");
+}
+
+/// The same in tenths of a block, with so many small ones that the large are old, from peers that send chunks.
+/// Peers that have those blocks only `on_disk` refuse their chunks.
+fn tenths_of_old_blocks_received(on_disk: bool, seed: u64) -> usize {
+    let (chain, mut node) = restarted_behind(36, seed);
+    (0..12).for_each(|peer| node.gossip(peer, &larkspur_wire::Gossip::NO_CHUNKS));
+    let mut link = Link::new(250_000.0);
+    while node.store().head().as_ref() != Some(chain.head()) || !link.queues.is_empty() {
+        link.turn(&mut node, &chain, |exchange| {
+            let is_refused = on_disk && matches!(exchange.request, Request::GetChunks { .. });
+            if is_refused {
+                exchange.response = Response::refusal(&exchange.request);
+            }
+            is_refused
+        });
+    }
+    assert!(!node.answered.iter().any(Exchange::is_nodes), "it has healed");
+    node.received() / 60_000
+}
+
+#[test]
+fn old_large_blocks_cross_a_thin_link_about_once() {
+    let tenths = [0, 1, 2].map(|seed| tenths_of_old_blocks_received(false, seed));
+    assert!(tenths.iter().all(|tenths| *tenths < 46), "{tenths:?}");
+}
+
+#[test]
+fn known_issue_so_do_those_that_peers_have_only_on_disk() {
+    let tenths = [0, 1, 2].map(|seed| tenths_of_old_blocks_received(true, seed));
+    assert!(tenths.iter().all(|tenths| *tenths < 70), "it has become worse: {tenths:?}");
+    assert!(tenths.iter().any(|tenths| *tenths >= 46), "it is fixed: {tenths:?}");
 }

@@ -13,6 +13,8 @@
 //! 6. **A node holds back only while its next block is spreading.** Slow replies may come from a starved processor, and
 //!    not from a crowd. If no further peer has got that block for two root intervals, it gives way to nobody, and asks
 //!    for as much as is not late.
+//! 7. **Old large blocks come in chunks too, oldest first,** so that a late reply costs no second copy of a block. But a
+//!    peer may have them only on its disk, and then rightly refuses. They are then asked for whole.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +24,8 @@ use std::time::Duration;
 use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Chunking, MAX_CHUNKS, TrustedHeader};
 use larkspur_wire::{
-    ChunkSet, Chunks, Encoding, MAX_CHUNKED_BLOCKS, PeerId, Raw, Request, Response, WantedChunks,
+    ChunkSet, Chunks, Encoding, LARGE_ITEM_BYTES, MAX_CHUNKED_BLOCKS, PeerId, Raw, Request,
+    Response, WantedChunks,
 };
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -73,6 +76,10 @@ pub(crate) struct ChunkFetcher {
     suppliers: BTreeMap<PeerId, Supplier>,
     /// Whether the last large block came in chunks, so that those of the next are worth waiting for.
     expects_chunks: bool,
+    /// The blocks before this one are old.
+    first_recent: u64,
+    /// What that was when a peer last refused chunks of an old block.
+    whole_before: u64,
     last_id: u64,
     rng: ChaCha8Rng,
 }
@@ -104,6 +111,8 @@ impl ChunkFetcher {
             assemblies: BTreeMap::new(),
             suppliers: BTreeMap::new(),
             expects_chunks: false,
+            first_recent: 0,
+            whole_before: 0,
             last_id: FIRST_ID,
             rng,
         }
@@ -168,10 +177,14 @@ impl ChunkFetcher {
         let mut received = Received::default();
         match Response::decode(raw) {
             Ok(Response::Chunks(reply)) if reply == Chunks::default() => {
-                peer.conduct_mut().on_failure(request.sent_at, now);
                 if let Some(assembly) = assembly {
                     assembly.refusers.insert(from);
                 }
+                if number < self.first_recent {
+                    self.whole_before = self.first_recent;
+                    return (number, received);
+                }
+                peer.conduct_mut().on_failure(request.sent_at, now);
             }
             Ok(Response::Chunks(reply)) if answers(&reply, &request) => {
                 let harmless = if holds_back || request.is_late {
@@ -233,10 +246,13 @@ impl ChunkFetcher {
         let headers = chain.headers();
         let blocks = chain.blocks();
         let end = headers.newest().map_or(0, |newest| newest.number.saturating_add(1));
-        let recent = wanted.start.max(end.saturating_sub(MAX_CHUNKED_BLOCKS as u64))..wanted.end;
+        self.first_recent = end.saturating_sub(MAX_CHUNKED_BLOCKS as u64);
+        // A network that restarts goes back to lower numbers.
+        self.whole_before = self.whole_before.min(self.first_recent);
         let is_over = |number: &u64, assembly: &mut Assembly| {
             !wanted.contains(number)
                 || blocks.has_come(*number)
+                || (*number < self.whole_before && assembly.progress() == 0.0)
                 || !headers.contains(&assembly.header)
         };
         let mut liars = BTreeSet::new();
@@ -249,12 +265,19 @@ impl ChunkFetcher {
         }
         liars.iter().for_each(|liar| self.on_lie(*liar));
         if !self.suppliers.is_empty() {
-            let lacking = recent.filter(|number| !blocks.has_come(*number));
-            for header in lacking
-                .filter_map(|number| headers.get(number))
-                .filter(|it| Chunking::of(it).is_used())
-            {
-                let begin = || Assembly::new(header.clone(), self.rng.random(), now);
+            let is_worth_chunks = |it: &&TrustedHeader| {
+                Chunking::of(it).is_used()
+                    && (it.number >= self.first_recent
+                        || it.block_bytes as usize > LARGE_ITEM_BYTES)
+            };
+            let numbers = wanted.start.max(self.whole_before)..wanted.end;
+            let lacking = numbers.filter(|number| !blocks.has_come(*number));
+            for header in lacking.filter_map(|number| headers.get(number)).filter(is_worth_chunks) {
+                let begin = || {
+                    let lot =
+                        if header.number < self.first_recent { 0.0 } else { self.rng.random() };
+                    Assembly::new(header.clone(), lot, now)
+                };
                 self.assemblies.entry(header.number).or_insert_with(begin);
             }
         }
