@@ -182,6 +182,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 
 Keeping up with the head, and passing blocks on.
 
+- [Followers of one thin server fell ever further behind](following/all-ask-for-the-last-chunks.md)
 - [A node that was a block behind when all stopped could not get that block](following/block-lost-in-an-outage.md)
 - [A peer that serves a few heals and stops can prolong a jam](following/brief-server-prolongs-a-jam.md)
 - [An honest node was called a liar for the chunk list of its own header](following/chunk-list-of-another-header.md)

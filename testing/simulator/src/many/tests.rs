@@ -182,6 +182,18 @@ fn joiners_get_their_blocks_from_each_other() {
     assert!(sent * 2 > received, "they sent each other {sent} of {received} bytes");
 }
 
+#[test]
+fn such_joiners_do_not_fall_ever_further_behind() {
+    let machines = [vec![peer(1_200)], vec![joiner(4_000, Duration::ZERO); 12]].concat();
+    let plan = Plan::new(2, state(4_000), chain(2, 128, 5), machines);
+    run(Plan { padding_bytes: 100_000, ..plan }, |world| {
+        for time in (30..=150).step_by(10) {
+            world.run_until(seconds(time));
+            assert_eq!(synced(world, 1..13), 12, "after {time} s");
+        }
+    });
+}
+
 /// The joiners' uplinks could carry a copy for each in about the time that the servers need for one.
 #[test]
 #[should_panic = "the crowd took over 1.5 times its bound"]

@@ -15,6 +15,8 @@
 //!    for as much as is not late.
 //! 7. **Old large blocks come in chunks too, oldest first,** so that a late reply costs no second copy of a block. But a
 //!    peer may have them only on its disk, and then rightly refuses. They are then asked for whole.
+//! 8. **Nodes that trade a block's chunks draw between it and the next,** by how many each lacks. Otherwise all would
+//!    ask its first holder for the same last few, and leave that no time for the next block.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -299,7 +301,7 @@ impl ChunkFetcher {
             }
             assembly.holders = holders;
         }
-        for number in self.order() {
+        for number in self.order(peers) {
             self.ask_for_block(number, peers, now, &mut requests);
         }
         for (id, peer) in peers.iter_mut() {
@@ -312,9 +314,18 @@ impl ChunkFetcher {
         requests
     }
 
-    /// The numbers of the blocks, in the order in which they are asked for: oldest first, except by rule 5.
-    fn order(&self) -> Vec<u64> {
+    /// The numbers of the blocks, in the order in which they are asked for: oldest first, except by rules 5 and 8.
+    fn order(&mut self, peers: &Peers) -> Vec<u64> {
         let mut order = Vec::from_iter(self.assemblies.values());
+        if let [next, after, ..] = order[..]
+            && self.is_traded(next, peers)
+        {
+            let of_after = after.lacking().len();
+            if of_after > 0 && self.rng.random_range(0..of_after + next.lacking().len()) < of_after
+            {
+                order.swap(0, 1);
+            }
+        }
         let are_unsigned = order.iter().all(|it| !it.has_list())
             && order.iter().any(|it| !it.without_list.is_empty());
         if let Some(first) = self.first_number().filter(|_| are_unsigned) {
@@ -324,6 +335,13 @@ impl ChunkFetcher {
             });
         }
         order.iter().map(|assembly| assembly.header.number).collect()
+    }
+
+    /// Whether most of the peers that offer chunks of a block have only some of them.
+    fn is_traded(&self, assembly: &Assembly, peers: &Peers) -> bool {
+        let has_some =
+            |id: &&PeerId| !peers[**id].holdings().chunks_of(&assembly.header).is_empty();
+        assembly.has_list() && 2 * assembly.holders < self.suppliers.keys().filter(has_some).count()
     }
 
     /// Rule 4.
