@@ -326,6 +326,7 @@ Peer slots, dialling, and what a connection may cost.
 - [An honest peer in a crash loop was banned](connections/banned-for-greetings.md)
 - [A peer that was killed in a large reply could not dial again for 90 s](connections/dead-peer-cannot-return.md)
 - [Connections that had closed left a debt under a cap](connections/debt-of-closed-connections.md)
+- [After a pause, a node dropped honest peers for the headers that had piled up](connections/dropped-for-piled-up-headers.md)
 - [Empty connections from 130 subnets kept a joiner out of an idle server](connections/empty-connections.md)
 - [A node with no free slot never got a peer that took over a second to answer its dial](connections/far-peer-loses-every-swap.md)
 - [One host kept a synced node unready with requests](connections/flood-of-requests.md)

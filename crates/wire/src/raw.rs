@@ -290,6 +290,11 @@ impl Raw {
         )
     }
 
+    /// Whether it announces headers.
+    pub fn announces_headers(&self) -> bool {
+        matches!(self.open(), Ok((Code::Headers, _)))
+    }
+
     /// Whether it is lark/2's gossip of the pieces or chunks that its sender has.
     pub fn is_hint(&self) -> bool {
         self.protocol == Protocol::Lark

@@ -35,6 +35,10 @@ use crate::rlpx::{Breach, PING, PONG, RECORDS};
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
 const LINGER: Duration = Duration::from_secs(2);
 
+/// The owner has five seconds to check headers. They are counted in steps, so that a pause of this process takes only one.
+const HEADER_POLLS: usize = 100;
+const HEADER_POLL: Duration = Duration::from_millis(50);
+
 /// Dials `contact`, and runs the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
     hub.may_dial.wait().await;
@@ -174,6 +178,7 @@ async fn read(
             return Err(Breach::Oversized.into());
         }
         handle.budget.charge_message(kind, bytes);
+        let has_headers = raw.as_ref().is_some_and(Raw::announces_headers);
         hub.note(|manager, now| {
             if kind == MessageKind::Request {
                 manager.on_request(now, peer);
@@ -181,6 +186,10 @@ async fn read(
             let message = (kind, raw.as_ref(), bytes);
             match unasked.charge(message, handle.traffic.sent(), manager.has_synced()) {
                 0 => Ok(()),
+                bytes if has_headers => {
+                    manager.charge_unasked(now, peer, bytes);
+                    Ok(())
+                }
                 bytes => manager.on_unasked(now, peer, bytes),
             }
         })
@@ -197,6 +206,9 @@ async fn read(
             }
             (None, None) => drop(memory),
         }
+        if has_headers {
+            handle.traffic.pause_for(judge_headers(hub, peer)).await?;
+        }
         // The request has gone ahead, and it is the next message that waits.
         if kind == MessageKind::Request {
             let needs_downlink = hub.needs_downlink();
@@ -208,6 +220,19 @@ async fn read(
             handle.traffic.pause_for(paid).await;
         }
     }
+}
+
+/// Headers pay for themselves only once the network's owner has checked them. So a peer that has overdrawn its allowance
+/// with some is not read for a while, and is dropped only if that has not made up for it.
+async fn judge_headers(hub: &Hub, peer: PeerId) -> Result<(), ConnectionError> {
+    for _ in 0..HEADER_POLLS {
+        if !hub.note(|manager, now| manager.is_overdrawn(now, peer)) {
+            return Ok(());
+        }
+        tokio::time::sleep(HEADER_POLL).await;
+    }
+    hub.note(|manager, now| manager.on_unasked(now, peer, 0))
+        .map_err(|_| ConnectionError::Overdrawn)
 }
 
 /// The kind of a message, which is `None` if it belongs to the base protocol.

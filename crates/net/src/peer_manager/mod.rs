@@ -89,6 +89,8 @@ pub struct PeerManager {
     baseline: Option<Baseline>,
     /// The number and the size of the newest header.
     head: (u64, usize),
+    /// When that number was first reported.
+    head_since: Duration,
     callers: Callers,
     scheduler: DialScheduler,
     /// When we were last known not to have synced yet.
@@ -122,6 +124,7 @@ impl PeerManager {
             draw,
             baseline,
             head: (0, 0),
+            head_since: Duration::ZERO,
             callers: Callers::default(),
             scheduler: DialScheduler::new(),
             joining_at: Duration::ZERO,
@@ -302,14 +305,23 @@ impl PeerManager {
     /// the allowance follows the size of the validator set and the pace of the chain.
     pub fn report_head(&mut self, now: Duration, number: u64, header_bytes: usize) {
         let (before, _) = std::mem::replace(&mut self.head, (number, header_bytes));
+        let before_since = self.head_since;
+        if number != before {
+            self.head_since = now;
+        }
         let Some(baseline) = self.baseline().filter(|_| before > 0 && number > before) else {
             return;
         };
-        // Peers do not announce all the headers that we have missed.
-        let headers = (number - before).min(larkspur_wire::MAX_HEADERS as u64) as usize;
         for peer in self.table.peers() {
             if let Some(connection) = self.table.connection_mut(peer) {
-                connection.allowance.grant((2 * headers * header_bytes) as f64, baseline, now);
+                // A peer that has connected since does not announce all the headers that we have missed.
+                let most = if connection.since > before_since {
+                    larkspur_wire::MAX_HEADERS as u64
+                } else {
+                    u64::MAX
+                };
+                let headers = (number - before).min(most) as f64;
+                connection.allowance.grant(2.0 * headers * header_bytes as f64, baseline, now);
             }
         }
     }
@@ -321,17 +333,29 @@ impl PeerManager {
         peer: PeerId,
         bytes: usize,
     ) -> Result<(), DisconnectReason> {
-        let (Some(baseline), Some(connection)) = (self.baseline(), self.table.connection_mut(peer))
-        else {
-            return Ok(());
-        };
-        connection.allowance.spend(bytes, baseline, now);
-        if !connection.allowance.is_overdrawn(baseline, now) || self.is_needed(peer) {
+        self.charge_unasked(now, peer, bytes);
+        if !self.is_overdrawn(now, peer) {
             return Ok(());
         }
         self.report_peer(now, peer, Reputation::Useless);
         self.closed(now, peer);
         Err(DisconnectReason::USELESS_PEER)
+    }
+
+    /// Charges them, and leaves the verdict to the next call of [`on_unasked`](Self::on_unasked).
+    pub(crate) fn charge_unasked(&mut self, now: Duration, peer: PeerId, bytes: usize) {
+        if let Some(baseline) = self.baseline()
+            && let Some(connection) = self.table.connection_mut(peer)
+        {
+            connection.allowance.spend(bytes, baseline, now);
+        }
+    }
+
+    /// Whether that verdict would now cost `peer` its slot.
+    pub(crate) fn is_overdrawn(&self, now: Duration, peer: PeerId) -> bool {
+        let Some(baseline) = self.baseline() else { return false };
+        self.table.connection(peer).is_some_and(|it| it.allowance.is_overdrawn(baseline, now))
+            && !self.is_needed(peer)
     }
 
     /// Charges `host` for unasked bytes on a connection that has no slot yet, or none any more.

@@ -307,6 +307,30 @@ fn before_its_status(subnet: u8, node: &Node) -> Client {
 }
 
 #[test]
+fn headers_that_have_piled_up_cost_a_peer_its_slot_only_if_they_do_not_advance_the_head() {
+    let (node, _useful) = node_with_allowance(config());
+    let mut client = before_its_status(2, &node);
+    client.send_raw(&Gossip::Status { network: 1 }.encode());
+    node.connected();
+    let header = Raw {
+        payload: alloy_rlp::encode(vec![0u32; 17_000]).into(),
+        ..Gossip::Headers(Vec::new()).encode()
+    };
+    let sender = thread::spawn(move || {
+        while client.send(client.layout.id(&header).unwrap(), &header.payload).is_ok() {}
+    });
+    for number in 1..40 {
+        node.message();
+        thread::sleep(Duration::from_millis(20));
+        node.network.report_head(number, 17_000);
+    }
+    let is_message =
+        |_: &usize| matches!(node.events.recv_timeout(PATIENCE).unwrap(), Event::Message { .. });
+    assert!((0..100).take_while(is_message).count() < 100);
+    sender.join().unwrap();
+}
+
+#[test]
 fn junk_before_the_status_costs_the_slot_and_the_next_handshake() {
     let (node, _useful) = node_with_allowance(config());
     let mut client = before_its_status(2, &node);

@@ -68,6 +68,18 @@ fn every_header_may_be_announced_however_large_and_frequent_they_are() {
 }
 
 #[test]
+fn only_a_peer_that_was_connected_meanwhile_may_announce_every_header_that_we_have_missed() {
+    let (mut world, header_bytes) = (world(), 17_000);
+    let old = world.inbound(1).unwrap();
+    world.manager.report_head(world.now, 1, header_bytes);
+    pass(&mut world, 9);
+    let new = world.inbound(2).unwrap();
+    world.manager.report_head(world.now, 91, header_bytes);
+    let stays = [old, new].map(|peer| (0..90).all(|_| send(&mut world, peer, header_bytes)));
+    assert_eq!(stays, [true, false]);
+}
+
+#[test]
 fn a_peer_that_delivers_may_gossip_in_proportion() {
     let mut world = world();
     let peer = world.inbound(1).unwrap();
