@@ -128,6 +128,7 @@ impl Engine {
         for event in events {
             self.handle(event);
         }
+        self.peers.forget_departed(|peer| self.requests.has_reply_from(peer), self.clock.now());
         self.finish_submissions();
         self.review_claims();
         self.chain.restore_own_headers();

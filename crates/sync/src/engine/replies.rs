@@ -156,7 +156,7 @@ impl Engine {
         if self.pardons.was_mistaken(assignment) {
             return;
         }
-        let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
+        let subnet = self.peers.sender_mut(reply.peer()).map(|peer| peer.connection().subnet);
         let connected = self.peers.all().map(|peer| peer.connection().subnet).collect();
         if subnet.is_some_and(|subnet| syncer.on_forgery(&assignment.task, subnet, &connected)) {
             tracing::warn!(
@@ -173,7 +173,7 @@ impl Engine {
     fn is_excused(&mut self, reply: &Reply, forgery: &Forgery) -> bool {
         matches!(reply.assignment().task, Task::StorageRanges { .. })
             && matches!(forgery, Forgery::Mismatch)
-            && self.peers.get_mut(reply.peer()).is_none_or(|peer| {
+            && self.peers.sender_mut(reply.peer()).is_some_and(|peer| {
                 !peer.connection().lark
                     && peer.conduct_mut().excuse_mismatch(reply.asked_at(), self.clock.now())
             })

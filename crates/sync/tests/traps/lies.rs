@@ -5,7 +5,7 @@
 
 use alloy_primitives::Bytes;
 use larkspur_chain::Block;
-use larkspur_sync::Reputation;
+use larkspur_sync::{Event, Reputation};
 use larkspur_trie::{Account, Leaves, Tree, encode_branch};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
@@ -133,4 +133,39 @@ fn an_altered_block_under_its_real_header_is_a_lie() {
     };
     joiner.run(&chain, lie, |joiner| joiner.judged.contains(&(5, Reputation::Liar)));
     assert_eq!(joiner.store().root(), chain.headers[0].root);
+}
+
+/// Whether peer 7 is called a liar if it alters `lies` answers with storage, and has gone before the last is verified.
+fn is_blamed_after_hanging_up(connect: fn(&mut Joiner, u64), lies: usize) -> bool {
+    let chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 0, |_| {});
+    connect(&mut joiner, 7);
+    joiner.handle(Event::Header(chain.head().clone()));
+    let mut told = 0;
+    let keep_back_last_lie = |exchange: &mut Exchange| {
+        let Response::StorageRanges { slots, .. } = &mut exchange.response else { return true };
+        if told == lies || !alter_slot(slots) {
+            return true;
+        }
+        told += 1;
+        told < lies
+    };
+    joiner.run(&chain, keep_back_last_lie, |joiner| !joiner.withheld.is_empty());
+    assert!(!joiner.has_judged(Reputation::Liar));
+    joiner.deliver_withheld();
+    joiner.disconnect(7);
+    joiner.turn(&chain, |_| true);
+    assert_eq!(joiner.engine.report().lies > 0, joiner.has_judged(Reputation::Liar));
+    joiner.has_judged(Reputation::Liar)
+}
+
+#[test]
+fn false_storage_is_a_lie_though_its_sender_has_hung_up() {
+    assert!(is_blamed_after_hanging_up(Joiner::connect, 1));
+}
+
+#[test]
+fn a_snap_peer_that_hangs_up_is_excused_as_often_as_one_that_stays() {
+    assert!(!is_blamed_after_hanging_up(Joiner::connect_snap, 3));
+    assert!(is_blamed_after_hanging_up(Joiner::connect_snap, 4));
 }
