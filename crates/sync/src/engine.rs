@@ -249,7 +249,10 @@ impl Engine {
             }
             (Event::Header(header), _) => self.handle(Event::Branch(vec![header])),
             (Event::Branch(headers), _) => self.on_branch(headers),
-            (Event::Submitted(submission), _) => self.submissions().push(submission, now),
+            (Event::Submitted(submission), _) => {
+                self.chain.yield_to_parent_of(submission.header());
+                self.submissions().push(submission, now);
+            }
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Sketched(sketches), _) if sketches.opening != self.openings => {}

@@ -1,6 +1,6 @@
 # Three ways past the guards of voting
 
-The second is open. A tester of [those guards](../../catching-up-before-voting.md) showed each in three of three runs of real nodes. 0.2.0 has them too.
+Fixed. A tester of [those guards](../../catching-up-before-voting.md) showed each in three of three runs of real nodes. 0.2.0 has them too.
 
 **Proposers who take turns sign one number twice.** One validator proposes block 4 with `block --key`, the other adds `sign`, and it is confirmed. The second one's node is restored from a backup of block 3,
 and they swap roles. Neither key refuses, and the first block 4 is lost on both nodes. `may_be_old_copy` in `signed.rs` guarded only a key that had proposed both times.
@@ -9,8 +9,7 @@ Now `block --key` refuses whichever command gave the first signature. So a valid
 
 **An unlinked block is confirmed against the peer.** A node that has heard nobody applies an old draft of block 4, and answers -32020. Its peer then shows another block 4, which it has confirmed. A retry of the draft now succeeds,
 and the chain goes on from it. `may_confirm` asks only whether anybody has been heard.
-To refuse the retry would not be enough, since `block` still builds on the draft: the node must give its base up. No fix has been tried.
-`known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers` shows it.
+To refuse the retry would not be enough, since `block` still builds on the draft: the node must give its base up. [It now does.](unconfirmed-base-stays.md)
 
 **A refused handover halts the network once its date has come.** A handover that is dated 12 s ahead is refused, and its number is signed again. A retry of the first, 12 s later, counts as a second history.
 `fault_of_handover` went by the present clock. Now the node remembers the last such refusal, until it stops. Another node that is given the handover still halts.

@@ -70,7 +70,7 @@ impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
         let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
-        if self.base().is_none_or(|base| base.number < reached) {
+        if self.base().is_none_or(|base| base.number < reached) || self.has_left_base() {
             return CatchUp::Behind(reached);
         }
         match self.witnesses.word() {
@@ -87,8 +87,13 @@ impl Chain {
 
     /// Whether the block of `header`, which is the next or one of the store's own, may be confirmed.
     pub(crate) fn may_confirm(&self, header: &TrustedHeader) -> bool {
-        self.catch_up() != CatchUp::NotHeard
-            || (self.headers().contains(header) && !self.known.is_unheard(header))
+        match self.catch_up() {
+            CatchUp::CaughtUp | CatchUp::InDoubt => true,
+            // A peer that shows it may have got it from us.
+            _ if self.is_unlinked(header.number) => false,
+            CatchUp::Behind(_) => true,
+            CatchUp::NotHeard => self.headers().contains(header) && !self.known.is_unheard(header),
+        }
     }
 
     /// For how long the store has been open without a word from a peer, if one is needed.

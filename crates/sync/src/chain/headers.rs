@@ -195,6 +195,10 @@ impl Headers {
         self.insert(head);
     }
 
+    pub(super) fn retain(&mut self, keep: impl Fn(&TrustedHeader) -> bool) {
+        self.by_number.retain(|_, header| keep(header));
+    }
+
     fn insert(&mut self, header: TrustedHeader) {
         self.by_number.insert(header.number, header);
         self.by_number = self.by_number.split_off(&self.oldest_number());

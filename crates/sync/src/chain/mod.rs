@@ -18,6 +18,7 @@ mod own;
 mod proofs;
 mod reader;
 mod standing;
+mod unlinked;
 mod witnesses;
 
 use std::time::Duration;
@@ -193,8 +194,10 @@ impl Chain {
     }
 
     fn has_time_after(&self, header: &Header, base: &Header) -> bool {
+        // A draft may have been made after the chain's last block.
+        let since_ms = if self.is_unlinked(base.number) { 0 } else { base.timestamp_ms };
         self.freshness.admits(header, self.known.unix_ms)
-            || (base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
+            || (since_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
     }
 
     /// Whether the signers of `header` are those who were to sign after `parent`.
@@ -256,12 +259,14 @@ impl Chain {
         let Snapshot { headers, validators, equivocations, unix_ms, .. } = &self.known;
         let header = &signed.header;
         let is_news = headers.is_news(header, *unix_ms) || self.may_show_two_chains(header);
-        if !is_news || equivocations.contains(header) {
+        let may_replace_base = !self.has_left_base() && self.unlinked_against(header).is_some();
+        if (!is_news || equivocations.contains(header)) && !may_replace_base {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
             Ok(header) => {
                 self.on_news(peer, &header);
+                self.yield_to(&header);
                 self.insert(header);
             }
             Err(Untrusted::UnknownValidators(_)) => self.claims.insert(peer, signed),

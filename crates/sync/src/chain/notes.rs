@@ -48,8 +48,14 @@ impl Chain {
         let mut unsaved = self.known.skips.iter().filter(|it| !saved.notes.skips.contains(it));
         let has_new_skip = unsaved.any(|it| self.known.stored.before(base).start > it.from + 1);
         let new_branch = saved.new_branch.clone();
-        (is_highest_due || has_new_skip || new_branch != saved.notes.new_branch)
-            .then(|| ChainNotes { skips: self.known.skips.clone(), highest, new_branch })
+        let unlinked = self.known.standing.unlinked;
+        let has_changed = new_branch != saved.notes.new_branch || unlinked != saved.notes.unlinked;
+        (is_highest_due || has_new_skip || has_changed).then(|| ChainNotes {
+            skips: self.known.skips.clone(),
+            highest,
+            new_branch,
+            unlinked,
+        })
     }
 
     /// Notes whether the root source has left the base. Call it before the store may go back to a common ancestor.

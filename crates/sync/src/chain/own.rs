@@ -41,6 +41,7 @@ impl Chain {
         let mut own = resume.lost.iter().chain(resume.submitted.as_ref().map(|it| &it.header));
         let given_up = own.find(|it| self.known.validators.verdict(it) == Verdict::Contradicted);
         self.known.standing.given_up = given_up.map(TrustedHeader::hash);
+        self.known.standing.unlinked = resume.notes.unlinked;
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
@@ -61,6 +62,9 @@ impl Chain {
             && (block.is_empty() || header.names_block(&block))
         {
             self.on_confirmed(header, block);
+        }
+        for header in Vec::from_iter(self.headers().window().cloned()) {
+            self.yield_to(&header);
         }
         self.reader.publish(self.known.clone());
     }
@@ -94,6 +98,7 @@ impl Chain {
             self.known.standing.lost.clear();
         }
         self.note_skip(header);
+        self.known.standing.left = None;
         self.known.standing.base = Some((header.clone(), verdict));
         self.known.standing.base_since_ms = self.known.unix_ms;
         self.reader.publish(self.known.clone());
@@ -175,6 +180,7 @@ impl Chain {
             let is_missing = self.headers().get(header.number).is_none()
                 && header.number >= self.headers().oldest_number();
             if is_missing
+                && !self.known.standing.has_left(&header)
                 && !self.is_impossible(&header)
                 && self.known.validators.signers(&header, self.known.unix_ms).is_ok()
             {

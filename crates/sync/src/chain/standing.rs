@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{TrustedHeader, Verdict};
+use larkspur_store::Unlinked;
 
 use super::reader::Snapshot;
 
@@ -25,6 +26,9 @@ pub(super) struct Standing {
     pub given_up: Option<B256>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
+    /// See [`unlinked`](super::unlinked).
+    pub unlinked: Option<Unlinked>,
+    pub left: Option<Left>,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,
     /// The highest number that the root source has named since the node started.
@@ -36,7 +40,18 @@ pub(super) struct Standing {
     pub root_interval: Duration,
 }
 
+/// A base that was never confirmed, and the number from which the network has other blocks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Left {
+    pub base: B256,
+    pub from: u64,
+}
+
 impl Standing {
+    pub(super) fn has_left(&self, header: &TrustedHeader) -> bool {
+        self.left.is_some_and(|left| left.base == header.hash())
+    }
+
     pub(super) fn declared(&self) -> impl Iterator<Item = &(TrustedHeader, Verdict)> {
         self.base.iter().chain(&self.lost)
     }
@@ -57,6 +72,7 @@ impl Snapshot {
     pub(super) fn floor(&self, unix_ms: u64) -> u64 {
         let base = self.standing.base.as_ref().map(|(base, _)| base);
         base.map_or(0, |base| self.floor_of(base, unix_ms))
+            .max(self.standing.left.map_or(0, |left| left.from))
             .max(self.standing.confirmed)
             .max(self.lost_number(unix_ms))
     }
@@ -129,6 +145,9 @@ impl Snapshot {
     /// Whether `header` is shown to be of another chain, which need never reach its number. The loser
     /// of two headers for one number is only abandoned, since the winner has that number too.
     fn is_contradicted(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        if self.standing.has_left(header) {
+            return true;
+        }
         if self.has_root_source() {
             return self.has_source_left(header, unix_ms);
         }

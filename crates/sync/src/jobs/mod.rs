@@ -18,5 +18,5 @@ pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
 pub(crate) use self::waiting::WaitingBlocks;
-pub(crate) use self::write::{Change, Outcome};
+pub(crate) use self::write::{Change, Outcome, Role};
 pub use self::write::{Checkpoint, Write, WriteResult};

@@ -4,7 +4,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
     Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Reader, Result, SavedBlock, Sender,
-    Store, Submitted, Written, decode_block,
+    Store, Submitted, Unlinked, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -46,14 +46,20 @@ pub(crate) enum Change {
     /// The same for [`Store::roll_forward_over_debts`].
     RollOverDebts(Vec<(TrustedHeader, Bytes)>, NextBlock),
     /// A validator's block. It is all or nothing.
-    Submitted {
-        block: Bytes,
-        header: TrustedHeader,
-        /// Whether no later one has been confirmed. Damage may have set the store back behind that.
-        is_newest: bool,
-    },
+    Submitted { block: Bytes, header: TrustedHeader, role: Role },
     /// A validator's block that the store has already checked. It is only saved.
     Confirmed(Bytes, TrustedHeader),
+}
+
+/// What a validator's block is to the node, if its root is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The newest that it has confirmed.
+    Newest,
+    /// One before that. Damage has set the store back.
+    Earlier,
+    /// One that it cannot confirm yet.
+    Unlinked,
 }
 
 impl Change {
@@ -172,8 +178,8 @@ impl Write {
                 }
                 Outcome::Applied(follow(&blocks, store)?)
             }
-            Change::Submitted { block, header, is_newest } => {
-                Outcome::Applied(submit(block, header, is_newest, store)?)
+            Change::Submitted { block, header, role } => {
+                Outcome::Applied(submit(block, header, role, store)?)
             }
             Change::Confirmed(block, header) => {
                 store.save_submitted(&Submitted { header, block })?;
@@ -220,16 +226,18 @@ fn follow(mut blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Ap
 }
 
 /// Applies a validator's block, and keeps it for peers if it is right.
-fn submit(
-    block: Bytes,
-    header: TrustedHeader,
-    is_newest: bool,
-    store: &mut Store,
-) -> Result<Applied> {
+fn submit(block: Bytes, header: TrustedHeader, role: Role, store: &mut Store) -> Result<Applied> {
+    if role == Role::Unlinked {
+        let mut notes = store.reader().chain_notes();
+        notes.unlinked = Some(Unlinked::up_to(&header, notes.unlinked));
+        store.reader().save_chain_notes(notes)?;
+    }
     let blocks = [(header.clone(), block.clone())];
     let applied = store.apply(&blocks, Sender::Validator)?;
     match applied {
-        Applied::Checked if is_newest => store.save_submitted(&Submitted { header, block })?,
+        Applied::Checked if role == Role::Newest => {
+            store.save_submitted(&Submitted { header, block })?
+        }
         Applied::Checked => store.save_applied(&blocks.each_ref().map(SavedBlock::of))?,
         Applied::Unchecked(_) => store.save_applied(&[])?,
         Applied::Waiting(_) | Applied::WrongRoot | Applied::NoRoom | Applied::MustReopen => {}

@@ -13,7 +13,7 @@ use larkspur_store::CheckedBlocks;
 
 use crate::chain::{CatchUp, Chain, ChainReader};
 use crate::held::Held;
-use crate::jobs::Change;
+use crate::jobs::{Change, Role};
 
 /// How long a block waits for what seems to be on its way from a peer: its parent, or word of where the network is.
 const PARENT_WAIT: Duration = Duration::from_secs(5);
@@ -111,6 +111,8 @@ pub struct Submission {
     chunk_list: Option<TrustedChunkList>,
     /// The saved header that has its number, if that is another.
     own_header: Option<TrustedHeader>,
+    /// Whether its block has been handed to the store, which did not have it before.
+    is_new: bool,
     answer: SyncSender<Result<(), Rejection>>,
 }
 
@@ -128,7 +130,10 @@ impl Submission {
             return Err(Rejection::Malformed);
         }
         let (answer, receiver) = sync_channel(1);
-        Ok((Self { header, block, chunk_list: None, own_header: None, answer }, receiver))
+        Ok((
+            Self { header, block, chunk_list: None, own_header: None, is_new: false, answer },
+            receiver,
+        ))
     }
 
     /// The same with the signed list of its block's chunks, with which peers can pass those on early.
@@ -139,6 +144,10 @@ impl Submission {
     /// The same with the header that it conflicts with, which after a restart may be only on the disk. This reads it.
     pub fn with_own_header(self, chain: &ChainReader) -> Self {
         Self { own_header: chain.saved_in_place_of(&self.header), ..self }
+    }
+
+    pub(crate) fn header(&self) -> &TrustedHeader {
+        &self.header
     }
 
     /// Gives the chain the block if it was applied, or the header if it is an equivocation, and then answers.
@@ -152,7 +161,12 @@ impl Submission {
                 chain.insert_block(self.header.clone(), self.block.clone());
                 chain.on_confirmed(self.header, self.block);
             }
-            Err(Rejection::Unlinked(_)) => chain.insert_own(self.header, self.block),
+            Err(Rejection::Unlinked(_)) => {
+                if self.is_new {
+                    chain.on_unlinked(&self.header);
+                }
+                chain.insert_own(self.header, self.block);
+            }
             Err(Rejection::Equivocation(_)) => {
                 if let Some(own) = self.own_header {
                     chain.insert_own(own, Bytes::new());
@@ -356,7 +370,11 @@ impl Submissions {
         self.waiting.sort_by_key(|(submission, _)| submission.header.number);
         for (submission, came) in std::mem::take(&mut self.waiting) {
             let Some(target) = &target else {
-                self.finished.push((submission, Err(Rejection::NoState)));
+                if chain.has_left_base() && now < came + PARENT_WAIT {
+                    self.waiting.push((submission, came));
+                } else {
+                    self.finished.push((submission, Err(Rejection::NoState)));
+                }
                 continue;
             };
             let is_next = target.parent_of(&submission.header).is_some();
@@ -409,12 +427,17 @@ impl Submissions {
                 }
             }
         }
-        let (Submission { block, header, .. }, vote) = self.writing.as_ref()?;
+        let (Submission { block, header, is_new, .. }, vote) = self.writing.as_mut()?;
+        *is_new = !is_applied;
         let change = if is_applied {
             Change::Confirmed(block.clone(), header.clone())
         } else {
-            let is_newest = vote.is_ok() && !chain.has_confirmed_after(header);
-            Change::Submitted { block: block.clone(), header: header.clone(), is_newest }
+            let role = match vote {
+                Err(_) => Role::Unlinked,
+                Ok(()) if chain.has_confirmed_after(header) => Role::Earlier,
+                Ok(()) => Role::Newest,
+            };
+            Change::Submitted { block: block.clone(), header: header.clone(), role }
         };
         Some((change, header.clone()))
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Engine, Event, Parting, Rejection, Submission};
 use larkspur_wire::Gossip;
 
@@ -20,7 +20,7 @@ fn signed_again(joiner: &Joiner, chain: &Chain, number: usize) -> TrustedHeader 
     chain.sign(Header { timestamp_ms: joiner.unix_ms, ..*chain.headers[number] })
 }
 
-fn submit_and_wait(
+pub(crate) fn submit_and_wait(
     joiner: &mut Joiner,
     chain: &Chain,
     header: &TrustedHeader,
@@ -407,13 +407,67 @@ fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
-#[test]
-fn known_issue_a_block_from_before_a_peer_was_heard_is_not_confirmed_against_that_peers() {
+/// A node that has applied so many drafts after block 0 before it heard from a peer, and the first of them.
+fn on_drafts(count: u64) -> (Joiner, Chain, TrustedHeader) {
     let (mut joiner, chain) = left_behind();
     joiner.config.named_peers = 1;
-    let draft = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
     come_back(&mut joiner, &chain);
-    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(2)));
+    let mut drafts = vec![chain.headers[0].clone()];
+    for number in 1..=count {
+        let last = drafts.last().unwrap();
+        let draft = chain.sign(last.child(number, last.root, &Block::default().encode()));
+        assert_eq!(submit_draft(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(number + 1)));
+        drafts.push(draft);
+    }
+    (joiner, chain, drafts[1].clone())
+}
+
+fn submit_draft(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    draft: &TrustedHeader,
+) -> Result<(), Rejection> {
+    let (submission, answer) = Submission::new(draft.clone(), Block::default().encode())?;
+    joiner.handle(Event::Submitted(submission));
+    joiner.run_for(chain, A_WHILE, |_| false);
+    answer.try_recv().unwrap()
+}
+
+#[test]
+fn blocks_from_before_a_peer_was_heard_give_way_to_that_peers() {
+    for (drafts, peer_at) in [(1, 1), (3, 1), (1, 2), (1, 4)] {
+        for crashes in [false, true] {
+            let (mut joiner, mut chain, draft) = on_drafts(drafts);
+            if crashes {
+                come_back(&mut joiner, &chain);
+            }
+            hear_of(&mut joiner, &chain, &chain.headers[peer_at]);
+            assert!(submit_draft(&mut joiner, &chain, &draft).is_err());
+            assert!(matches!(joiner.engine.catch_up(), Some(CatchUp::Behind(_))));
+
+            chain.headers.truncate(peer_at + 1);
+            chain.window = 0..=peer_at as u64;
+            joiner.connect(0);
+            joiner.run(&chain, |_| true, |it| it.store().head().as_ref() == Some(chain.head()));
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+            assert!(submit_draft(&mut joiner, &chain, &draft).is_err());
+            come_back(&mut joiner, &chain);
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+            assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+        }
+    }
+}
+
+#[test]
+fn such_a_block_is_not_confirmed_for_an_echo_and_is_kept_once_it_has_been_confirmed() {
+    let (mut joiner, chain, draft) = on_drafts(1);
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &EMPTY);
+    joiner.gossip(6, &Gossip::Headers(vec![draft.signed().clone()]));
+    assert_eq!(submit_draft(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(2)));
+    hear_of(&mut joiner, &chain, &draft);
+    assert_eq!(submit_draft(&mut joiner, &chain, &draft), Ok(()));
+    come_back(&mut joiner, &chain);
     hear_of(&mut joiner, &chain, &chain.headers[1]);
-    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
+    assert_eq!(submit_draft(&mut joiner, &chain, &draft), Ok(()));
 }

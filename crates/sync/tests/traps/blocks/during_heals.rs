@@ -15,6 +15,7 @@ use super::{
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Exchange, Joiner};
+use crate::votes::submit_and_wait;
 
 /// A half-healed node that has had to pass its size limit to keep its root.
 fn half_healed_past_the_limit(writes: usize) -> Option<(Joiner, Chain)> {
@@ -201,13 +202,16 @@ fn a_node_that_remembers_the_head_over_a_crash_in_a_large_heal_is_made_whole_by_
     }
 }
 
-/// The stray is declared, since the store is at its root. The state is right, and only a peer leads on.
+/// The stray is declared, since the store is at its root. The next block shows which of the two is the chain's.
 #[test]
-fn known_issue_the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal() {
+fn the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal() {
     let (mut joiner, chain) = remembering_the_head(true);
     assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
     assert!(matches!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Equivocation(_))));
-    assert_eq!(joiner.store().head().unwrap().root, chain.headers[1].root);
+    for number in 2..=4 {
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[number]), Ok(()));
+    }
+    assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
 }
 
 /// Submits, as block 1, one that has the right root and changes nothing.

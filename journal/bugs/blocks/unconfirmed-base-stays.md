@@ -1,0 +1,30 @@
+# A block that was never confirmed did not give way to the network's
+
+Fixed. A tester of the guards of voting found the first case, and a review the second.
+
+## How it showed
+
+1. A node that had heard nobody applied an old draft of block 4. Its peer then showed the confirmed block 4. A retry of the draft succeeded, and the chain went on from it.
+2. A stray block with the right root came just as a large heal had reached that root. The node then refused the real blocks until a peer led it on.
+
+## Cause
+
+Every base was a floor, whether or not anybody had been told of it.
+
+## Fix
+
+1. The store notes such *unlinked* blocks before it writes them. A peer's header that contradicts one makes the node leave them all, and heal. Until then it is behind.
+   An unlinked block is confirmed only by a node that has caught up: a peer that shows it may have got it from us. Nor does its date make the chain's later headers look misdated.
+2. A submitted child of the other header decides, if both have one root and the base was never confirmed. The store is declared at that header, with no peer.
+
+Not chosen: to give up *every* base that the node has not confirmed. Two followers with different blocks would swap, and one would leave a block that is confirmed elsewhere.
+To let the real block replace the stray at once would also let the stray replace the real one.
+
+## Cost
+
+One more sync for each unlinked block, and a field in the notes of format 12. In the second case the real block itself is still refused, and must come before its child in the same run.
+
+## Test
+
+`blocks_from_before_a_peer_was_heard_give_way_to_that_peers` and the test after it in `crates/sync/tests/traps/votes.rs`.
+`the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` in `crates/sync/tests/traps/blocks/during_heals.rs`.
