@@ -49,7 +49,7 @@ renew a set's trust by replaying a header from the future.
   passes the clock, whatever was signed. Chosen. A header above a handover proves a second history only if its time is
   possible: not in the future, and not from well before that moment.
 
-A misdated handover that is *not* in the chain still halts the nodes that a peer shows it, though [not one that it is submitted to](bugs/trust/refused-handover-halts.md). Its heirs can sign fresh headers,
+A misdated handover that is *not* in the chain can still halt a node that a peer shows it, though [not one that it is submitted to](bugs/trust/refused-handover-halts.md). Its heirs can sign fresh headers,
 so it is a real second history.
 
 **What is not done.** A node does not fetch handovers from before its own first network file, since it

@@ -12,5 +12,5 @@ and the chain goes on from it. `may_confirm` asks only whether anybody has been 
 To refuse the retry would not be enough, since `block` still builds on the draft: the node must give its base up. [It now does.](unconfirmed-base-stays.md)
 
 **A refused handover halts the network once its date has come.** A handover that is dated 12 s ahead is refused, and its number is signed again. A retry of the first, 12 s later, counts as a second history.
-`fault_of_handover` went by the present clock. Now the node remembers the last such refusal, until it stops. Another node that is given the handover still halts.
+`fault_of_handover` went by the present clock. Now [no submitted rival of that kind is taken in](../trust/refused-handover-halts.md).
 `a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come` fails without the fix.

@@ -1,6 +1,6 @@
 # A refused handover that was sent again halted the network
 
-Fixed for a handover that is submitted. It was known, and a tester of validators showed it.
+Fixed for a handover that is submitted, and in part for one from a peer. It was known, and a tester of validators showed it.
 
 ## How it showed
 
@@ -12,12 +12,20 @@ A submitted header was compared with the chain's before its own faults were look
 
 ## Fix
 
-A handover that is from the future, is dated long before its parent, or was the last to be refused for its root, gets that refusal again and is not taken in.
+One rule, which remembers nothing: a submitted block in the place of another is refused, and if either is a handover it is neither taken in nor passed on. A real second history has a node that has applied it, and that shows it as a peer.
+
+A peer's handover in the place of our block is ignored if it is from the future, or dated long before its parent. Retired keys cannot hide a real one that way: its heirs' first header has it fetched, and then it counts.
+
+The first two fixes gave the old refusal again, by the clock and then by the last refused hash. A tester got past those at another node, after a restart, and with a second refusal.
+
+Not chosen: to ignore *every* rival handover until its heirs sign. The proof that nodes pass on is just such a handover, so a node that follows a thief's chain would go on answering.
 
 ## Cost
 
-None. From a peer it still counts as proof, since retired keys could otherwise hide a real handover that was misdated. So it does at a node that no longer has its parent's header in memory, or has forgotten the wrong root.
+A handover that is sent again is now refused as a second header, and not for its first fault. It is not counted as an equivocation.
+
+A peer's stray handover still halts a node if its date looks right, if its parent is no longer in memory, or if it comes before the real block.
 
 ## Test
 
-`a_refused_handover_that_is_sent_again_halts_nothing` in `crates/sync/tests/traps/votes.rs`.
+`a_refused_handover_that_is_sent_again_halts_nothing` and the five after it in `crates/sync/tests/traps/votes.rs`.

@@ -47,8 +47,6 @@ pub(super) struct Hearing {
     wrong: Option<B256>,
     /// That of the last one whose date was too late. A newer head does not make it any older.
     barred: Option<B256>,
-    /// That of the last handover that was refused for a date in the future, which may have come since.
-    too_early: Option<B256>,
 }
 
 impl Hearing {
@@ -61,7 +59,6 @@ impl Hearing {
             highest: None,
             wrong: None,
             barred: None,
-            too_early: None,
         }
     }
 }
@@ -232,20 +229,6 @@ impl Chain {
         if self.known.equivocations.has_parent_of(header) {
             self.raise_highest(Highest { header: **header, is_refused: false });
         }
-    }
-
-    /// Notes a submitted handover that was dated in the future.
-    pub(crate) fn on_too_early(&mut self, handover: &TrustedHeader) {
-        self.hearing.too_early = Some(handover.hash());
-    }
-
-    pub(crate) fn was_too_early(&self, handover: &TrustedHeader) -> bool {
-        self.hearing.too_early == Some(handover.hash())
-    }
-
-    /// Whether `header` is the last that was refused for its root, or for an ancestor's.
-    pub(crate) fn has_wrong_root(&self, header: &TrustedHeader) -> bool {
-        self.hearing.wrong == Some(header.hash())
     }
 
     /// Notes a submitted `header` with a wrong root. What was signed on top of it is not in the chain either.

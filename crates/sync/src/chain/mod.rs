@@ -178,8 +178,19 @@ impl Chain {
         self.freshness.is_from_future(header, self.known.unix_ms)
     }
 
+    /// Whether `header` is a handover that a node refuses for its date, in the place of a block that we have. Validators
+    /// sign such a number again. It is a second history only if its heirs go on, and their headers have it fetched.
+    fn is_refused_handover(&self, header: &Header) -> bool {
+        header.is_handover()
+            && (self.is_from_future(header) || self.is_long_before_its_parent(header))
+            && self
+                .base()
+                .and_then(|base| self.hash_at(header.number, base))
+                .is_some_and(|own| own != header.hash())
+    }
+
     /// Whether `header` is dated earlier than its parent by more than clocks within the limit explain.
-    pub(crate) fn is_long_before_its_parent(&self, header: &Header) -> bool {
+    fn is_long_before_its_parent(&self, header: &Header) -> bool {
         let parent = header.number.checked_sub(1).and_then(|number| self.headers().get(number));
         parent.is_some_and(|parent| {
             parent.hash() == header.parent
@@ -209,6 +220,12 @@ impl Chain {
     pub(crate) fn would_distrust(&self, header: &TrustedHeader) -> bool {
         !self.known.validators.clone().record(header, self.known.unix_ms, self.freshness.0)
             && !self.is_parent_below_fresh_head(header)
+    }
+
+    /// Whether the epoch of `header` is known to have ended at its number.
+    pub(crate) fn has_handover_at(&self, header: &Header) -> bool {
+        let end = self.known.validators.handovers_from(header.epoch).first();
+        end.is_some_and(|end| end.number == header.number)
     }
 
     /// The epoch of block `number`, or an earlier one if the headers before it are not all known.
@@ -259,6 +276,9 @@ impl Chain {
         let Snapshot { headers, validators, equivocations, unix_ms, .. } = &self.known;
         let header = &signed.header;
         let is_news = headers.is_news(header, *unix_ms) || self.may_show_two_chains(header);
+        if self.is_refused_handover(header) {
+            return Ok(());
+        }
         let may_replace_base = !self.has_left_base() && self.unlinked_against(header).is_some();
         if (!is_news || equivocations.contains(header)) && !may_replace_base {
             return Ok(());

@@ -167,6 +167,10 @@ impl Submission {
                 }
                 chain.insert_own(self.header, self.block);
             }
+            // Validators sign the number of a refused block again, and may still be sending the first. One block that
+            // no node need have applied is no second history, and must not halt the network.
+            Err(Rejection::Equivocation(_))
+                if self.header.is_handover() || chain.has_handover_at(&self.header) => {}
             Err(Rejection::Equivocation(_)) => {
                 if let Some(own) = self.own_header {
                     chain.insert_own(own, Bytes::new());
@@ -180,9 +184,6 @@ impl Submission {
             Err(Rejection::MissingParent(_)) => chain.on_parent_missing(&self.header),
             Err(Rejection::WrongParent(_)) => chain.on_other_parent(&self.header),
             Err(Rejection::Behind(_) | Rejection::NotHeard(_)) => chain.on_barred(&self.header),
-            Err(Rejection::FromFuture) if self.header.is_handover() => {
-                chain.on_too_early(&self.header)
-            }
             Err(Rejection::WrongRoot) => chain.on_wrong_root(&self.header),
             // The store has been declared at it, so the node must know that somebody else has it.
             Err(Rejection::Unchecked(_) | Rejection::Passed(_)) if chain.is_base(&self.header) => {
@@ -192,21 +193,6 @@ impl Submission {
         }
         // The caller may have given up waiting.
         self.answer.send(outcome).ok();
-    }
-
-    /// Why it would have been refused in its turn, if it is a handover. Validators sign the number of a refused
-    /// block again. To take such a handover for a second history would halt the network for good.
-    fn fault_of_handover(&self, chain: &Chain) -> Option<Rejection> {
-        let header = &self.header;
-        if !header.is_handover() {
-            None
-        } else if chain.has_wrong_root(header) {
-            Some(Rejection::WrongRoot)
-        } else if chain.is_from_future(header) || chain.was_too_early(header) {
-            Some(Rejection::FromFuture)
-        } else {
-            chain.is_long_before_its_parent(header).then_some(Rejection::ImpossibleTime)
-        }
     }
 
     /// Its outcome, unless it is still to be applied to `target`.
@@ -220,9 +206,7 @@ impl Submission {
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
-            Some(hash) if hash != header.hash() => {
-                self.fault_of_handover(chain).unwrap_or(Rejection::Equivocation(hash))
-            }
+            Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
             _ if number <= base.number && !target.has_base => Rejection::NoState,
             _ if target.has_checked(header, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),

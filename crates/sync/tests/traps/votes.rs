@@ -5,7 +5,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Engine, Event, Parting, Rejection, Submission};
-use larkspur_wire::Gossip;
+use larkspur_wire::{Gossip, Request, Response};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
@@ -379,8 +379,11 @@ fn a_refused_handover_that_is_sent_again_halts_nothing() {
         let signed = SignedHeader::sign_handover(stray, heirs, &[chain.validator]);
         let stray = TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
         for number in 2..=4 {
-            let expected =
-                if has_wrong_root { Rejection::WrongRoot } else { Rejection::ImpossibleTime };
+            let expected = match number {
+                2 if has_wrong_root => Rejection::WrongRoot,
+                2 => Rejection::ImpossibleTime,
+                _ => Rejection::Equivocation(chain.headers[2].hash()),
+            };
             assert_eq!(submit(&mut joiner, &chain, stray.clone()), Err(expected));
             assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
         }
@@ -388,23 +391,94 @@ fn a_refused_handover_that_is_sent_again_halts_nothing() {
     }
 }
 
-#[test]
-fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
+/// A node at block 1 of a network that can hand over, at the time of all the chain's blocks.
+fn with_a_trust_period() -> (Joiner, Chain) {
     let (mut joiner, mut chain) = left_behind();
     chain.network.trust_period = Some(Duration::from_secs(1_000_000));
     joiner.config.network = chain.network.clone().into();
     date(&mut chain, &[900_000; 4]);
     joiner.unix_ms = 900_000;
     joiner.crash();
-    let early = Header { timestamp_ms: 1_900_000, ..*chain.headers[1] };
-    let heirs = vec![address_of(&SecretKey::from_secret_bytes([9; 32]).unwrap())];
-    let signed = SignedHeader::sign_handover(early, heirs, &[chain.validator]);
-    let early = TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
-    assert_eq!(submit(&mut joiner, &chain, early.clone()), Err(Rejection::FromFuture));
     submit_real(&mut joiner, &chain, 1).unwrap();
+    (joiner, chain)
+}
+
+/// Block 2 as a handover to the same validator.
+fn handover_at(timestamp_ms: u64, chain: &Chain) -> TrustedHeader {
+    let header = Header { timestamp_ms, ..*chain.headers[2] };
+    let heirs = vec![address_of(&chain.validator)];
+    let signed = SignedHeader::sign_handover(header, heirs, &[chain.validator]);
+    TrustedHeader::of_own_disk(signed.clone(), signed.header.hash())
+}
+
+#[test]
+fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
+    let (mut joiner, chain) = with_a_trust_period();
+    let early = [1_900_000, 1_900_001].map(|timestamp_ms| handover_at(timestamp_ms, &chain));
+    for early in early.clone() {
+        assert_eq!(submit(&mut joiner, &chain, early), Err(Rejection::FromFuture));
+    }
+    submit_real(&mut joiner, &chain, 2).unwrap();
     joiner.unix_ms = 1_900_000;
-    assert_eq!(submit(&mut joiner, &chain, early), Err(Rejection::FromFuture));
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    for number in [3, 4] {
+        for early in early.clone() {
+            assert!(submit(&mut joiner, &chain, early).is_err());
+        }
+        assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+        joiner.crash();
+    }
+}
+
+#[test]
+fn a_draft_that_is_submitted_after_a_handover_of_its_number_halts_nothing() {
+    let (mut joiner, chain) = with_a_trust_period();
+    let handover = handover_at(900_000, &chain);
+    submit(&mut joiner, &chain, handover.clone()).unwrap();
+    for draft in [chain.headers[2].clone(), handover_at(900_001, &chain)] {
+        assert_eq!(
+            submit(&mut joiner, &chain, draft),
+            Err(Rejection::Equivocation(handover.hash()))
+        );
+        assert_eq!(joiner.synced_at().as_ref(), Some(&handover));
+    }
+}
+
+#[test]
+fn a_misdated_handover_that_a_peer_shows_in_place_of_our_block_halts_nothing() {
+    for timestamp_ms in [1_000, 1_900_000] {
+        let (mut joiner, chain) = with_a_trust_period();
+        submit_real(&mut joiner, &chain, 2).unwrap();
+        hear_of(&mut joiner, &chain, &handover_at(timestamp_ms, &chain));
+        assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
+    }
+}
+
+#[test]
+fn such_a_handover_is_a_second_history_once_its_heirs_have_signed() {
+    let (mut joiner, chain) = with_a_trust_period();
+    submit_real(&mut joiner, &chain, 2).unwrap();
+    let stray = handover_at(1_000, &chain);
+    let child = SignedHeader::sign(stray.child(900_000, stray.root, &[]), &[chain.validator]);
+    meet(&mut joiner, &chain, &stray);
+    joiner.gossip(5, &Gossip::Headers(vec![child]));
+    joiner.run_for(&chain, A_WHILE, |exchange| {
+        exchange.response = Response::Handovers(vec![stray.signed().clone()]);
+        matches!(exchange.request, Request::GetHandovers { .. })
+    });
+    assert!(joiner.engine.chain().validators().equivocation().is_some());
+}
+
+/// Nothing tells it from the proof that our own chain is a thief's.
+#[test]
+fn known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing() {
+    let (mut joiner, chain) = with_a_trust_period();
+    submit_real(&mut joiner, &chain, 2).unwrap();
+    joiner.unix_ms = 1_900_000;
+    let next = signed_again(&joiner, &chain, 3);
+    submit(&mut joiner, &chain, next.clone()).unwrap();
+    hear_of(&mut joiner, &chain, &handover_at(1_900_000, &chain));
+    assert!(joiner.engine.chain().validators().equivocation().is_some());
+    assert_eq!(joiner.store().head(), Some(next));
 }
 
 /// A node that has applied so many drafts after block 0 before it heard from a peer, and the first of them.
