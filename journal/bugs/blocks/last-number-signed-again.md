@@ -23,7 +23,7 @@ Not chosen: to refuse the same number always, as Tendermint does, would halt `bl
 
 ## Cost
 
-Two more syncs for each signature, and `block --key` writes one small file in the node's folder. If it cannot, it warns and signs.
+Two more syncs for each signature, and `block --key` writes one small file in the node's folder. If it cannot, it [warns and signs](full-disk-locks-the-key.md).
 A validator whose node dies between `block` and `submit` must submit that same block elsewhere, or give `--instead-of`. So must each validator who uses `sign` after a refusal.
 Not caught: a block that was made from this store and confirmed by another node, and a copy that was taken between `block` and `submit`. There [the node's own verdict](heard-was-a-latch.md) is the only guard.
 

@@ -317,3 +317,14 @@ fn sign_signs_a_number_again_only_in_place_of_a_block_that_is_named() {
     make_block(&place, &json!([{ "address": KEPT, "balance": 2 }]), "");
     place.refuses(&again, 1, &["has signed block 1"]);
 }
+
+#[test]
+fn a_block_that_its_store_could_not_list_is_signed_again_from_that_folder_alone() {
+    let (place, _node) = network();
+    place.output("backup --datadir data --to copy");
+    fs::create_dir(place.path("data/state/made.json")).unwrap();
+    make_block(&place, &json!([]), "--key a.key --key b.key");
+    fs::remove_dir(place.path("data/state/made.json")).unwrap();
+    place.refuses("block changes.json --datadir copy --key a.key", 1, &["has signed block 1"]);
+    set_balance(&place, "data", KEPT, 10);
+}

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use alloy_primitives::{Address, B256, Bytes};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
-use larkspur::{DataDir, units};
+use larkspur::units;
 use larkspur_chain::{
     ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
     SignedHeader, address_of,
@@ -112,22 +112,11 @@ pub(crate) fn main(args: Args) -> Result<()> {
     };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     if !keys.is_empty() {
-        let made = list_as_made(&signed.header, &args.source.datadir());
+        let made = crate::made::add(&args.source.datadir(), signed.header.hash());
         crate::signed::record(&signed.header, &args.keys, &args.given_up, &made)?;
     }
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
-}
-
-/// A full disk, or a folder that is mounted for reading, keeps no validator from signing.
-fn list_as_made(header: &Header, datadir: &DataDir) -> Vec<B256> {
-    crate::made::add(datadir, header.hash()).unwrap_or_else(|error| {
-        note!(
-            "warning: cannot note the block in the node's folder: {error}. To sign its number again \
-             will take --instead-of"
-        );
-        Vec::new()
-    })
 }
 
 fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {

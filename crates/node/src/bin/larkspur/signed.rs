@@ -15,6 +15,8 @@ use anyhow::{Context, Result, bail};
 use larkspur_chain::Header;
 use serde::{Deserialize, Serialize};
 
+use crate::made::Made;
+
 /// The record has so many of the epochs that were last signed in, at 300 bytes each.
 const MAX_EPOCHS: usize = 1024;
 
@@ -28,6 +30,9 @@ struct Signed {
     /// The hashes of all handovers that it has signed in this epoch. Any of them may have begun the next.
     #[serde(default)]
     handovers: BTreeSet<B256>,
+    /// The path of the store that it was made from, if that could not list it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unlisted_in: Option<String>,
 }
 
 /// A person's word that blocks which were signed are in no chain.
@@ -40,24 +45,23 @@ pub(crate) struct GivenUp {
 }
 
 /// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it, or another of its
-/// number that may be in the chain. `made` is the [list](crate::made) of the store that it was made from, if that is known.
+/// number that may be in the chain.
 pub(crate) fn record(
     header: &Header,
     keys: &[PathBuf],
     given_up: &GivenUp,
-    made: &[B256],
+    made: &Made,
 ) -> Result<()> {
-    let replaceable = [&given_up.instead_of, made].concat();
     for key in keys {
         // A key that comes through a pipe has no place for a record.
         if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
-            record_beside(&key, header, &replaceable)?;
+            record_beside(&key, header, given_up, made)?;
         }
     }
     Ok(())
 }
 
-fn record_beside(key: &Path, header: &Header, replaceable: &[B256]) -> Result<()> {
+fn record_beside(key: &Path, header: &Header, given_up: &GivenUp, made: &Made) -> Result<()> {
     let mut path = key.as_os_str().to_owned();
     path.push(".signed");
     let path = PathBuf::from(path);
@@ -71,6 +75,7 @@ fn record_beside(key: &Path, header: &Header, replaceable: &[B256]) -> Result<()
     let is_same = |it: &Signed| (it.genesis, it.handover) == (header.genesis, header.handover);
     let hash = header.hash();
     let mut handovers = BTreeSet::new();
+    let mut unlisted_in = made.store.clone().filter(|_| !made.hashes.contains(&hash));
     if let Some(last) = epochs.iter().find(|it| is_same(it)) {
         handovers.clone_from(&last.handovers);
         let next_epochs = epochs.iter().filter(|it| handovers.contains(&it.handover));
@@ -84,7 +89,12 @@ fn record_beside(key: &Path, header: &Header, replaceable: &[B256]) -> Result<()
                 header.number
             );
         }
-        if header.number == last.number && hash != last.hash && !replaceable.contains(&last.hash) {
+        let may_replace = given_up.instead_of.contains(&last.hash)
+            || made.hashes.contains(&last.hash)
+            || (last.unlisted_in.is_some() && last.unlisted_in == made.store);
+        if hash == last.hash {
+            unlisted_in.clone_from(&last.unlisted_in);
+        } else if header.number == last.number && !may_replace {
             bail!(
                 "the key in {} has signed block {highest} already, and nothing shows that no node has \
                  taken that, so this one may be made from an old state. Submit that block, or let the \
@@ -100,7 +110,7 @@ fn record_beside(key: &Path, header: &Header, replaceable: &[B256]) -> Result<()
     }
     epochs.retain(|it| !is_same(it));
     let Header { genesis, handover, number, .. } = *header;
-    epochs.insert(0, Signed { genesis, handover, number, hash, handovers });
+    epochs.insert(0, Signed { genesis, handover, number, hash, handovers, unlisted_in });
     epochs.truncate(MAX_EPOCHS);
     match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
         Err(error)
