@@ -119,6 +119,19 @@ fn known_issue_a_clock_that_was_once_ahead_lengthens_no_trust() {
 }
 
 #[test]
+fn a_clock_that_was_once_ahead_dates_no_network_file_in_the_future() {
+    for heir in [None, Some(2)] {
+        let early = dated(&header(Header::default(), 10, 1, heir), 70);
+        let mut known = history(network(), &[]);
+        take(&mut known, &early, 70);
+        let next = header(early.header, 11, heir.unwrap_or(1), None);
+        take(&mut known, &next, 11);
+        let file = known.network_to_join_at(&known.verify(next, 11).unwrap(), 11);
+        assert_eq!(file.epoch().timestamp_ms, 11);
+    }
+}
+
+#[test]
 fn one_block_under_a_clock_that_is_behind_shortens_no_trust() {
     let last = header(Header::default(), 60, 1, None);
     let mut known = history(network(), std::slice::from_ref(&last));
@@ -548,7 +561,7 @@ fn a_file_from_just_after_a_handover_names_its_signers_though_its_block_has_yet_
     for heard in 1..=2 {
         let known = history(network(), &chain[..=heard]);
         for applied in &chain[..=heard] {
-            let file = known.network_to_join_at(&known.verify(applied.clone(), 60).unwrap());
+            let file = known.network_to_join_at(&known.verify(applied.clone(), 60).unwrap(), 60);
             assert_eq!(file.epoch().timestamp_ms, chain[heard].header.timestamp_ms);
             history(Network::parse(&file.to_toml()).unwrap(), &chain[heard..=heard]);
         }

@@ -95,7 +95,8 @@ impl ValidatorHistory {
 
     /// A network file with which a new node can join at `head`. If the newest validators have signed
     /// nothing yet, it names those who handed over to them: the heirs may need a node before they can.
-    pub fn network_to_join_at(&self, head: &TrustedHeader) -> Network {
+    /// It is dated no later than `now_ms`, even if the clock was once ahead.
+    pub fn network_to_join_at(&self, head: &TrustedHeader, now_ms: u64) -> Network {
         let mut before = self.clone();
         let has_handover_since_file =
             self.known.handovers.last().is_some_and(|it| it.epoch >= self.network.epoch().number);
@@ -104,6 +105,7 @@ impl ValidatorHistory {
             Arc::make_mut(&mut before.known.handovers).pop();
             before.known.seen_ms = Arc::make_mut(&mut before.known.retired_ms).pop().unwrap_or(0);
         }
+        before.known.seen_ms = before.known.seen_ms.min(now_ms);
         before.current_network()
     }
 

@@ -222,7 +222,7 @@ impl Backend for Node {
     }
 
     fn network_file(&self, head: &TrustedHeader) -> Option<Network> {
-        let network = self.shared.chain.validators().network_to_join_at(head);
+        let network = self.shared.chain.validators().network_to_join_at(head, Now::unix_ms());
         (!network.validators.is_empty()).then_some(network)
     }
 
