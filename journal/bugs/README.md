@@ -46,6 +46,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A block that did not fit undid every heal, as long as it was submitted again](blocks/block-without-room-undoes-heals.md)
 - [A block in pieces was confirmed before it was declared](blocks/confirmed-before-declared.md)
 - [A node that had heard from no peer confirmed any block from before its start](blocks/confirmed-before-hearing.md)
+- [A block was made from the stopped node of a released version](blocks/released-folder-votes.md)
 - [A full disk kept a key from signing its number again](blocks/full-disk-locks-the-key.md)
 - [A block that was never confirmed did not give way to the network's](blocks/unconfirmed-base-stays.md)
 - [Any peer's word counted as having heard from the network, and for ever](blocks/heard-was-a-latch.md)

@@ -68,7 +68,7 @@ impl DataDir {
         draft_of(&self.state())
     }
 
-    fn key_file(&self) -> PathBuf {
+    pub(crate) fn key_file(&self) -> PathBuf {
         self.0.join("node.key")
     }
 

@@ -30,13 +30,21 @@ pub enum Voter {
     Stopped,
     /// It is not running, and had nobody to ask when it last was. Or it has never run.
     StoppedAlone,
+    /// It has a key, and has not run under this version. Earlier ones leave no sign of whether they were given peers.
+    Unknown,
 }
 
 impl Voter {
     /// That of `datadir`. The node's own process must not call this.
     pub fn of(datadir: &DataDir) -> io::Result<Self> {
         let file = match File::open(datadir.vote_lock()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::StoppedAlone),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Ok(if datadir.key_file().exists() {
+                    Self::Unknown
+                } else {
+                    Self::StoppedAlone
+                });
+            }
             file => file?,
         };
         Ok(match fcntl_getlk(&file, &Flock::from(FlockType::WriteLock))? {

@@ -20,6 +20,12 @@ fn restore(place: &Place) {
     fs::remove_dir_all(place.path("spare")).unwrap();
 }
 
+fn start_and_stop(place: &Place, line: &str) {
+    let node = place.start(line);
+    node.wait_until("it has started", |status| status["reason_code"] != "starting");
+    node.stop();
+}
+
 /// It keeps no state, and no record beside its keys. So only its node can keep it from signing a number again.
 struct Validator<'a> {
     place: &'a Place,
@@ -137,7 +143,7 @@ fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
     let at = silent.local_addr().unwrap();
     let run =
         format!("{RUN} --peer {}", place.output(&format!("key enode --datadir gone --at {at}")));
-    place.start(&run).stop();
+    start_and_stop(&place, &run);
     place.output("backup --datadir data --to copy");
     let go_on = format!("{run} --go-on-from 1");
     let node = place.start(&go_on);
@@ -149,7 +155,7 @@ fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
         place.refuses(&format!("block changes.json --datadir {datadir}"), 1, &["has not heard"]);
         node.wait_for_log("--go-on-from 1 is ignored");
     }
-    place.start(&run).stop();
+    start_and_stop(&place, &run);
     let _node = place.start(&go_on);
     place.output(BLOCK);
 }
@@ -327,4 +333,15 @@ fn a_block_that_its_store_could_not_list_is_signed_again_from_that_folder_alone(
     fs::remove_dir(place.path("data/state/made.json")).unwrap();
     place.refuses("block changes.json --datadir copy --key a.key", 1, &["has signed block 1"]);
     set_balance(&place, "data", KEPT, 10);
+}
+
+#[test]
+fn no_block_is_made_from_the_folder_of_a_released_version_until_this_one_has_run_there() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    fs::remove_file(place.path("data/vote.larkspur-lock")).unwrap();
+    place.refuses(BLOCK, 1, &["its peers may have gone past"]);
+    start_and_stop(&place, RUN);
+    place.output(BLOCK);
 }

@@ -416,7 +416,7 @@ fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
     let (mut joiner, chain) = with_a_trust_period();
     let early = [1_900_000, 1_900_001].map(|timestamp_ms| handover_at(timestamp_ms, &chain));
     for early in early.clone() {
-        assert_eq!(submit(&mut joiner, &chain, early), Err(Rejection::FromFuture));
+        assert_eq!(submit(&mut joiner, &chain, early), Err(Rejection::ImpossibleTime));
     }
     submit_real(&mut joiner, &chain, 2).unwrap();
     joiner.unix_ms = 1_900_000;

@@ -72,7 +72,8 @@ pub(crate) fn ensure_may_vote(
              you know that the chain has not gone past block {number}, \
              start the node with --go-on-from {number}"
         ),
-        Voter::Stopped => bail!(
+        Voter::Unknown if number == 0 => Ok(()),
+        Voter::Stopped | Voter::Unknown => bail!(
             "this node is not running, and its peers may have gone past block {number}. Start it, and \
              let it hear from them"
         ),
