@@ -69,8 +69,10 @@ impl<'a> PeerSlots<'a> {
         let is_welcome = !newcomer.node.has_disappointed() || self.demand.is_behind();
         let may_go = self.members(pool).filter(|slot| {
             let has_overtaken = overtaken.is_some() && slot.connection.dialled_at > overtaken;
-            let is_redrawn =
-                self.draw.may_be_redrawn(slot.connection) && self.share_of(slot).subnet == 1;
+            // A synced node's one proven server may be the only peer that sends it blocks.
+            let is_redrawn = self.draw.may_be_redrawn(slot.connection)
+                && self.share_of(slot).subnet == 1
+                && (self.demand.needs_peers || !slot.is_proven);
             let is_time = has_overtaken || ((is_due || self.starving) && self.has_stayed(slot));
             ((is_time && !slot.is_proven) || (is_redraw_due && is_redrawn))
                 && (is_welcome || slot.is(Reputation::Useless))
