@@ -18,7 +18,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too` |
 | [Old blocks that peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_peers_have_only_on_disk` |
-| A follower with few slots, beside a gang, falls three roots behind in one simulated network | `known_issue_a_follower_stays_within_two_roots_of_the_head` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
@@ -147,6 +146,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [Chosen keys made a joiner say that the state would not fit its disk](sync/chosen-keys-seem-endless.md)
 - [A crowd that had every code never finished, if there were a few thousand](sync/crowd-forgets-its-codes.md)
 - [A crowd that had every leaf never finished without its server](sync/crowd-is-stranded.md)
+- [One large code stalled a crowd for a minute](sync/large-code-stalls-a-crowd.md)
 - [Joiners that had met stalled on codes of over 64 KiB](sync/crowd-stalls-on-large-codes.md)
 - [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)
 - [A download was declared at a header before a block that it had applied](sync/declared-below-an-empty-block.md)
@@ -351,6 +351,7 @@ Peer slots, dialling, and what a connection may cost.
 - [A follower with few slots swapped out its only useful peer](connections/only-useful-peer-swapped.md)
 - [A node with two slots dropped the prompt peer in the moment that it had found it](connections/prompt-peer-dropped-at-once.md)
 - [One burst of dials could make a joiner wait for hours](connections/queue-outlasts-a-burst.md)
+- [A redraw took a follower's only server](connections/redraw-takes-the-only-server.md)
 - [Far peers threw each other out a second after they had come](connections/slow-dials-throw-each-other-out.md)
 - [A joiner that asked for very small codes was read as slowly as a flood](connections/small-codes-pass-for-a-flood.md)
 - [Sybils that queued could rotate out a follower's only source of blocks](connections/source-rotated-out.md)

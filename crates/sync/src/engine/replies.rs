@@ -6,7 +6,7 @@ use super::Engine;
 use crate::chain::{Freshness, Handovers};
 use crate::event::Action;
 use crate::jobs::{Verdict, Verified};
-use crate::peers::Wanted;
+use crate::peers::{Peer, Wanted};
 use crate::report::Contents;
 use crate::requests::Reply;
 use crate::task::{Assignment, Task};
@@ -99,12 +99,13 @@ impl Engine {
                 syncer.accept_prefetched(*pass, places, Vec::new(), reply.peer(), self.clock.now());
                 syncer.reconsider_pivot();
             }
-            // That a fellow refuses a code seldom shows the code to be large, but a stranded node has no other sign.
-            (Verdict::Refusal, _)
-                if !syncer.snap().is_stranded()
-                    && self.peers.get(reply.peer()).is_some_and(|it| it.is_joining()) => {}
             (Verdict::Refusal | Verdict::NoLists, task) => {
-                syncer.on_refused(task, self.peers.all().count())
+                // That a fellow refuses a code seldom shows the code to be large, but a stranded node has no other sign.
+                let is_stranded = syncer.snap().is_stranded();
+                let counts = |peer: &Peer| is_stranded || !peer.is_joining();
+                if self.peers.get(reply.peer()).is_none_or(counts) {
+                    syncer.on_refused(task, self.peers.all().filter(|peer| counts(peer)).count());
+                }
             }
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);

@@ -30,7 +30,7 @@ const MAX_CODES: usize = 1024;
 /// A guess for the first request, from Ethereum's main network.
 const CODE_BYTES: f64 = 6000.0;
 
-/// A code is taken to be very large once it has been refused as many times as we have peers, within
+/// A code is taken to be very large once it has been refused as many times as we have servers, within
 /// these bounds. Such a request has a long deadline, so a gang must not be able to bring it about:
 /// the upper bound is five rounds of ever more peers, in which an honest one is sure to be asked.
 const LARGE_AFTER_REFUSALS: (usize, usize) = (3, 24);

@@ -313,3 +313,19 @@ fn a_joiner_without_a_server_gets_large_codes_from_its_fellow_whether_or_not_tha
         joiner.finish(&chain);
     }
 }
+
+#[test]
+fn fellows_do_not_add_to_how_often_the_only_server_must_refuse_a_large_code() {
+    let chain = Chain::with(|state| state.values_mut().last().unwrap().code = Some(200));
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    for fellow in 1..24 {
+        joiner.connect_quietly(fellow);
+        let have = larkspur_wire::Have { is_joining: true, ..Default::default() };
+        joiner.gossip(fellow, &Gossip::Have(have));
+    }
+    joiner.finish(&chain);
+    let is_refused = |it: &&Exchange| {
+        matches!(it.request, Request::GetByteCodes { .. }) && it.response.is_refusal()
+    };
+    assert_eq!(joiner.answered.iter().filter(is_refused).count(), 3);
+}
