@@ -121,7 +121,7 @@ impl Entry {
         }
     }
 
-    fn file(&self) -> Option<u32> {
+    pub(super) fn file(&self) -> Option<u32> {
         match self.place {
             Place::Logged(location) => Some(location.start.file),
             Place::Imported(_) => None,

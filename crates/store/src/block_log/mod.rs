@@ -6,7 +6,7 @@
 //! is not recorded: that is where it stands to the base.
 //!
 //! Each append is one write and one sync, and ends with the floor, so the last sound record of that is all
-//! that an opening needs. A block is written once, and goes when its file makes way for a newer one.
+//! that an opening needs. A block goes when its file makes way for a newer one, unless it is still to be applied.
 //! Damage costs only the records that it touches, and is no error: the state depends on none of them.
 
 mod ancestors;
@@ -392,16 +392,19 @@ impl State {
             // Each voids those after it.
             Kind::Unchecked => Vec::from_iter(blocks.iter().skip_while(|it| !is_missing(it))),
         };
+        let carried = self.to_carry(kind, blocks, floor, &leaving)?;
+        let carried = carried.iter().map(|(kind, saved)| (*kind, saved));
+        let missing = Vec::from_iter(carried.chain(missing.into_iter().map(|saved| (kind, saved))));
 
         let mut records = Records::default();
         let mut ranges = Vec::new();
-        for saved in &missing {
+        for (kind, saved) in &missing {
             ranges.push(records.push(kind.record_kind(), |out| saved.encode(out)));
         }
         let last_file = self.files.with_floor();
         let start = self.files.append(records, &encoded)?;
 
-        for (saved, range) in missing.into_iter().zip(ranges) {
+        for ((kind, saved), range) in missing.into_iter().zip(ranges) {
             self.contents.add(kind, saved, Place::Logged(start.locate(range)));
         }
         self.contents.end_with(ending);
@@ -411,6 +414,38 @@ impl State {
             leaving.extend(files.filter(|number| !with_blocks.contains(number)));
         }
         self.remove(leaving)
+    }
+
+    /// The other blocks that are still to be applied, and that an append of `blocks` would lose with the `leaving` files.
+    fn to_carry(
+        &self,
+        kind: Kind,
+        blocks: &[SavedBlock],
+        floor: &Floor,
+        leaving: &BTreeSet<u32>,
+    ) -> Result<Vec<(Kind, SavedBlock)>> {
+        if leaving.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Contents { waiting, ending, .. } = &self.contents;
+        let is_leaving = |entry: &&Entry| entry.file().is_some_and(|file| leaving.contains(&file));
+        let declared = floor.declared.as_ref().map(|header| header.number);
+        let is_given =
+            |number| kind == Kind::Checked && blocks.iter().any(|it| it.number() == number);
+        let waiting =
+            waiting.iter().filter(|number| Some(**number) > declared && !is_given(**number));
+        let waiting = waiting.filter_map(|number| self.contents.of(Kind::Checked).get(number));
+        let waiting = self.read(waiting.filter(is_leaving))?;
+        let mut carried = Vec::from_iter(waiting.into_iter().map(|saved| (Kind::Checked, saved)));
+        if kind != Kind::Unchecked {
+            let unchecked = ending
+                .unchecked
+                .iter()
+                .filter_map(|number| self.contents.of(Kind::Unchecked).get(number));
+            let unchecked = self.read(unchecked.skip_while(|entry| !is_leaving(entry)))?;
+            carried.extend(unchecked.into_iter().map(|saved| (Kind::Unchecked, saved)));
+        }
+        Ok(carried)
     }
 
     /// The files that make way for `new_bytes`: the oldest, and one with a needed block only if all others go.

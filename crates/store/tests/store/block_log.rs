@@ -152,6 +152,28 @@ fn blocks_that_wait_and_fill_the_log_outlast_any_number_of_notes() {
     assert!(store.reader().waiting_blocks().unwrap() == waiting);
 }
 
+#[test]
+fn unchecked_blocks_and_those_that_wait_for_an_earlier_one_do_not_push_each_other_out() {
+    let chain = Chain::new(11);
+    // Each kind has the half of the log that it may have.
+    let with_header = |number: u64| (chain.header(number), chain.blocks([number]).remove(0).block);
+    let (unchecked, waiting) = (Vec::from_iter((1..=5).map(with_header)), chain.blocks(7..=11));
+    for are_unchecked_first in [true, false] {
+        let (disk, store) = chain.store_at(0);
+        for saves_unchecked in [are_unchecked_first, !are_unchecked_first] {
+            for count in 1..=5 {
+                match saves_unchecked {
+                    true => store.save_unchecked(&unchecked[..count]).unwrap(),
+                    false => store.reader().save_blocks(&waiting[..count]).unwrap(),
+                }
+            }
+        }
+        let store = without_unsynced(&disk).open_store(options()).unwrap();
+        assert!(store.unchecked_blocks().unwrap() == unchecked);
+        assert!(store.reader().waiting_blocks().unwrap() == waiting);
+    }
+}
+
 /// Asserts that the store on `disk` has confirmed block `told` or a later one, has the blocks from `first`
 /// up to that, and can go on.
 fn assert_has_confirmed(chain: &Chain, disk: &SimFs, first: u64, told: u64) {
