@@ -57,5 +57,5 @@ A heal that has written keeps blocks out until they reach its pivot. That double
 
 ## What remains
 
-A peer that serves a heal just often enough never to stall it can keep blocks out until they reach its pivot, as before. A heal that is slow and honest looks the same.
+A peer that serves a heal just often enough never to stall it can keep blocks out until they reach its pivot, as before. A heal that is slow and honest looks the same. It [no longer makes a synced node stale](bugs/following/slow-heal-makes-a-node-stale.md).
 Whether our own link is full is judged from replies to ordinary requests, against the best rate that the node has seen.

@@ -214,6 +214,7 @@ Keeping up with the head, and passing blocks on.
 - [A follower never caught up if the network kept under 32 roots](following/short-window-never-catches-up.md)
 - [Where no honest peer has blocks, peers that send theirs slowly could keep a node behind](following/slow-blocks-pass-for-a-jam.md)
 - [A busy network came back from an outage only just, or not in time](following/slow-recovery.md)
+- [A heal that was served slowly made a node on late blocks stale](following/slow-heal-makes-a-node-stale.md)
 - [A lag that swung by three roots kept a node waiting for blocks](following/swinging-lag-renews-the-wait.md)
 - [Thin uplinks were taken for quick ones, and a quick one for thin](following/thin-uplinks-misjudged.md)
 - [A node trailed far laggards by their blocks, beside a peer that had fresh roots](following/trailing-far-laggards.md)

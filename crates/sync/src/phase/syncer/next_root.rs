@@ -53,7 +53,7 @@ impl Syncer {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
             Some((change, _)) => self.apply_over_heal(change, now),
-            None if self.must_undo_heal(context) => {
+            None if !complete && self.must_end_heal(context) => {
                 self.follower.on_undoing();
                 self.apply_over_heal(Change::UndoHeal, now);
             }
@@ -75,15 +75,21 @@ impl Syncer {
         self.follower.must_heal(context) && !(is_read && self.follower.puts_off_healing())
     }
 
-    /// Whether a heal that has stalled keeps out a block that would give a fresh root.
-    fn must_undo_heal(&self, Context { chain, now, unix_ms, .. }: Context<'_>) -> bool {
-        let Some(held) = self.held.newest.as_ref().filter(|_| !self.is_complete()) else {
+    /// Whether a heal keeps out a block that would give a fresh root, and has stalled or is about to stop reads.
+    fn must_end_heal(&self, Context { chain, now, unix_ms, .. }: Context<'_>) -> bool {
+        let Some(held) = self.held.newest.as_ref() else {
             return false;
         };
         let keeps_fresh = |(next, _): &(TrustedHeader, Bytes)| {
             next.parent == held.hash() && self.freshness.admits(next, unix_ms)
         };
-        self.follower.is_heal_stalled(now)
+        // Blocks that come only once the root is stale would undo every heal, and leave the node stale between them.
+        let next_root_ms = unix_ms.saturating_add(self.root_interval.as_millis() as u64);
+        let is_going_stale = self.readiness.is_ready()
+            && self.freshness.admits(held, unix_ms)
+            && !self.freshness.admits(held, next_root_ms);
+        let is_stalled = !self.is_complete() && self.follower.is_heal_stalled(now);
+        (is_stalled || (is_going_stale && self.follower.is_served(now)))
             && self.follower.may_build_on(held)
             && held.number >= chain.floor()
             && chain.blocks().run(held.number.saturating_add(1), 1, 0).iter().any(keeps_fresh)
@@ -156,7 +162,10 @@ impl Syncer {
         if let Some(submitted) = self.submissions.next(target, chain, is_coming, is_served, now) {
             return Some(submitted);
         }
-        let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
+        let may_end = |pivot: Pivot| {
+            self.follower.may_end_heal(pivot.number, chain.blocks(), now)
+                || (self.is_complete() && self.must_end_heal(context))
+        };
         let mut blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
         // Only a block that is applied by itself can be confirmed again.
         if self.is_complete() && blocks.first()?.0.number <= chain.confirmed_number() {

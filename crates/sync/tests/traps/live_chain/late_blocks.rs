@@ -126,6 +126,47 @@ fn a_false_heal_does_not_make_a_node_stale_whose_blocks_are_five_roots_late() {
     assert_stays_synced_beside_a_false_heal(5);
 }
 
+/// Peers with blocks are `lag` roots late, and take `block_ms` more over each answer. One has the head, and takes
+/// `heal_ms` more. Returns for how long the node is stale in 90 s.
+fn stale_beside_a_slow_heal(lag: u64, block_ms: u64, heal_ms: u64) -> Duration {
+    let edit = |state: &mut State| {
+        touch_small(state);
+        state.values_mut().step_by(40).for_each(|it| it.nonce += 1);
+    };
+    let mut live = Live::new(Chain::with(|state| bury(state, SMALL)), 60, edit);
+    live.wait(8);
+    for peer in 0..3 {
+        live.connect(peer, Box::new(move |head| (last(100, head - lag), last(100, head - lag))));
+    }
+    live.run(60, is_synced).unwrap();
+    live.wait(10);
+    live.connect(3, Box::new(|head| (last(WINDOW, head), None)));
+    let (mut delayed, mut stale) = (BTreeSet::new(), Duration::ZERO);
+    for _ in 0..90_000 / TURN.as_millis() {
+        live.turn();
+        for (due, exchange) in live.on_the_way.iter_mut().filter(|(_, it)| delayed.insert(it.id)) {
+            *due += Duration::from_millis(if exchange.peer == 3 { heal_ms } else { block_ms });
+        }
+        if !is_synced(&live.joiner) {
+            stale += TURN;
+        }
+    }
+    stale
+}
+
+#[test]
+fn a_heal_that_is_served_just_fast_enough_not_to_stall_does_not_make_a_node_on_late_blocks_stale() {
+    let stale = [3, 4, 5, 6].map(|lag| stale_beside_a_slow_heal(lag, 0, 800));
+    assert_eq!(stale, [Duration::ZERO; 4]);
+}
+
+/// Each of their blocks is fresh for a fifth of a second after it has come.
+#[test]
+fn blocks_that_are_too_late_to_keep_a_node_fresh_do_not_undo_its_heals() {
+    let stale = stale_beside_a_slow_heal(7, 700, 200);
+    assert!(stale < SECOND * 10, "{stale:?}");
+}
+
 /// Each block changes accounts and slots, deletes a contract, and makes one.
 #[test]
 fn a_heal_is_undone_wherever_its_peer_stops() {
