@@ -84,8 +84,8 @@ fn a_crowd_finishes_if_its_server_dies_as_soon_as_each_leaf_has_reached_one_join
     }
 }
 
-/// How many of four joiners finish, if the state has seven large trees that change in most blocks.
-fn far_joiners_that_finish(seed: u64, round_trip: Duration, wipes_per_root: f64) -> usize {
+/// Four joiners, and a state with seven large trees that change in most blocks.
+fn far_plan(seed: u64, round_trip: Duration, wipes_per_root: f64) -> Plan {
     let access = Access { uplink: Some(1_000_000), downlink: Some(100_000) };
     let giants = vec![5_000, 4_000, 3_000, 3_000, 2_000, 2_000, 2_000];
     let state = spec::State {
@@ -99,8 +99,12 @@ fn far_joiners_that_finish(seed: u64, round_trip: Duration, wipes_per_root: f64)
     let chain = spec::Chain { hot_skew: 0.0, wipes_per_root, ..chain(1, 12, 20) };
     let fellow = Machine { access, round_trip, ..joiner(0, round_trip) };
     let machines = [vec![Machine { round_trip, ..peer(1_600) }], vec![fellow; 4]].concat();
+    Plan::new(seed, state, chain, machines)
+}
+
+fn far_joiners_that_finish(seed: u64, round_trip: Duration, wipes_per_root: f64) -> usize {
     let mut count = 0;
-    run(Plan::new(seed, state, chain, machines), |world| {
+    run(far_plan(seed, round_trip, wipes_per_root), |world| {
         run_until_the_crowd_has_all(world, seconds(300));
         world.strike(0, Fault::Kill, None);
         run_until_synced(world, 1..5, world.now() + seconds(80));
@@ -136,4 +140,28 @@ fn a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from() {
         counts.retain(|(_, finished)| *finished < 4);
         assert_eq!(counts, [], "at {round_trip:?}, with {wipes_per_root} wipes");
     }
+}
+
+/// The proofs of their ranges are only in memory.
+#[test]
+#[should_panic = "the restarted crowd waits for its server"]
+fn known_issue_a_crowd_finishes_without_its_server_after_a_restart() {
+    let mut finished_alone = 0;
+    run(far_plan(1, Duration::from_millis(400), 0.0), |world| {
+        run_until_the_crowd_has_all(world, seconds(300));
+        world.strike(0, Fault::Kill, None);
+        let stored = |world: &World| {
+            [1, 2, 3, 4].map(|place| world.status(place).unwrap().report.progress.stored_bytes)
+        };
+        let before = stored(world);
+        // All that they have becomes durable meanwhile.
+        (1..5).for_each(|place| world.strike(place, Fault::Cut, Some(seconds(5))));
+        (1..5).for_each(|place| world.strike(place, Fault::Kill, Some(seconds(1))));
+        world.run_until(world.now() + seconds(89));
+        finished_alone = synced(world, 1..5);
+        let after = stored(world);
+        let has_kept = before.iter().zip(&after).all(|(before, after)| before <= after);
+        assert!(has_kept, "it is worse: {before:?} bytes have become {after:?}");
+    });
+    assert_eq!(finished_alone, 4, "the restarted crowd waits for its server");
 }
