@@ -74,4 +74,4 @@ That lasts until each page has been written once.
 - A store that takes much more than its flat size when clean has no room for a quarter: 1.25 of pages and 0.4 of deltas in the last row. It passes the limit and keeps its root.
   The test is `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages`. With four slots to a tree, two thirds of the accounts change too, and the heal by diffs takes 1.52.
 - No scrub reads the pages that only a pinned base needs, as none did for a base that was no longer held. A read of a bad one fails.
-- The cleaning before a heal is one job of the writer. The heal's first leaves wait for it, and so does a stop.
+- The cleaning before a heal is one job of the writer. The heal's first leaves wait for it. A stop [no longer does](bugs/room/stop-waits-for-compaction.md).

@@ -234,6 +234,7 @@ Crashes, bit rot and lost files in the store.
 - [A store that had its root back after damage could lose it in a power cut](damage/base-back-but-not-durable.md)
 - [The check after a crash missed a base under a large heal](damage/base-not-checked-after-a-crash.md)
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
+- [Damage that only a command had met halted the chain](damage/command-meets-damage-first.md)
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
 - [A file of a twin store hid sound pages](damage/file-of-a-twin-hides-pages.md)
 - [The store's fuzzer once opened without the root that it had held](damage/fuzzer-lost-a-held-root.md)
@@ -241,6 +242,7 @@ Crashes, bit rot and lost files in the store.
 - [After a repair, a node denied blocks that it had confirmed](damage/going-back-denies-confirmed-blocks.md)
 - [The loss of the snapshot and of both inventories costs the root](damage/index-and-inventories-lost.md)
 - [Damage to the last commit cost a root whose pages were all sound](damage/last-commit-costs-the-root.md)
+- [Code that only a lost page named was collected](damage/live-code-collected.md)
 - [The loss of a file of the log could cost more than that file had](damage/lost-file-costs-more.md)
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](damage/lost-mark.md)
 - [One flipped bit in `index` took the root from a store whose log was sound](damage/lost-snapshot-loses-the-root.md)
@@ -320,6 +322,7 @@ The limits on disk and memory, and a full disk.
 - [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md)
 - [A snapshot could not be larger than 4 GiB](room/snapshot-of-four-gibibytes.md)
 - [A folder passed its size limit while it wrote a snapshot](room/snapshot-passes-the-limit.md)
+- [A stop waited for all of the compaction before a heal](room/stop-waits-for-compaction.md)
 - [The files of a block that was taken back kept their room, and a full disk did not open](room/taken-back-files-kept-their-room.md)
 - [Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full](room/unchecked-blocks-take-room.md)
 - [Codes that nothing names took memory in proportion to the disk](room/unnamed-codes-take-memory.md)

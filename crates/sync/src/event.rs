@@ -123,7 +123,10 @@ impl Job {
         match self {
             Self::Verify(verify) => Ok(Event::Verified(verify.run(&store.reader()))),
             Self::Sketch(sketch) => sketch.run(&store.reader()).map(Event::Sketched),
-            Self::Write(write) => write.run(store).map(Event::Written),
+            Self::Write(write) => {
+                write.make_room(store, || true)?;
+                write.run(store).map(Event::Written)
+            }
             Self::Checkpoint(checkpoint) => {
                 checkpoint.run(&store.reader()).map(|()| Event::Checkpointed)
             }

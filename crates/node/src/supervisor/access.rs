@@ -203,11 +203,18 @@ impl Access {
     pub fn scrub(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {
             if reader.scrub(&go_on)? {
-                for name in reader.rehearse_opening(&go_on)? {
-                    warn!(
-                        "the store's file `{name}` is damaged; nothing of the state is lost, and the store will do without it"
-                    );
-                }
+                rehearse_opening(reader, &go_on)?;
+            }
+            Ok(None)
+        });
+    }
+
+    /// The same for damage that a command has met, which has begun with an opening.
+    pub fn find_reported_damage(&self, go_on: impl Fn() -> bool) {
+        warn!("a command has met damage in the store; its files are being read to find that");
+        self.run(|reader| {
+            if !rehearse_opening(reader, &go_on)? {
+                reader.scrub(&go_on)?;
             }
             Ok(None)
         });
@@ -264,4 +271,15 @@ impl Access {
     pub(super) fn set_failure(&self, failure: Error) {
         self.state.write().failure = Some(failure);
     }
+}
+
+/// Reads what only an opening needs, and returns whether any of it was damaged.
+fn rehearse_opening(reader: &Reader, go_on: impl Fn() -> bool) -> Result<bool> {
+    let damaged = reader.rehearse_opening(go_on)?;
+    for name in &damaged {
+        warn!(
+            "the store's file `{name}` is damaged; nothing of the state is lost, and the store will do without it"
+        );
+    }
+    Ok(!damaged.is_empty())
 }

@@ -9,13 +9,16 @@ use tracing::{info, warn};
 
 /// A file that is in the store's folder from before its first write until it has been closed
 /// cleanly.
-const RUNNING: &str = "RUNNING";
+pub(super) const RUNNING: &str = "RUNNING";
 
 /// A file that is there for a moment, while a full disk is tested for room.
 const PROBE: &str = "PROBE";
 
+/// An empty file that [a command leaves](super::DamageReports) for the node.
+pub(super) const DAMAGED: &str = "DAMAGED";
+
 /// The files that a node adds to its store's own.
-pub(crate) const MARKERS: [&str; 2] = [RUNNING, PROBE];
+pub(crate) const MARKERS: [&str; 3] = [RUNNING, PROBE, DAMAGED];
 
 /// Where a store is, and how it is opened.
 pub struct Folder {

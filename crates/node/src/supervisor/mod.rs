@@ -20,6 +20,7 @@
 
 mod access;
 mod folder;
+mod reports;
 mod trust;
 
 use std::sync::{Arc, OnceLock};
@@ -33,6 +34,7 @@ pub use self::access::Access;
 use self::access::Files;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
+pub use self::reports::DamageReports;
 pub use self::trust::{Trust, copy as copy_validators, read as read_validators};
 
 /// How often a disk that has failed is tried again.
@@ -102,6 +104,11 @@ impl Supervisor {
         self.store.as_ref()
     }
 
+    /// Where commands report damage to its store.
+    pub(crate) fn damage_reports(&self) -> DamageReports {
+        DamageReports { fs: self.folder.fs.clone(), path: self.folder.path.clone() }
+    }
+
     /// What a repair has dropped since this was last called, if there has been one.
     pub fn take_repair(&mut self) -> Option<Repair> {
         self.last_repair.take()
@@ -115,8 +122,11 @@ impl Supervisor {
         })
     }
 
-    /// Makes one of the engine's writes.
-    pub fn write(&mut self, write: Write) {
+    /// Makes one of the engine's writes. If `go_on` ends the compaction before it, it is not made, and the store must be closed.
+    pub fn write(&mut self, write: Write, go_on: impl Fn() -> bool) {
+        if self.with_store(|store| write.make_room(store, go_on)) == Some(false) {
+            self.access.end(None);
+        }
         if let Some(written) = self.with_store(|store| write.run(store)) {
             self.access.tell(Event::Written(written));
             if self.store().is_some_and(Store::must_reopen) {

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::RUN;
 use crate::common::{self, USER};
-use crate::harness::{Place, Running};
+use crate::harness::{Place, Running, wait_until};
 
 /// A place whose folder `data` is whole at block 0, a peer that is too, and the line that runs a
 /// node on that folder with that peer.
@@ -148,4 +148,19 @@ fn a_backup_takes_nothing_from_the_file_of_validators_but_one_sound_copy() {
     let copied = std::fs::read(place.path("copy/validators.rlp")).unwrap();
     let (first, second) = copied.split_at(copied.len() / 2);
     assert!(first == second && first.starts_with(&sound));
+}
+
+#[test]
+fn a_node_mends_the_damage_that_a_backup_has_met() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    // This writes a snapshot.
+    Store::repair(place.path("data/state"), Options::default(), || true).unwrap();
+    let node = place.start(RUN);
+    node.wait_until("its store is open", |status| status["number"] == 0);
+    place.write("data/state/index", "nonsense");
+    place.refuses("backup --datadir data --to copy", 1, &["damaged", "the node has been told"]);
+    wait_until("it has taken the report", || !place.path("data/state/DAMAGED").exists());
+    let backup = || place.command("backup --datadir data --to copy").output().unwrap();
+    wait_until("a backup can be made", || backup().status.success());
 }

@@ -21,6 +21,7 @@ use crate::code::code_bytes;
 use crate::files::Location;
 use crate::index::{Version, Walk};
 use crate::meta::Meta;
+use crate::position::Position;
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Durability, Writer};
 
@@ -115,6 +116,9 @@ impl Collector {
     /// about that size at most. Returns whether it may have more to do at once.
     pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<bool> {
         self.mark_written(writer);
+        if may_lack_accounts(writer) {
+            return Ok(false);
+        }
         if self.marking.is_none() && self.is_due(writer) {
             self.begin(writer);
         }
@@ -276,6 +280,17 @@ impl Collector {
             writer.apply(Changes { dropped_codes, ..Changes::default() }, meta, Durability::Now)?;
         }
         Ok(has_swept)
+    }
+}
+
+/// Whether damage may have cost accounts. Code that none of the rest names is then not garbage.
+fn may_lack_accounts(writer: &Writer) -> bool {
+    match &writer.meta().position {
+        // Only a repair puts a base below the floor.
+        Position::Pinned(base, ..) => {
+            writer.shared().blocks.floor().declared.is_some_and(|it| it.number > base.number)
+        }
+        position => position.has_lost_records(),
     }
 }
 

@@ -10,10 +10,17 @@ use crate::write::{Changes, Durability, Writer};
 impl Maintenance {
     /// Compacts until a heal of `bytes` needs no more of that, or comes as near as it can. Room for a small
     /// one is always kept, unless the last heal has yet to give back what it took.
-    pub(crate) fn compact_before_heal(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
+    pub(crate) fn compact_before_heal(
+        &mut self,
+        writer: &mut Writer,
+        bytes: u64,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<()> {
         let disk_use = self.disk_use(writer);
         if bytes > writer.options().usual_write_bytes() || disk_use.bytes > disk_use.limit_bytes {
-            self.compact_for(writer, bytes)?;
+            self.compact_while(writer, |this, writer| {
+                (!this.can_wait_for(writer, bytes) && go_on()).then(|| this.urgent_mode(writer))
+            })?;
         }
         Ok(())
     }

@@ -118,6 +118,11 @@ impl SnapshotSchedule {
         self.begin(writer)
     }
 
+    /// Whether such a one is being written.
+    pub(super) fn is_replacing_damage(&self) -> bool {
+        self.is_damaged && self.draft.is_some()
+    }
+
     /// Writes about `bytes` of the next snapshot.
     pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
         if self.draft.is_none() {

@@ -15,14 +15,16 @@ use crate::{Error, Result, RoomNeeded};
 impl Store {
     /// Compacts until a heal from the head to block `number` is likely to fit, under the size limit and on
     /// the disk. Once it has begun, the garbage in the head's files has to stay with them.
-    pub fn make_room_to_heal_to(&mut self, number: u64) -> Result<()> {
-        let Some(head) = self.head() else { return Ok(()) };
+    /// It asks `go_on` before each step, and returns false if that has ended it.
+    pub fn make_room_to_heal_to(&mut self, number: u64, go_on: impl Fn() -> bool) -> Result<bool> {
+        let Some(head) = self.head() else { return Ok(true) };
         let blocks = number.saturating_sub(head.number);
         let bytes = blocks.saturating_mul(self.writer.options().largest_block_bytes());
         if bytes > self.writer.options().usual_write_bytes() {
             self.drop_roots_without_room(bytes);
         }
-        self.maintenance.compact_before_heal(&mut self.writer, bytes)
+        self.maintenance.compact_before_heal(&mut self.writer, bytes, &go_on)?;
+        Ok(go_on())
     }
 
     /// A full disk does not make a small heal give up the base. So if the store's own garbage has taken

@@ -144,7 +144,7 @@ impl Case {
         let mut source = disk.copy().open_store(Options::default()).unwrap();
 
         let mut most_bytes = 0;
-        store.make_room_to_heal_to(u64::MAX).unwrap();
+        store.make_room_to_heal_to(u64::MAX, || true).unwrap();
         for round in 1..=self.passes {
             commit(&mut source, self.changes(round, 0.25 / self.passes as f64));
             self.pass(&source, &mut store, |_| most_bytes = most_bytes.max(disk.used_bytes()));
@@ -186,7 +186,7 @@ fn a_follower_whose_deltas_have_filled_the_disk_gives_up_its_root_and_finishes_t
         // What is healed last is new, so the heal needs more room even without the root.
         let new_slots = (0..15_000).map(key);
         commit(&mut source, [change(B256::repeat_byte(0xff), new_slots, &[1; 32])]);
-        store.make_room_to_heal_to(u64::MAX).unwrap();
+        store.make_room_to_heal_to(u64::MAX, || true).unwrap();
         disk.set_capacity(Some(store.stored_bytes() * 7 / 5));
         case.pass(&source, &mut store, |_| {});
         assert!(!store.has_base());

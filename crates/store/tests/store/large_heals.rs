@@ -1,5 +1,7 @@
 //! The last complete root outlasts a heal for as long as the disk has room for both.
 
+use std::cell::Cell;
+
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::AccountState;
 use larkspur_simfs::SimFs;
@@ -154,7 +156,7 @@ fn a_heal_that_follows_another_at_once_begins_within_the_size_limit() {
     let limit_bytes = tight().disk_limit_bytes(store.stored_bytes());
     assert!(disk.used_bytes() > limit_bytes, "there is no room to give back");
     store.declare(after.header()).unwrap();
-    store.make_room_to_heal_to(after.header().number + 1).unwrap();
+    store.make_room_to_heal_to(after.header().number + 1, || true).unwrap();
     assert!(disk.used_bytes() <= limit_bytes, "{} of {limit_bytes}", disk.used_bytes());
 }
 
@@ -168,11 +170,40 @@ fn a_store_compacts_before_a_heal_over_many_blocks_and_not_before_one_over_few()
         world.commit(&mut store, block).unwrap();
     }
     let (number, before_bytes) = (world.header().number, garbage_bytes(&store));
-    store.make_room_to_heal_to(number + 8).unwrap();
+    store.make_room_to_heal_to(number + 8, || true).unwrap();
     assert_eq!(garbage_bytes(&store), before_bytes);
-    store.make_room_to_heal_to(number + 100).unwrap();
+    store.make_room_to_heal_to(number + 100, || true).unwrap();
     assert!(garbage_bytes(&store) < before_bytes / 2, "{}", garbage_bytes(&store));
     assert!(store.reader().latest().is_some());
+}
+
+#[test]
+fn a_stop_ends_the_compaction_before_a_heal_at_any_step_and_the_next_start_finishes_it() {
+    let (disk, mut world, ..) = before_a_heal();
+    let options = Options { slack_bytes: 400_000, ..options() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
+    while garbage_bytes(&store) < 60_000 {
+        let block = world.large_block(0, 20, 0);
+        world.commit(&mut store, block).unwrap();
+    }
+    for steps in 0.. {
+        let disk = disk.copy();
+        let mut store = disk.open_store(options.clone()).unwrap();
+        let before_bytes = garbage_bytes(&store);
+        let asked = Cell::new(0);
+        if store.make_room_to_heal_to(u64::MAX, || asked.replace(asked.get() + 1) < steps).unwrap()
+        {
+            assert!(steps > 2, "it has no steps");
+            break;
+        }
+        assert!(steps > 0 || garbage_bytes(&store) >= before_bytes, "the stop has waited");
+        store.close().unwrap();
+        let mut store = disk.open_store(options.clone()).unwrap();
+        assert!(store.make_room_to_heal_to(u64::MAX, || true).unwrap());
+        assert!(garbage_bytes(&store) < before_bytes / 2);
+        assert_eq!(store.audit(|_| {}).unwrap().header, world.header());
+    }
 }
 
 /// Heals as a node does on a disk that stays too small. Returns the room that it ends up waiting for.

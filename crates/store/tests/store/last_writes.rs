@@ -547,6 +547,23 @@ fn rot_in_code_that_no_account_names_costs_only_the_roots_that_did() {
 }
 
 #[test]
+fn code_that_only_a_lost_page_names_is_not_collected() {
+    let mut world = World::sized(0, 60, 0);
+    deploy(&mut world, &code(0), 1);
+    world.codes.push(code(0));
+    let mut validator = Validator::new(world, options());
+    validator.world.codes.pop();
+    // With smaller files, a collection is due for this one.
+    validator.confirm(|world| world.set(&[], &[code(1)]));
+    let disk = validator.disk.copy();
+    rot(&disk, keccak256(code(0)).as_slice());
+    let mut store = recover(&disk, &Options { file_bytes: 8_000, ..options() }, None);
+    assert!(store.has_lost_records());
+    while store.maintain().unwrap() {}
+    assert!(store.reader().code(&keccak256(code(0))).unwrap().is_some(), "live code has gone");
+}
+
+#[test]
 fn code_comes_back_from_a_saved_block_however_many_accounts_name_it() {
     let options = Options { network: 1, ..Options::default() };
     let mut world = World::sized(0, 0, 0);

@@ -135,15 +135,22 @@ impl Write {
         matches!(self.change, Change::Declare(_))
     }
 
-    /// Makes the change. After an error the store must be opened again.
-    pub fn run(self, store: &mut Store) -> Result<WriteResult> {
+    /// Has to come before [`Self::run`], and can take minutes before a heal. Returns false if `go_on` has cut it short.
+    pub fn make_room(&self, store: &mut Store, go_on: impl Fn() -> bool) -> Result<bool> {
         if let Some(number) = self.change.leads_to() {
             store.reader().leave_pivots_before(number);
         }
+        match self.change {
+            Change::Healed(_, pivot) => store.make_room_to_heal_to(pivot, go_on),
+            _ => Ok(true),
+        }
+    }
+
+    /// Makes the change. After an error the store must be opened again.
+    pub fn run(self, store: &mut Store) -> Result<WriteResult> {
         let outcome = match self.change {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),
             Change::Healed(spans, pivot) => {
-                store.make_room_to_heal_to(pivot)?;
                 Outcome::Stored(store.write_toward(pivot, &[Proven::from_healed(spans)])?)
             }
             Change::UndoHeal => Outcome::Undone(undo_heal(store)?),

@@ -1,15 +1,17 @@
 //! Opens a node's store for a command that looks at it, whether or not the node is running.
 //!
-//! It writes nothing to the node's folder, so a command that is killed leaves nothing there. No
-//! lock is held, so a command that takes hours keeps no node from starting.
+//! It writes nothing to the node's folder but a report of damage, so a command that is killed leaves nothing there.
+//! No lock is held, so a command that takes hours keeps no node from starting.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use larkspur::DataDir;
-use larkspur_store::Store;
+use larkspur::supervisor::DamageReports;
+use larkspur_store::{Error, OsFileSystem, Store};
 use rustix::process::geteuid;
 
 /// Which node's store.
@@ -46,6 +48,20 @@ pub(crate) fn ensure_has_newest_state(store: &Store) -> Result<()> {
 impl Source {
     pub(crate) fn datadir(&self) -> DataDir {
         DataDir::from(&self.datadir)
+    }
+
+    /// Like [`Self::with`], for a command that has to work again soon. A running node is told of any damage.
+    pub(crate) fn with_reporting<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        let reports = DamageReports { fs: Arc::new(OsFileSystem), path: self.datadir().state() };
+        self.with(look).map_err(|error| {
+            let is_damage =
+                error.chain().any(|it| matches!(it.downcast_ref(), Some(Error::Damaged(_))));
+            if is_damage && reports.leave() {
+                anyhow!("{error:#}; the node has been told, so try again once it has mended that")
+            } else {
+                error
+            }
+        })
     }
 
     /// Runs `look` on the store.

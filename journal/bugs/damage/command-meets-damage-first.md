@@ -1,0 +1,26 @@
+# Damage that only a command had met halted the chain
+
+Fixed. Found by a tester of the operator's tools.
+
+## How it showed
+
+One sector of `index` went bad under a running validator's node. Every `block` and `backup` failed, and the node knew nothing of it. Only a restart helped.
+
+## Cause
+
+Commands open the store themselves, and had no way to tell the node. It reads `index` at the end of a pass of its scrub, which takes two days for 180 GB. A bad page that a block would change had the same effect.
+
+## Fix
+
+Those two commands leave an empty file, `state/DAMAGED`. The node looks for that every second. It then reads at full speed what an opening needs, and all else if that is sound, and mends what it finds.
+A report does not begin a snapshot again while one is replacing damage, or a command that is retried could keep it from ending.
+
+Reading `index` more often would not have covered pages. A request over HTTP would need the node's address, which these commands are not given.
+
+## Cost
+
+The command still fails once. A report can cost one reading of the whole store. A command that cannot write to the folder cannot report.
+
+## Test
+
+`a_node_mends_the_damage_that_a_backup_has_met` in `crates/node/tests/cli/damage.rs`.

@@ -1,0 +1,23 @@
+# A stop waited for all of the compaction before a heal
+
+Fixed. The developer who added [that compaction](../../room-for-a-heal.md) had noted it.
+
+## How it showed
+
+A store that was told to stop before the first step still compacted all its garbage. In a large store that takes minutes, so a service manager would kill the node.
+
+## Cause
+
+It was part of the heal's first write, and a write is never cut short.
+
+## Fix
+
+It is a call of its own before that write, and asks before each step whether to go on. A stop leaves the write out and closes the store cleanly. The next heal compacts the rest.
+
+## Cost
+
+None. A stop still waits for one step or one snapshot, and for the compaction on a disk that has less than 128 MiB free.
+
+## Test
+
+`a_stop_ends_the_compaction_before_a_heal_at_any_step_and_the_next_start_finishes_it` in `crates/store/tests/store/large_heals.rs`.
