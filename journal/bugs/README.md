@@ -11,7 +11,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 |---|---|
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
-| [An estimate counts burnt gas](ethereum/estimate-counts-burnt-gas.md) | `known_issue_an_estimate_leaves_out_the_gas_that_a_failing_inner_call_burns` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
 | [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
@@ -403,11 +402,14 @@ Finding nodes, and a node's own address.
 
 Root sources, other clients, and forks of a pinned state.
 
+- [A stream got an ancestor of its last head](ethereum/ancestor-after-its-descendant.md)
 - [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
 - [A batch of 100 receipts got HTTP 408](ethereum/batch-of-receipts-times-out.md)
 - [Some calls gave another result than go-ethereum's, and no error](ethereum/calls-differ-from-geth.md)
 - [An estimate was 700 times too high](ethereum/estimate-counts-burnt-gas.md)
+- [`BLOCKHASH` differed from go-ethereum's in an estimate that overrides `number`](ethereum/estimate-under-another-number.md)
 - [Under a root source, tips and the next base fee were made up](ethereum/fees-made-up.md)
+- [A filter that was not polled for 1,024 heads was ended](ethereum/filter-ends-after-1024-heads.md)
 - [Filters and subscriptions left out heads that could be read](ethereum/filters-skip-heads.md)
 - [A node that was started without its root source denied every transaction](ethereum/forgotten-source-denies-transactions.md)
 - [A state that was pinned for a fork made up fees, and denied transactions](ethereum/fork-was-told-untruths.md)
@@ -416,6 +418,7 @@ Root sources, other clients, and forks of a pinned state.
 - [go-ethereum could not join a state that has a large code](ethereum/geth-gets-no-large-code.md)
 - [One large code made every go-ethereum peer a liar](ethereum/geth-sends-large-codes.md)
 - [A block of over 10 MiB could not be passed on](ethereum/large-source-answer.md)
+- [Filters and `newHeads` left out blocks that were applied together](ethereum/merged-blocks-are-left-out.md)
 - [A chain whose network id is not its chain id could not be joined](ethereum/network-id.md)
 - [A late backend's `[]` was passed on for an old range](ethereum/old-range-has-no-witness.md)
 - [One failed call to the root source cost every held root, or the pivot](ethereum/one-failed-parent.md)
@@ -424,6 +427,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A pinned state gave what came after its block](ethereum/pin-gives-later-blocks.md)
 - [A pinned state said that a transaction of an earlier block was not mined](ethereum/pinned-denies-earlier-transactions.md)
 - [Reads came from an abandoned branch while the new one's parents were fetched](ethereum/reads-while-linking.md)
+- [A reload forgot what the source had said of its forks](ethereum/reload-forgets-the-forks.md)
 - [A restart took `safe` and `finalized` back](ethereum/restart-takes-finalized-back.md)
 - [A pinned block was given with the transactions of its rival](ethereum/saved-transactions-of-a-rival.md)
 - [Under a root source one skipped block dropped every held root](ethereum/skip-drops-window.md)

@@ -29,6 +29,21 @@ pub enum SubmitError {
     Unchecked(String),
 }
 
+/// A block before a head.
+#[derive(Clone, Debug)]
+pub struct Passed {
+    /// Its header.
+    pub header: TrustedHeader,
+    /// Whether a heal went past it. If not, it was applied, whether or not its root is held.
+    pub is_skipped: bool,
+}
+
+impl Passed {
+    pub(crate) fn applied(headers: Vec<TrustedHeader>) -> Vec<Self> {
+        headers.into_iter().map(|header| Self { header, is_skipped: false }).collect()
+    }
+}
+
 /// A node as seen from outside. Tests put one here whose status they choose.
 pub trait Backend: Send + Sync {
     /// Its status. It waits for nothing but the save of a new proof of equivocation, and not for long.
@@ -56,6 +71,11 @@ pub trait Backend: Send + Sync {
     /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
     /// store may also hold roots of a branch that the chain has abandoned.
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
+
+    /// Those, and the other recent blocks that lead to `head`, oldest first.
+    fn passed(&self, head: &TrustedHeader) -> Vec<Passed> {
+        Passed::applied(self.ancestors(head))
+    }
 
     /// The header with this hash, if its root is held and nothing shows that the chain has left it. After a
     /// heal, nobody may have the headers that would make it one of the [ancestors](Self::ancestors) of `head`.

@@ -1,4 +1,4 @@
-//! The heads that have become readable, in that order, for filters and subscriptions.
+//! The blocks that the node has reached or applied, in that order, for filters and subscriptions.
 //!
 //! A client has a [`Place`] in this one list. It gets the heads after that, or is told that some have left
 //! the list. So what it gets does not depend on which roots the store still holds when it asks.
@@ -10,8 +10,13 @@ use larkspur_chain::TrustedHeader;
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
 
-/// Seven minutes of the fastest chain, where go-ethereum keeps a filter for five.
+use crate::Passed;
+
+/// The headers that are kept for subscribers: seven minutes of the fastest chain.
 const MAX_HEADS: usize = 1_024;
+
+/// The hashes before those that are kept for filters. One answer has room for no more.
+const MAX_HASHES: usize = 250_000;
 
 /// The fields that a block has and its header, as `newHeads` sends it, has not.
 pub(crate) const BODY_FIELDS: [&str; 4] = ["size", "transactions", "uncles", "withdrawals"];
@@ -29,11 +34,30 @@ struct Log {
     /// The place of the last head that was added, and of the last that there was no more room for.
     end: Place,
     dropped: Place,
+    /// The heads that there was no more room for, from after `oldest_filter`, and the place of the last to leave these too.
+    older: VecDeque<Trace>,
+    forgotten: Place,
+    oldest_filter: Option<Place>,
+    /// The latest blocks between the heads that heals have skipped. After a reorganisation the node may go back to one.
+    skipped: VecDeque<Trace>,
     has_started: bool,
     first_known: Option<TrustedHeader>,
 }
 
-/// How many heads had been added by some moment. The roots that were held at the start are no news, and have zero.
+/// A block whose header is not kept.
+struct Trace {
+    place: Place,
+    number: u64,
+    hash: B256,
+}
+
+impl Trace {
+    fn of(place: Place, header: &TrustedHeader) -> Self {
+        Self { place, number: header.number, hash: header.hash() }
+    }
+}
+
+/// How many blocks had been added or skipped by some moment. The roots that were held at the start are no news, and have zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place(u64);
 
@@ -53,8 +77,10 @@ impl HeadLog {
         if !std::mem::replace(&mut log.has_started, true) {
             let held = held();
             log.first_known = held.last().cloned();
-            log.heads =
-                held.iter().map(|header| (Place::default(), without_body(header))).collect();
+            for header in &held {
+                log.make_way_for(header);
+                log.heads.push_back((Place::default(), without_body(header)));
+            }
         }
     }
 
@@ -63,12 +89,12 @@ impl HeadLog {
         self.0.lock().first_known.get_or_insert_with(|| header.clone());
     }
 
-    /// Adds the head that is `readable`, after those of its `ancestors` that are new. Both are asked under
+    /// Adds the head that is `readable`, after the blocks that were `passed` on the way and are new. Both are asked under
     /// the lock, so that a thread which was delayed cannot bring back an earlier head.
     pub(crate) fn note(
         &self,
         readable: impl FnOnce() -> Option<TrustedHeader>,
-        ancestors: impl FnOnce(&TrustedHeader) -> Vec<TrustedHeader>,
+        passed: impl FnOnce(&TrustedHeader) -> Vec<Passed>,
     ) {
         let mut log = self.0.lock();
         let Some(head) = readable() else { return };
@@ -77,17 +103,25 @@ impl HeadLog {
         if log.index_of(&head).is_some() {
             return;
         }
+        if let Some(index) = log.skipped.iter().position(|it| it.hash == head.hash()) {
+            // It is news only to those who have had none of its descendants.
+            let place = log.skipped[index].place;
+            log.skipped.remove(index);
+            let index = log.heads.partition_point(|(at, _)| *at < place);
+            log.heads.insert(index, (place, without_body(&head)));
+            return;
+        }
         if log.heads.back().is_none_or(|(_, last)| last.hash() != head.parent) {
             let mut new = Vec::new();
-            for ancestor in ancestors(&head).into_iter().rev() {
-                if let Some(index) = log.index_of(&ancestor) {
-                    log.heads.truncate(index + 1);
+            for block in passed(&head).into_iter().rev() {
+                if let Some(index) = log.index_of(&block.header) {
+                    log.truncate(index + 1);
                     break;
                 }
-                new.push(ancestor);
+                new.push(block);
             }
-            for ancestor in new.into_iter().rev() {
-                log.add(ancestor);
+            for Passed { header, is_skipped } in new.into_iter().rev() {
+                if is_skipped { log.skip(&header) } else { log.add(header) }
             }
         }
         log.add(head);
@@ -115,17 +149,25 @@ impl HeadLog {
 
     /// The heads after `place`, up to the latest. It moves past them.
     pub(crate) fn advance(&self, place: &mut Place) -> NewHeads {
+        self.0.lock().advance(place)
+    }
+
+    /// The same for a filter, which needs only their hashes. There are none if some have been forgotten.
+    pub(crate) fn advance_filter(&self, place: &mut Place) -> Option<Vec<B256>> {
         let log = self.0.lock();
-        let latest = log.latest.as_ref().map(|latest| latest.number);
-        let mut new = NewHeads { has_gap: *place < log.dropped, heads: Vec::new() };
-        let first = log.heads.partition_point(|(at, _)| at <= place);
-        for (at, head) in log.heads.range(first..) {
-            if Some(head.number) <= latest {
-                *place = *at;
-                new.heads.push(head.clone());
-            }
+        if *place < log.forgotten {
+            return None;
         }
-        new
+        let first = log.older.partition_point(|it| it.place <= *place);
+        let mut hashes = Vec::from_iter(log.older.range(first..).map(|it| it.hash));
+        *place = log.dropped.max(*place);
+        hashes.extend(log.advance(place).heads.iter().map(TrustedHeader::hash));
+        Some(hashes)
+    }
+
+    /// Has the hashes kept that come after the `oldest` place of any filter.
+    pub(crate) fn keep_for_filters(&self, oldest: Option<Place>) {
+        self.0.lock().oldest_filter = oldest;
     }
 }
 
@@ -144,16 +186,58 @@ impl Log {
         (self.heads[index].1.hash() == header.hash()).then_some(index)
     }
 
-    fn add(&mut self, head: TrustedHeader) {
-        while let Some((_, last)) = self.heads.back()
-            && (last.number >= head.number || last.contradicts(&head))
-        {
-            self.heads.pop_back();
+    fn advance(&self, place: &mut Place) -> NewHeads {
+        let latest = self.latest.as_ref().map(|latest| latest.number);
+        let mut new = NewHeads { has_gap: *place < self.dropped, heads: Vec::new() };
+        let first = self.heads.partition_point(|(at, _)| at <= place);
+        for (at, head) in self.heads.range(first..) {
+            if Some(head.number) <= latest {
+                *place = *at;
+                new.heads.push(head.clone());
+            }
         }
-        if self.heads.len() >= MAX_HEADS
-            && let Some((place, _)) = self.heads.pop_front()
+        new
+    }
+
+    /// Keeps only the first `count` heads, and what was skipped before those.
+    fn truncate(&mut self, count: usize) {
+        if count < self.heads.len() {
+            self.heads.truncate(count);
+            let last = self.heads.back().map(|(place, _)| *place);
+            self.skipped.retain(|it| Some(it.place) < last);
+        }
+    }
+
+    /// Takes out what cannot come before `header`.
+    fn make_way_for(&mut self, header: &TrustedHeader) {
+        let may_lead = |it: &TrustedHeader| it.number < header.number && !it.contradicts(header);
+        self.truncate(self.heads.iter().rposition(|(_, it)| may_lead(it)).map_or(0, |at| at + 1));
+        self.older.truncate(self.older.partition_point(|it| it.number < header.number));
+    }
+
+    fn skip(&mut self, header: &TrustedHeader) {
+        self.make_way_for(header);
+        self.end = Place(self.end.0 + 1);
+        self.skipped.push_back(Trace::of(self.end, header));
+        if self.skipped.len() > MAX_HEADS {
+            self.skipped.pop_front();
+        }
+    }
+
+    fn add(&mut self, head: TrustedHeader) {
+        self.make_way_for(&head);
+        while self.heads.len() >= MAX_HEADS
+            && let Some((place, oldest)) = self.heads.pop_front()
         {
             self.dropped = place;
+            self.older.push_back(Trace::of(place, &oldest));
+            self.skipped.retain(|it| it.place > place);
+        }
+        while let Some(&Trace { place, .. }) = self.older.front()
+            && (self.older.len() > MAX_HASHES || self.oldest_filter.is_none_or(|it| it >= place))
+        {
+            self.forgotten = place;
+            self.older.pop_front();
         }
         self.end = Place(self.end.0 + 1);
         self.heads.push_back((self.end, without_body(&head)));
@@ -175,7 +259,7 @@ mod tests {
 
     /// Notes the last of `held` as the head.
     fn reach(log: &HeadLog, held: &[TrustedHeader]) {
-        log.note(|| held.last().cloned(), |_| held[..held.len() - 1].to_vec());
+        log.note(|| held.last().cloned(), |_| Passed::applied(held[..held.len() - 1].to_vec()));
     }
 
     #[test]
@@ -201,6 +285,20 @@ mod tests {
     }
 
     #[test]
+    fn hashes_are_kept_for_a_filter_until_one_answer_has_no_room_for_them() {
+        let (log, chain) =
+            (HeadLog::default(), after(Header::default(), 0, MAX_HEADS + MAX_HASHES + 1));
+        let (place, _) = log.place(None);
+        log.keep_for_filters(Some(place));
+        let (fitting, last) = chain.split_at(chain.len() - 1);
+        fitting.chunks(1).for_each(|head| reach(&log, head));
+        let all = Vec::from_iter(fitting.iter().map(TrustedHeader::hash));
+        assert!(log.advance_filter(&mut { place }) == Some(all));
+        reach(&log, last);
+        assert_eq!(log.advance_filter(&mut { place }), None);
+    }
+
+    #[test]
     fn a_branch_that_the_chain_returns_to_is_news_only_to_those_who_do_not_have_it() {
         let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, 3));
         let b = [&a[..1], &after(*a[0], 0xb, 1)].concat();
@@ -218,6 +316,21 @@ mod tests {
         assert_eq!(log.advance(&mut early).heads, b[1..]);
         reach(&log, &a);
         assert_eq!(log.advance(&mut early).heads, a[1..]);
+    }
+
+    #[test]
+    fn a_skipped_block_that_the_node_goes_back_to_never_comes_after_its_descendant() {
+        let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, 3));
+        let b = [&a[..2], &after(*a[1], 0xb, 1)].concat();
+        log.start(|| a[..1].to_vec());
+        let (mut prompt, mut slow) = (log.place(None).0, log.place(None).0);
+        let passed = [0, 1].map(|at| Passed { header: a[at].clone(), is_skipped: at == 1 });
+        log.note(|| a.last().cloned(), |_| passed.into());
+        assert_eq!(log.advance(&mut prompt).heads, a[2..]);
+        reach(&log, &a[..2]);
+        reach(&log, &b);
+        assert_eq!(log.advance(&mut prompt).heads, b[2..]);
+        assert_eq!(log.advance(&mut slow).heads, b[1..]);
     }
 
     #[test]

@@ -28,7 +28,7 @@ mod vote_lock;
 
 pub use address::parse_address;
 pub use advertised::Advertised;
-pub use backend::{Backend, GO_ON, SubmitError};
+pub use backend::{Backend, GO_ON, Passed, SubmitError};
 pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};
 pub use equivocation::Equivocation;
 pub use head_log::HeadLog;

@@ -132,6 +132,10 @@ impl Backend for Node {
         self.shared.chain.ancestors(head, held)
     }
 
+    fn passed(&self, head: &TrustedHeader) -> Vec<crate::Passed> {
+        self.reader().map(|reader| self.shared.passed(head, &reader)).unwrap_or_default()
+    }
+
     fn possible_ancestor(&self, hash: B256, head: &TrustedHeader) -> Option<TrustedHeader> {
         let header = self.reader()?.held().into_iter().find(|header| header.hash() == hash)?;
         let is_possible = header.number < head.number

@@ -25,7 +25,7 @@ impl HeadWatch {
             log.start(|| reader.held());
             match (head, heard) {
                 (Some(head), _) if !log.is_latest(head) => {
-                    log.note(readable, |head| shared.chain.ancestors(head, reader.held()));
+                    log.note(readable, |head| shared.passed(head, &reader));
                 }
                 (None, Some(heard)) => log.hear(heard),
                 _ => {}

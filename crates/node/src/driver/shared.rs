@@ -1,12 +1,13 @@
 //! What the node's threads share. No lock here is ever held across a disk write.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use larkspur_chain::{Header, Network, TrustedHeader};
-use larkspur_store::View;
+use larkspur_store::{Reader, View};
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -20,7 +21,7 @@ use super::peer_clocks::PeerClocks;
 use super::stopwatch::Stopwatch;
 use crate::source_client::Forks;
 use crate::supervisor::Access;
-use crate::{HeadLog, Settings};
+use crate::{HeadLog, Passed, Settings};
 
 pub(super) struct Shared {
     pub inbox: Arc<Inbox>,
@@ -126,6 +127,17 @@ impl Shared {
         // This comes first, so that a link which ends meanwhile is seen by the second test.
         let limit = self.source_limit()?;
         self.store.synced(Now::unix_ms()).filter(|(header, _)| header.number <= limit)
+    }
+
+    /// See [`Backend::passed`](crate::Backend::passed).
+    pub(super) fn passed(&self, head: &TrustedHeader, reader: &Reader) -> Vec<Passed> {
+        let heard = self.chain.heard_ancestors(head).into_iter();
+        let heard = heard.map(|header| Passed { is_skipped: !reader.was_merged(&header), header });
+        let mut by_number = BTreeMap::new();
+        for block in heard.chain(Passed::applied(self.chain.ancestors(head, reader.held()))) {
+            by_number.insert(block.header.number, block);
+        }
+        by_number.into_values().collect()
     }
 
     pub(super) fn is_fresh(&self, header: &Header) -> bool {

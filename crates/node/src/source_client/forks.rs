@@ -20,7 +20,7 @@ const METHOD: &str = "eth_config";
 #[derive(Clone, Default)]
 pub struct Forks(Arc<Mutex<Answers>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Answers {
     /// Whether the source has answered, if only to say that it lacks the method.
     has_any: bool,
@@ -57,6 +57,19 @@ impl Forks {
             }
         }
         Ok(json)
+    }
+
+    /// Adds what the node that this one replaces was told. The source describes no fork that has ended.
+    pub fn inherit(&self, earlier: &Self) {
+        let earlier = earlier.0.lock().clone();
+        let mut answers = self.0.lock();
+        answers.has_any |= earlier.has_any;
+        if answers.begun.keys().next_back() < earlier.begun.keys().next_back() {
+            answers.next = earlier.next;
+        }
+        for (start, fork) in earlier.begun {
+            answers.begun.entry(start).or_insert(fork);
+        }
     }
 
     pub(crate) fn has_answer(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What every thread but the writer sees of the store.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
@@ -37,6 +37,8 @@ pub(super) struct Published {
     pub(super) held: VecDeque<(TrustedHeader, View)>,
     /// The numbers of the roots that were given up for memory or time, and would otherwise still be held.
     given_up: VecDeque<u64>,
+    /// See [`Reader::note_merged`].
+    merged: BTreeMap<u64, B256>,
     /// The local tree as it is, complete or not.
     working: View,
     sharing: Sharing,
@@ -73,6 +75,7 @@ impl Reader {
         let published = Published {
             held: VecDeque::new(),
             given_up: VecDeque::new(),
+            merged: BTreeMap::new(),
             sharing: Sharing::default(),
             disk_use: None,
             checked: Default::default(),
@@ -92,13 +95,15 @@ impl Reader {
 
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
-        let Published { held, given_up, working, sharing, .. } = &mut *self.published.write();
+        let Published { held, given_up, merged, working, sharing, .. } =
+            &mut *self.published.write();
         // A root source's block that is not `header`'s parent has been reorganised away. Whether older
         // ones have is not known here, so readers must ask which of them lead to the head.
         let is_replaced = |old: &TrustedHeader| !header.is_final() && old.contradicts(&header);
         let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
         held.retain(|(old, _)| (oldest..header.number).contains(&old.number) && !is_replaced(old));
         given_up.retain(|number| (oldest..header.number).contains(number));
+        merged.retain(|number, _| *number >= oldest);
         sharing.expire(oldest);
         held.push_back((header, working.clone()));
     }
@@ -119,6 +124,16 @@ impl Reader {
         let given_up = &mut self.published.write().given_up;
         given_up.retain(|number| !numbers.contains(number));
         given_up.extend(numbers);
+    }
+
+    /// Notes that the blocks of these `headers` are applied in one write with a later one.
+    pub fn note_merged<'a>(&self, headers: impl Iterator<Item = &'a TrustedHeader>) {
+        self.published.write().merged.extend(headers.map(|it| (it.number, it.hash())));
+    }
+
+    /// Whether the block of `header` was, within the window and since the store was opened.
+    pub fn was_merged(&self, header: &TrustedHeader) -> bool {
+        self.published.read().merged.get(&header.number) == Some(&header.hash())
     }
 
     /// How many more roots it would hold if it had the time, the memory, and the room under its bound.

@@ -240,6 +240,16 @@ impl ChainReader {
         ancestors
     }
 
+    /// The headers of the window that parent hashes lead to from `head`, newest first.
+    pub fn heard_ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
+        let known = self.snapshot.read();
+        let oldest = known.headers.oldest_number();
+        let line = known.line(head).skip(1).take_while(|(number, _)| *number >= oldest);
+        line.filter_map(|(number, hash)| known.headers.get(number).filter(|it| it.hash() == hash))
+            .cloned()
+            .collect()
+    }
+
     /// Whether the chain has left `header` behind. The store may still hold its root, but nothing
     /// may be read from it.
     pub fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {

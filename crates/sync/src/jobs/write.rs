@@ -180,6 +180,7 @@ impl Write {
                 Outcome::Stored(store.roll_forward(&Vec::from_iter(bodies), next_block)?)
             }
             Change::Blocks { blocks, gives_up_roots } => {
+                store.reader().note_merged(blocks.iter().rev().skip(1).map(|(header, _)| header));
                 if gives_up_roots && let [(first, _), .., (last, _)] = &blocks[..] {
                     store.reader().give_up_roots(first.number..last.number);
                 }

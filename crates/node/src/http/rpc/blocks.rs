@@ -102,6 +102,11 @@ pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error
         Err(Error::NotHeld { oldest, newest, .. }) => (oldest, newest),
         opened => return Ok(Found::Held(opened?.0)),
     };
+    // A filter names these too.
+    let mut passed = source.passed(&source.open(BlockId::Latest)?.0).into_iter();
+    if let Some(block) = passed.find(|it| !it.is_skipped && id.names(&it.header)) {
+        return Ok(Found::Held(block.header));
+    }
     let null = Found::Nowhere(Answer::NotYet { block: id, newest });
     let not_held = Error::NotHeld { block: id, oldest: oldest_held, newest };
     match (id, source.root_source()) {

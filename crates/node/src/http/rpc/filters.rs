@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use alloy_primitives::U128;
-use larkspur_chain::TrustedHeader;
 use larkspur_wire::Host;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -54,6 +53,7 @@ impl Filters {
             evict(&mut installed);
         }
         installed.insert(id, Filter { client: params.client, polled: Instant::now(), place });
+        self.keep_hashes_for(&installed);
         Ok(json!(id))
     }
 
@@ -63,17 +63,26 @@ impl Filters {
         let mut installed = self.heads.streams.filters.lock();
         let filter = installed.get_mut(&id).ok_or(Error::NoFilter)?;
         filter.polled = Instant::now();
-        let new = self.heads.advance(&mut filter.place)?;
-        if new.has_gap {
+        self.heads.readable()?;
+        let hashes = self.heads.streams.log.advance_filter(&mut filter.place);
+        if hashes.is_none() {
             installed.remove(&id);
-            return Err(Error::NoFilter);
         }
-        Ok(json!(new.heads.iter().map(TrustedHeader::hash).collect::<Vec<_>>()))
+        self.keep_hashes_for(&installed);
+        drop(installed);
+        Ok(json!(hashes.ok_or(Error::NoFilter)?))
     }
 
     pub(super) fn uninstall(&self, params: &mut Params) -> Result<Value, Error> {
         let id: U128 = params.plain(ID_RULE)?;
-        Ok(json!(self.heads.streams.filters.lock().remove(&id).is_some()))
+        let mut installed = self.heads.streams.filters.lock();
+        let was_installed = installed.remove(&id).is_some();
+        self.keep_hashes_for(&installed);
+        Ok(json!(was_installed))
+    }
+
+    fn keep_hashes_for(&self, installed: &HashMap<U128, Filter>) {
+        self.heads.streams.log.keep_for_filters(installed.values().map(|it| it.place).min());
     }
 }
 

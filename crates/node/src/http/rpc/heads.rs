@@ -78,7 +78,7 @@ impl Heads {
             self.must_look.notify_one();
         })?;
         if !self.streams.log.is_latest(head.hash()) {
-            self.streams.log.note(|| open().ok(), |head| self.source.ancestors(head));
+            self.streams.log.note(|| open().ok(), |head| self.source.passed(head));
         }
         Ok(head)
     }

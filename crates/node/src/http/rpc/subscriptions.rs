@@ -3,6 +3,7 @@
 //! No stream has a gap that the client cannot see. One in the changes is announced. The other
 //! subscriptions have no way to say so, and their connection is closed instead.
 
+use std::collections::HashSet;
 use std::future::ready;
 use std::sync::Arc;
 
@@ -112,8 +113,10 @@ impl Subscription {
                 let mut heads = rpc.heads.advance(place).unwrap_or_default().heads;
                 // One gap then leads to a state that can still be downloaded.
                 if let [_, .., newest] = &heads[..] {
-                    let oldest = rpc.source.ancestors(newest).first().unwrap_or(newest).number;
-                    heads.retain(|head| head.number >= oldest);
+                    let held = rpc.source.ancestors(newest);
+                    let held =
+                        HashSet::<B256>::from_iter(held.iter().chain([newest]).map(|it| it.hash()));
+                    heads.retain(|head| held.contains(&head.hash()));
                 }
                 for head in heads {
                     let from = last.replace(head.clone());

@@ -63,6 +63,10 @@ fn the_price_of_blob_gas_is_never_guessed_and_once_known_outlasts_the_source() {
         it.node.wait_until("the question", |_| asked.load(SeqCst) > answers);
     }
     assert_eq!(blob_fee(&it)["result"], json!(B256::from(U256::from(20))));
+
+    super::streams::reload(&it);
+    it.node.wait_for_block(4);
+    assert_eq!(blob_fee(&it)["result"], json!(B256::from(U256::from(20))));
 }
 
 #[test]
