@@ -526,6 +526,7 @@ Commands, backups, RPC and `/status`.
 - [Five commands did not do what the documents say](operating/small-faults-of-commands.md)
 - [`stored_bytes` stood still while a node followed](operating/stored-bytes-stand-still.md)
 - [One start with a wrong network file bound an upgraded join to it](operating/upgraded-join-keeps-a-wrong-genesis.md)
+- [A validator's block waited for the turns of a client at its address](operating/validator-shares-a-clients-turns.md)
 - [`verify` passed a store that damage had set back](operating/verify-passes-a-store-that-has-gone-back.md)
 - [A WebSocket was closed while it was reading](operating/websocket-closed-while-reading.md)
 - [A backup of a backup lost its block's transactions and fees](operating/backup-of-a-backup.md)

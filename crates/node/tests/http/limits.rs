@@ -50,6 +50,19 @@ fn slow_reads_of_one_client_hold_up_no_other_and_those_of_many_hold_up_no_block(
 }
 
 #[test]
+fn a_block_waits_for_no_turn_of_a_client_at_the_same_address() {
+    let node = Served::new();
+    let _stalled_disk = node.node.disk.lock();
+    let reads = send_reads(&node, 100, "127.0.0.1");
+    while node.node.reads_begun.load(SeqCst) < 8 {
+        sleep(Duration::from_millis(10));
+    }
+    node.fails("larkspur_submitBlock", json!(["0xc0", "0x"]), -32602, "header");
+    reads[0].set_nonblocking(true).unwrap();
+    assert!(reads[0].peek(&mut [0]).is_err(), "it waited until the reads had timed out");
+}
+
+#[test]
 fn a_revert_is_no_larger_than_any_other_answer() {
     let node = Served::new();
     let error_for = |reason_bytes: usize| {

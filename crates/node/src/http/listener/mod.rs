@@ -16,6 +16,7 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::http::{Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -32,7 +33,7 @@ use self::socket::{Socket, Tracker};
 use self::table::{SharedText, State, Table, max_message_bytes};
 pub(super) use self::turns::{Turn, Turns};
 use super::CALL_TIMEOUT;
-use super::rpc::too_large;
+use super::rpc::{is_submission, too_large};
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
 /// allow less.
@@ -46,7 +47,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// takes many times its size until it has been written out.
 const SOURCE_TURNS_DIVISOR: usize = 2;
 
-/// The same for lists of logs or receipts, which a client can make as long as an answer may be.
+/// The same for lists of logs or receipts, which a client can make as long as an answer may be, and for blocks.
 const LARGE_TURNS_DIVISOR: usize = 8;
 
 /// How much the root source is expected to send.
@@ -65,6 +66,8 @@ pub(super) struct Listener {
     turns: Arc<Turns>,
     source_turns: Arc<Turns>,
     large_turns: Arc<Turns>,
+    /// For blocks that find the others taken.
+    block_turns: Turns,
 }
 
 /// The client of a request, given to the router as an extension. Through it a WebSocket's calls
@@ -146,6 +149,7 @@ impl Listener {
             turns: Arc::new(Turns::new(max_buffered_bytes)),
             source_turns: Arc::new(Turns::new(max_buffered_bytes / SOURCE_TURNS_DIVISOR)),
             large_turns: Arc::new(Turns::new(max_buffered_bytes / LARGE_TURNS_DIVISOR)),
+            block_turns: Turns::new(max_buffered_bytes / LARGE_TURNS_DIVISOR),
             descriptors,
         }
     }
@@ -222,7 +226,7 @@ impl Listener {
         let answer = async {
             // Only JSON-RPC can wait for the disk. Health checks must not queue behind it.
             if is_post {
-                caller.take_turn().await;
+                self.take_turn(&caller, &body).await;
             }
             tracker.set(State::Answering, body.len());
             // If the client hangs up, its work on the disk goes on, and keeps the turn by a clone of `caller`.
@@ -236,6 +240,16 @@ impl Listener {
             caller.end_turn();
         }
         response
+    }
+
+    /// A validator may have the address of a busy client, so its block waits for no read.
+    async fn take_turn(&self, caller: &Caller, body: &[u8]) {
+        // The body is read an extra time only if no turn is free.
+        if caller.take_turn().now_or_never().is_none() {
+            let turns = if is_submission(body) { &self.block_turns } else { &*self.turns };
+            let turn = turns.take(caller.client).await;
+            *caller.turn.lock() = Some(turn);
+        }
     }
 
     async fn read_body(&self, tracker: &Tracker, mut body: Incoming) -> Result<Vec<u8>, Response> {

@@ -50,6 +50,7 @@ use self::log_feed::Fetched;
 use self::methods::Methods;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
+pub(super) use self::request::is_submission;
 use self::request::refusal;
 use self::source::NodeState;
 pub(super) use self::source::StateSource;

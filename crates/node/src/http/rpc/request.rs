@@ -66,6 +66,13 @@ impl Request {
     }
 }
 
+/// Whether `request` is one call that submits a block.
+pub(in crate::http) fn is_submission(request: &[u8]) -> bool {
+    let text = str::from_utf8(request).unwrap_or_default().trim_ascii_start();
+    let submits = |method: &RawValue| method.get() == r#""larkspur_submitBlock""#;
+    text.starts_with('{') && from_str(text).is_ok_and(|it: Fields| it.method.is_some_and(submits))
+}
+
 impl Call {
     fn parse(text: &str) -> Result<Option<Self>, ErrorCode> {
         let has_plain_id = |it: &Fields| it.id.is_none_or(|id| !id.get().starts_with(['[', '{']));
