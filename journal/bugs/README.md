@@ -14,6 +14,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
 | [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
+| [Calls and a root source's answers come on top of `--memory`](ethereum/held-headers-pass-memory.md) | `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting` |
 | [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
 | [Wrong unchecked blocks can stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too` |
 | [Old blocks that peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_peers_have_only_on_disk` |
@@ -417,6 +418,7 @@ Root sources, other clients, and forks of a pinned state.
 - [Honest go-ethereum peers were called liars](ethereum/geth-cuts-storage-short.md)
 - [go-ethereum could not join a state that has a large code](ethereum/geth-gets-no-large-code.md)
 - [One large code made every go-ethereum peer a liar](ethereum/geth-sends-large-codes.md)
+- [Blocks of 14,000 transactions took a node past `--memory`](ethereum/held-headers-pass-memory.md)
 - [A block of over 10 MiB could not be passed on](ethereum/large-source-answer.md)
 - [Filters and `newHeads` left out blocks that were applied together](ethereum/merged-blocks-are-left-out.md)
 - [A chain whose network id is not its chain id could not be joined](ethereum/network-id.md)

@@ -12,6 +12,7 @@ mod chunks;
 mod header;
 mod network;
 pub mod rlp;
+mod source_json;
 mod trust;
 mod validators;
 

@@ -222,7 +222,7 @@ fn a_trusted_header_says_whether_validators_signed_it_or_a_root_source_gave_it()
     assert!(signed.is_signed() && !signed.is_from_root_source() && signed.source_json().is_none());
     let given = TrustedHeader::vouched_with(HEADER, B256::ZERO, Some("{}".into()));
     assert!(!given.is_signed() && given.is_from_root_source());
-    assert_eq!(given.source_json(), Some(&b"{}"[..]));
+    assert_eq!(given.source_json().as_deref(), Some(&b"{}"[..]));
 }
 
 #[test]

@@ -173,7 +173,8 @@ impl HeadLog {
 
 /// A root source's block lists its transactions, which may take a thousand times the room of its header.
 fn without_body(header: &TrustedHeader) -> TrustedHeader {
-    let fields = header.source_json().map(serde_json::from_slice::<BTreeMap<&str, &RawValue>>);
+    let json = header.source_json();
+    let fields = json.as_deref().map(serde_json::from_slice::<BTreeMap<&str, &RawValue>>);
     let Some(Ok(mut fields)) = fields else { return header.clone() };
     fields.retain(|name, _| !BODY_FIELDS.contains(name));
     let json = serde_json::to_vec(&fields).expect("it was read as JSON");
@@ -340,6 +341,6 @@ mod tests {
         let log = HeadLog::default();
         log.note(|| Some(head), |_| Vec::new());
         let heads = log.advance(&mut Place::default()).heads;
-        assert_eq!(heads[0].source_json(), Some(&br#"{"gasUsed":"0x1"}"#[..]));
+        assert_eq!(heads[0].source_json().as_deref(), Some(&br#"{"gasUsed":"0x1"}"#[..]));
     }
 }

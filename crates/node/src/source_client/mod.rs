@@ -161,7 +161,7 @@ impl SourceClient {
     fn known_outline(&self, hash: B256) -> Option<Arc<Outline>> {
         self.outlines.get(&hash).or_else(|| {
             let header = self.own.header(hash)?;
-            Some(self.keep(serde_json::from_slice(header.source_json()?).ok()?))
+            Some(self.keep(serde_json::from_slice(&header.source_json()?).ok()?))
         })
     }
 

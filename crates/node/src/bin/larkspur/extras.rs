@@ -30,7 +30,7 @@ pub(crate) fn save(head: &TrustedHeader, from: &DataDir, backup: &DataDir) {
         let name = backup.path().display();
         writeln!(io::stderr(), "warning: {name} is without its block's {what}: {why:#}").ok();
     };
-    if let Err(why) = save_transactions(head, json, from, backup) {
+    if let Err(why) = save_transactions(head, &json, from, backup) {
         warn("transactions, which Hardhat needs to fork it", why);
     }
     if let Err(why) = save_fees(head, from, backup) {

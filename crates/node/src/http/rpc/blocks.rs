@@ -191,7 +191,7 @@ fn transaction_hashes(block: &Map<String, Value>) -> &[Value] {
 
 fn block_json(header: &TrustedHeader) -> Result<Map<String, Value>, Error> {
     let block = match header.source_json() {
-        Some(json) => serde_json::from_slice(json),
+        Some(json) => serde_json::from_slice(&json),
         None => serde_json::from_value(empty_block(header)),
     };
     Ok(block.map_err(|why| Damaged(format!("the JSON of block {}: {why}", header.number)))?)

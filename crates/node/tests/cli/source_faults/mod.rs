@@ -6,6 +6,7 @@ mod forks;
 mod forwarding;
 mod heads;
 mod late_heads;
+mod memory;
 mod pinned;
 mod streams;
 
