@@ -20,7 +20,9 @@ With the bootnode flooded the join then took 13 s, and with the joiner flooded 1
 
 A kernel filter that lets only known addresses through was not built. The addresses of a network's nodes are public, and can be forged as well as any.
 
-A flooded bootnode that takes no peers at all, or that is another client, is still of no use while the flood lasts.
+A bootnode that takes no peers cannot be asked, so it names six servers to each caller that it turns away. Released callers pass over that message. Those servers are drawn from the ones that have reached it by UDP, and some may have gone.
+
+A flooded bootnode that is another client is still of no use while the flood lasts, since it has no such message.
 
 ## Cost
 
@@ -29,4 +31,4 @@ A new message between `lark/1` peers. It draws on the allowance for unasked byte
 ## Test
 
 `a_newcomer_finds_the_servers_although_no_udp_packet_of_its_reaches_the_bootnode`, in `crates/net/tests/sockets/address.rs`.
-`known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it`, beside it, shows what is left.
+`a_bootnode_that_takes_no_peers_names_servers_although_no_udp_reaches_it` is beside it.

@@ -19,12 +19,15 @@ use tokio::net::TcpStream;
 use super::end::ConnectionError;
 use super::keepalive;
 use super::socket::{self, Reader, Writer};
+use crate::discovery::referral;
 use crate::event::PeerInfo;
 use crate::handle::{ConnectionHandle, Traffic};
-use crate::hub::{Admission, Hub};
+use crate::hub::{Admission, Hub, Received};
 use crate::identity::{Contact, node_id};
 use crate::limits::{MessageKind, PeerBudget};
-use crate::rlpx::{Breach, Capability, DISCONNECT, DisconnectReason, Frame, HELLO, Hello, Layout};
+use crate::rlpx::{
+    Breach, Capability, DISCONNECT, DisconnectReason, Frame, HELLO, Hello, Layout, RECORDS,
+};
 
 /// An honest handshake has fewer bytes than this, with all its padding. More are unasked bytes.
 const NEEDED_BYTES: u64 = 2 << 10;
@@ -154,7 +157,13 @@ impl<'a> Handshake<'a> {
             Err(end) => {
                 let reason =
                     Frame { id: DISCONNECT, payload: end.disconnect_reason().encode().into() };
-                let _ = self.writer.send(Class::Control, vec![reason]).await;
+                let mut frames = vec![reason];
+                let has_no_slot =
+                    matches!(end, ConnectionError::Refused(DisconnectReason::TOO_MANY_PEERS));
+                if has_no_slot && lark && self.hub.config.max_peers == 0 {
+                    frames.insert(0, referral(self.hub));
+                }
+                let _ = self.writer.send(Class::Control, frames).await;
                 Err(end)
             }
         }
@@ -239,7 +248,7 @@ impl<'a> Handshake<'a> {
     /// dialled, ours goes second and in that client's form.
     async fn exchange_statuses(
         &mut self,
-        handle: &ConnectionHandle,
+        handle: &Arc<ConnectionHandle>,
     ) -> Result<(), ConnectionError> {
         let layout = &handle.layout;
         let eth = self.eth.zip(layout.version(Protocol::Eth));
@@ -260,6 +269,12 @@ impl<'a> Handshake<'a> {
             let (frame, memory, _) = self.reader.frame().await?;
             handle.budget.charge_message(MessageKind::Gossip, memory.bytes());
             let id = frame.id;
+            if id == RECORDS && handle.info.lark && !self.inbound {
+                let permit = handle.budget.permit(MessageKind::Gossip, memory).await;
+                let received = Received { peer: handle.clone(), payload: frame.payload, permit };
+                self.hub.exchanges.send(received).ok();
+                continue;
+            }
             let Some(raw) = layout.raw(frame)? else { continue };
             awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
             if !self.is_our_network(&raw)? {

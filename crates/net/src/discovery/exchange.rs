@@ -3,7 +3,7 @@
 //! A packet from a forged address looks like a newcomer's, so a flood of them crowds out discovery at
 //! either end. It cannot touch TCP. docs/design/lark.md has the format.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use alloy_rlp::{RlpDecodable, RlpEncodable};
@@ -56,6 +56,8 @@ pub(super) struct Exchanges {
     asked: HashMap<NodeId, Question>,
     /// When each may be answered again.
     answered: HashMap<NodeId, Duration>,
+    /// The bootnodes that have left a packet unanswered. Each may name servers once, as it turns us away.
+    unreached: HashSet<NodeId>,
 }
 
 struct Question {
@@ -76,6 +78,11 @@ impl Exchanges {
         }
     }
 
+    /// Notes that a packet to the bootnode `id` has got no answer.
+    pub(super) fn on_unreached(&mut self, id: NodeId) {
+        self.unreached.insert(id);
+    }
+
     /// Answers a message that wants that, and returns the records that its sender may tell us of.
     pub(super) fn receive(
         &mut self,
@@ -88,10 +95,11 @@ impl Exchanges {
         let id = peer.info.node;
         let ip = peer.info.addr.ip();
         if !list.wants_answer {
-            let Some(question) = self.asked.get_mut(&id).filter(|it| it.is_open) else {
+            let question = self.asked.get_mut(&id);
+            let was_asked = question.is_some_and(|it| std::mem::take(&mut it.is_open));
+            if !was_asked && !self.unreached.remove(&id) {
                 return Vec::new();
-            };
-            question.is_open = false;
+            }
             return list.records().map(|record| (record, Source::Relayed(ip))).collect();
         }
         self.answered.retain(|_, until| now < *until);
@@ -108,15 +116,28 @@ impl Exchanges {
 
 /// A flood empties discovery's own lists, but not that of the servers which we have as peers.
 fn answer(hub: &Hub, ours: &Enr) -> RecordList {
-    let servers = match &hub.config.recommend_only {
-        Some(recommended) => recommended.clone(),
-        None => hub.inspect(PeerManager::known_peers),
-    };
     let mut records = vec![ours.to_base64()];
-    records.extend(servers.into_iter().choose_multiple(&mut rand::rng(), RECORDS_PER_ANSWER - 1));
+    records.extend(some_servers(hub, PeerManager::known_peers));
     RecordList { wants_answer: false, records }
 }
 
+/// What a node that takes no peers tells a caller before it turns that away. It could not be asked otherwise.
+pub(crate) fn referral(hub: &Hub) -> Frame {
+    frame(&RecordList {
+        wants_answer: false,
+        records: some_servers(hub, PeerManager::known_servers),
+    })
+}
+
+fn some_servers(hub: &Hub, known: fn(&PeerManager) -> Vec<String>) -> Vec<String> {
+    let servers = hub.config.recommend_only.clone().unwrap_or_else(|| hub.inspect(known));
+    servers.into_iter().choose_multiple(&mut rand::rng(), RECORDS_PER_ANSWER - 1)
+}
+
+fn frame(list: &RecordList) -> Frame {
+    Frame { id: RECORDS, payload: alloy_rlp::encode(list).into() }
+}
+
 fn send(peer: &ConnectionHandle, list: &RecordList) {
-    peer.send_frame(Frame { id: RECORDS, payload: alloy_rlp::encode(list).into() });
+    peer.send_frame(frame(list));
 }

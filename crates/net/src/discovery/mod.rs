@@ -52,6 +52,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use self::bootnodes::Bootnodes;
 pub use self::exchange::RecordList;
+pub(crate) use self::exchange::referral;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
 pub use self::record::record;

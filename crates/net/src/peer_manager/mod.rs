@@ -462,6 +462,16 @@ impl PeerManager {
         self.table.known_peers()
     }
 
+    pub(crate) fn is_bootnode(&self, id: NodeId) -> bool {
+        self.table.nodes().any(|(its, node)| its == id && node.is_bootnode())
+    }
+
+    /// The records of all nodes that have themselves told us that they hold state.
+    pub(crate) fn known_servers(&self) -> Vec<String> {
+        let servers = self.table.nodes().filter(|(_, node)| node.holds_state());
+        servers.filter_map(|(_, node)| node.proven_record()).map(str::to_owned).collect()
+    }
+
     /// Whether `host` would be refused a slot for what it has sent.
     pub fn is_banned(&self, now: Duration, host: Host) -> bool {
         self.bans.banned(now, &self.table, true).contains(host)

@@ -1,7 +1,6 @@
 //! What a node learns about its own address.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::time::Duration;
 use std::{io, thread};
 
 use larkspur_net::{Config, Contact, Enr};
@@ -148,9 +147,8 @@ fn a_newcomer_finds_the_servers_although_no_udp_packet_of_its_reaches_the_bootno
     until("it has them all", || servers.iter().all(|server| has_peer(&newcomer, server)));
 }
 
-/// Records go over TCP only between peers that have a slot.
 #[test]
-fn known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it() {
+fn a_bootnode_that_takes_no_peers_names_servers_although_no_udp_reaches_it() {
     let bootnode = Node::start(Config { max_peers: 0, needs_peers: false, ..config() });
     let through = |url: String| Config { bootnodes: vec![url], ..config() };
     let server = Node::start(Config { needs_peers: false, ..through(bootnode.network.enr()) });
@@ -160,9 +158,7 @@ fn known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_
     let full = UdpSocket::bind("127.0.0.1:0").unwrap();
     let url = format!("{}?discport={}", bootnode.contact(), full.local_addr().unwrap().port());
     let newcomer = Node::start(through(url));
-    until("it has been turned away", || !newcomer.network.close_reasons().is_empty());
-    let event = newcomer.events.recv_timeout(Duration::from_secs(10));
-    assert!(event.is_err(), "it is fixed: {event:?}");
+    until("it is of use without", || has_peer(&newcomer, &server));
 }
 
 #[test]

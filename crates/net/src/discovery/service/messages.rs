@@ -126,23 +126,30 @@ impl Service {
 
     pub(super) fn on_timeout(&mut self, purpose: Purpose) {
         let now = self.now();
-        let ours = &self.local.snapshot().record;
         let id = match purpose {
             Purpose::Query(node) | Purpose::Page(node, _) | Purpose::Ping(node) => {
                 self.directory.remove(node.id(), node.host());
                 node.id()
             }
             Purpose::Record(target) => {
-                return self.exchanges.ask(now, &self.hub, node_id(&target.key), ours);
+                return self.turn_to_tcp(node_id(&target.key));
             }
             Purpose::DialBack(_) => return,
         };
-        self.exchanges.ask(now, &self.hub, id.raw().into(), ours);
+        self.turn_to_tcp(id.raw().into());
         if !self.crawl.on_timeout(now, id) {
             self.table.ping_soon(|other| other == id);
         } else if let Some(node) = self.table.remove(id) {
             self.lost.insert(now, node);
         }
+    }
+
+    /// A packet to node `id` has got no answer.
+    fn turn_to_tcp(&mut self, id: crate::NodeId) {
+        if self.hub.inspect(|manager| manager.is_bootnode(id)) {
+            self.exchanges.on_unreached(id);
+        }
+        self.exchanges.ask(self.now(), &self.hub, id, &self.local.snapshot().record);
     }
 
     /// `node` has answered a query with these `records`. Each may cost a signature check, so a long answer
