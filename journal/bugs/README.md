@@ -31,6 +31,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
+| [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [A flooded bootnode that takes no peers is of no use](discovery/forged-flood-hides-the-network.md) | `known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it` |

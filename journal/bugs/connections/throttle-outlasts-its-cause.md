@@ -31,6 +31,13 @@ During a probe, a favoured connection shares the link with one more. A fast newc
 Blocks behind a proxy may be slower. With `scripts/uplink` at 15 Mbit/s and `--relay`, a block's median was 818 ms beside nine downloads, and 936 ms with eight of them slow.
 The throttle's own entry has 675 and 798. These are single runs on a busy machine, and the old code was not run beside them.
 
+## What is left
+
+Beside seven readers of 40 kB/s, the newcomer has all that they leave, 86%, in its fourth second. But it stays in the paced group, falls to about half in every third second, and so averages 69%.
+
+Letting a connection out of the group once it is faster than all its competitors together was built. The newcomer then got 83%, and the queue's other tests passed. It was not kept: by reading, that connection would
+stay unpaced for good, and hold the rest of the group to their bare due, whoever it belongs to.
+
 ## Test
 
 In `crates/queue/tests/sending/proxy.rs`: `slow_readers_do_not_hold_a_fast_newcomer_to_their_rate` and `a_throttled_group_gets_the_link_soon_after_that_has_become_faster`.
