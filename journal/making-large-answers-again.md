@@ -26,6 +26,9 @@ The frame's last 16 bytes are its MAC, in both framings. If they differ from the
 By arithmetic, with 256 MiB and `n` equally slow readers of 8 MB, each answer is made at most about `n / 3` times. That is charged to the reader's address in the fair queue. While answers fit, each is made once.
 A connection sends nothing while it waits for its next part.
 
+A server with 256 MiB and nine threads for state was asked for five such codes by 100 readers of 200 kB/s. Its peak was 245 MiB, and it used 11 s of processor time in about half a minute. So the allocator now keeps no free memory
+while an answer is made again. That gave 179 MiB, for 34 s. Meanwhile a new node joined in 2 s and one of 0.2.0 in 5 s, and nobody was dropped.
+
 ## The receiver
 
 It cannot forget what has arrived, so it keeps its line. Giving out memory only as bytes come was weighed, with room always kept for one answer to finish. On paper, ten equal servers then fill the memory

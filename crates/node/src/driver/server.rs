@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::shared::Shared;
-use crate::allocator::release_spare_memory;
+use crate::allocator::{NoSpareMemory, release_spare_memory};
 
 /// One thread fills gigabits from memory. The others are for when it waits for the disk.
 /// A larger machine has one for each four cores, as it has for the network.
@@ -252,6 +252,7 @@ impl Server {
     /// Makes an answer of so many `items` again, and returns what that cost. The clock must not end it sooner than before.
     fn serve_again(&self, asked: &Asked, items: usize, refill: Refill) -> u64 {
         let began = Instant::now();
+        let _no_spare = NoSpareMemory::begin();
         let mut answer = self.answer(asked, Duration::MAX);
         answer.keep_whole_items(items);
         let charge = cost(&asked.request, &answer, began.elapsed());
