@@ -497,6 +497,7 @@ Commands, backups, RPC and `/status`.
 - [A backup of a damaged store exited with 0, and one of a mended store failed](operating/backup-of-damage.md)
 - [With a network file, `block` signed a number again, and `export` went by an earlier block](operating/block-signed-again-under-a-network-file.md)
 - [A node whose heals never gained did not say that it was stuck](operating/futile-heals-not-called-stuck.md)
+- [A heal that gained in a large storage tree was called stuck](operating/gaining-heal-called-stuck.md)
 - [`network restart` gave up confirmed blocks that only the chosen node had lost](operating/restart-from-a-node-that-was-set-back.md)
 - [A log that could not be written froze the node and its signals](operating/blocked-log.md)
 - [A closed store was reported as empty](operating/closed-store-seems-empty.md)

@@ -14,8 +14,8 @@ A node counted as stuck only if nothing came. The warning that healing is not ga
 
 The monitor notes the last pass at which the store grew, or a pass got further, by 1% (`node/src/monitor/futile.rs`). Four whole passes later the node gives advice, which names the measured limit: link, cap, peers, disk or processor.
 
-It goes by accounts. So a heal that spends over four passes in one large storage tree is called stuck, even if it is gaining there.
+At first it went by accounts alone, which [was wrong for large storage trees](gaining-heal-called-stuck.md).
 
 ## Test
 
-`a_node_is_stuck_only_once_four_whole_passes_have_got_no_further_and_not_made_it_synced`, in that file. It has not been seen on a real node.
+`a_node_is_stuck_only_once_four_whole_passes_have_got_no_further_and_not_made_it_synced`, in that file.

@@ -205,6 +205,7 @@ impl Recorder {
             debts: snap.debts().len() as u64,
             heal_passes: self.progress.heal_passes + heal.passes(),
             heal_share: heal.pivot().map_or(0.0, |_| heal.share_done()),
+            heal_storage: heal.pivot().and_then(|_| heal.storage_done()),
             heal_fetched: heal.fetched(),
             heal_pending: heal.pending() as u64,
             map: (0..=255).map(|byte| self.cell(snap, byte)).collect(),

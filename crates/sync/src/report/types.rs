@@ -99,6 +99,8 @@ pub struct Progress {
     pub heal_passes: u64,
     /// The share of the account keys that the current pass has reconciled, from 0 to 1.
     pub heal_share: f64,
+    /// The account of the first storage tree that the current pass is in, and the same share of that tree's keys.
+    pub heal_storage: Option<(B256, f64)>,
     /// Trie nodes that the current pass has fetched.
     pub heal_fetched: u64,
     /// Trie nodes that the current pass knows it still has to fetch.

@@ -74,20 +74,28 @@ impl Frontier {
         matches!(self.open.get(&ROOT), Some(Open::Unsketched(_)))
     }
 
-    /// The paths of the open nodes of the account tree, in order.
-    pub(super) fn account_paths(&self) -> impl Iterator<Item = &Path> {
-        self.open.keys().take_while(|(tree, _)| *tree == Tree::Accounts).map(|(_, path)| path)
+    /// The paths of the open nodes of `tree`, in order.
+    pub(super) fn paths(&self, tree: Tree) -> impl Iterator<Item = &Path> {
+        let from_root = self.open.range((tree, Path::ROOT)..).map(|(place, _)| place);
+        from_root.take_while(move |place| place.0 == tree).map(|(_, path)| path)
+    }
+
+    /// The account of the first storage tree that has open nodes.
+    pub(super) fn first_storage(&self) -> Option<B256> {
+        let ((tree, _), _) = self.open.range(FIRST_STORAGE..).next()?;
+        tree.account()
     }
 
     /// The keys under the open nodes of `tree`.
     pub(super) fn spans(&self, tree: Tree) -> impl Iterator<Item = Span> {
-        let from_root = self.open.range((tree, Path::ROOT)..).map(|(place, _)| place);
-        from_root.take_while(move |place| place.0 == tree).map(|(_, path)| path.span())
+        self.paths(tree).map(|path| path.span())
     }
 
     /// The account keys that come before every open node.
     pub(super) fn accounts_passed(&self) -> Option<Span> {
-        self.account_paths().next().map_or(Some(Span::ALL), |it| Span::ALL.before(it.first_key()))
+        self.paths(Tree::Accounts)
+            .next()
+            .map_or(Some(Span::ALL), |it| Span::ALL.before(it.first_key()))
     }
 
     pub(super) fn open(&mut self, (tree, path, node): MissingNode) {

@@ -165,8 +165,14 @@ impl Heal {
 
     /// The share of the account keys that the pass has been through.
     pub(crate) fn share_done(&self) -> f64 {
-        let open = self.pass.iter().flat_map(|pass| pass.frontier.account_paths());
-        1.0 - open.map(|path| 16f64.powi(-(path.depth() as i32))).sum::<f64>()
+        share_outside(self.pass.iter().flat_map(|pass| pass.frontier.paths(Tree::Accounts)))
+    }
+
+    /// The account of the first storage tree that the pass is in, and the share of that tree that it has been through.
+    pub(crate) fn storage_done(&self) -> Option<(B256, f64)> {
+        let frontier = &self.pass.as_ref()?.frontier;
+        let account = frontier.first_storage()?;
+        Some((account, share_outside(frontier.paths(Tree::Storage(account)))))
     }
 
     /// The size of the healed leaves that wait in memory for their write.
@@ -519,6 +525,11 @@ impl Heal {
     fn current(&mut self, id: u64) -> Option<&mut Pass> {
         self.pass.as_mut().filter(|_| id == self.last_id)
     }
+}
+
+/// The share of a tree's keys that is under none of these `paths`.
+fn share_outside<'a>(paths: impl Iterator<Item = &'a Path>) -> f64 {
+    1.0 - paths.map(|path| 16f64.powi(-(path.depth() as i32))).sum::<f64>()
 }
 
 /// How many nodes `peer` is asked for in about `bytes`, and the size of the answer for each.

@@ -189,6 +189,23 @@ fn healing_converges_on_a_root_that_keeps_moving_and_says_how_far_it_is() {
 }
 
 #[test]
+fn a_heal_says_how_far_it_is_in_a_large_storage_tree() {
+    let mut chain = Chain::with(|state| _ = state.insert(GIANT, Contents::contract(5000)));
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_slots(GIANT, |slots| slots.values_mut().step_by(3).for_each(|it| *it += 1));
+    joiner.answers_per_turn = 1;
+    let mut places = Vec::new();
+    for _ in 0..1000 {
+        joiner.turn(&chain, |_| true);
+        places.extend(joiner.engine.report().progress.heal_storage);
+    }
+    places.dedup();
+    assert!(places.iter().all(|(account, _)| *account == GIANT));
+    assert!(places.len() > 5 && places.is_sorted(), "{places:?}");
+    joiner.finish(&chain);
+}
+
+#[test]
 fn a_held_root_reads_the_same_all_through_a_heal_or_is_no_longer_held() {
     let small: fn(&mut State) =
         |state| state.values_mut().step_by(20).for_each(|account| *account = Contents::contract(2));
