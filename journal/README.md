@@ -83,6 +83,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A lone join fetches late ranges twice](late-ranges-fetched-twice.md) (replaced)
 - [A join fetches its last blocks beside its last ranges](the-last-blocks-of-a-join.md)
 - [A crowd outlives its servers](outliving-the-servers.md)
+- [Heals on a full processor](heals-on-a-full-processor.md)
 
 ### The chain
 
