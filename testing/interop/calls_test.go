@@ -218,6 +218,8 @@ func (c callers) agreeOnFailures() {
 		state := fields{scratch.Hex(): fields{"code": code}}
 		c.agree(code, fields{"to": scratch}, state, nil)
 		caller := program.New().Push(0).Op(vm.DUP1, vm.DUP1, vm.DUP1).Push(scratch).Push(60_000).Op(vm.STATICCALL)
+		// It returns the gas that is left. Otherwise our estimate would leave out what the inner call burns.
+		keep(keep(caller).Op(vm.GAS)).Op(vm.MSIZE, vm.PUSH0, vm.RETURN)
 		c.agree("a call to "+code, fields{"data": hexutil.Bytes(caller.Bytes())}, state, nil)
 	}
 	for _, panic := range []byte{0x00, 0x01, 0x11, 0x12, 0x21, 0x22, 0x31, 0x32, 0x41, 0x51, 0x99} {
