@@ -91,7 +91,14 @@ impl<'a> Import<'a> {
 
     fn added(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
-        if self.bytes >= BATCH_BYTES { self.write(self.writer.meta().gaps.clone()) } else { Ok(()) }
+        // A write is never cut across files, and compacting a file takes its room twice.
+        let options = self.writer.options();
+        let most_bytes = options.largest_block_bytes().max(options.file_bytes);
+        if self.bytes >= BATCH_BYTES.min(most_bytes as usize) {
+            self.write(self.writer.meta().gaps.clone())
+        } else {
+            Ok(())
+        }
     }
 
     fn write(&mut self, gaps: Gaps) -> Result<()> {

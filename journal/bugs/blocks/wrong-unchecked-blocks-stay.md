@@ -16,12 +16,14 @@ Those writes are provisional, in the new position `Tentative`. The store compact
 
 Two other ways were weighed and not built. Keeping all blocks in the block log takes memory and time without bound, since each new block has the root of all worked out. Refusing more blocks would stop a network whose nodes all stopped in a heal.
 
-What is left: nothing is compacted under provisional writes, so they become final when the size limit or the disk has no more room. The old leaves and the new cannot both be kept without that room, and nothing shows which are right until the last block. Passing the limit would only move that point to the end of the disk, which was too small for the heal already.
+Nothing is compacted under provisional writes, so at first their own garbage made them final: 40 blocks of 20 kB did, beside a slack of 800 kB. The state under them is now pinned when room is short, as the base under a heal is, and that garbage goes.
+
+What is left: they become final when the size limit or the disk has no room for the old leaves beside the new. Nothing shows which are right until the last block. Passing the limit would only move that point to the end of the disk, which was too small for the heal already.
 
 ## Cost
 
-Format 12, and a compaction before the first such write. A repair rolls these blocks back, and they have to be submitted again.
+Format 12, and a compaction before the first such write. Near the limit, each such write waits for compaction. A repair rolls these blocks back, and they have to be submitted again.
 
 ## Test
 
-`wrong_blocks_that_had_to_be_written_are_rolled_back_for_the_right_ones_whenever_it_crashes`, and for what is left `known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too`, in `crates/store/tests/store/unchecked.rs`.
+`wrong_blocks_that_had_to_be_written_are_rolled_back_for_the_right_ones_whenever_it_crashes`, `wrong_blocks_whose_writes_have_filled_the_size_limit_are_rolled_back_too`, and for what is left `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too`, in `crates/store/tests/store/unchecked.rs`.

@@ -1,6 +1,6 @@
 # Unchecked blocks passed the size limit, took a file each, and stayed if the disk was full
 
-Open again for the size limit, which [unchecked blocks can still pass](../../review-of-changed-tests.md). The fix below was replaced by [checking the root before the write](../../root-before-the-write.md).
+Fixed for every block that a node accepts. The fix below was replaced by [checking the root before the write](../../root-before-the-write.md).
 
 ## How it showed
 
@@ -26,9 +26,9 @@ These came with the fix that [lets such a block be taken back](../blocks/uncheck
 
 A wrong block that does not fit under the limit needs a peer's heal. Each such block is planned twice, and the disk is asked for room.
 
-## What is left
+## Two more ways past the limit
 
-Both tests that still fail have a slack of 100 kB, and proportions that a node does not have.
+[A review of the tests](../../review-of-changed-tests.md) found these. Both have a slack of 100 kB, and proportions that a node does not have.
 
 | test | over the limit | cause |
 |---|--:|---|
@@ -37,9 +37,12 @@ Both tests that still fail have a slack of 100 kB, and proportions that a node d
 
 Refusing a validator's block that is too large for the limit was tried. The whole folder then kept the limit, but such a store could not get its root back by blocks, which another test and the fuzzer demand. It was not kept.
 
-We had blamed the first on a block that rewrote every page. Loading a 32nd of the slack at a time would remove that file, and was not kept: it changes nothing in a node, and lays out the stores of many fault tests anew.
+Letting such a block wait in memory alone kept the limit too, but the fuzzer then saw the store's tip go back after a crash. So that case is open, and cannot be closed: a store that takes
+every block and forgets none needs 346 kB for those two, beside 170 kB of state and under a limit of about 360 kB. A node refuses any block of over a sixteenth of its slack before the store sees it.
+
+We had blamed the first on a block that rewrote every page. A load now writes no more at a time than the largest block may have. That changes nothing in a node either, but the store's limit no longer depends on a constant that happens to suit one slack.
 
 ## Test
 
-`unchecked_blocks_that_change_every_page_keep_within_the_size_limit`, `many_small_unchecked_blocks_share_a_file` and `a_wrong_block_is_taken_back_on_a_disk_that_is_full`,
-in `crates/store/tests/store/unchecked.rs`. The other tests there crash, fail, fill and damage the disk at each step, and the store's fuzzer has a variant with such blocks.
+`unchecked_blocks_that_change_every_page_keep_within_the_size_limit` (which leaves out the block log), its twin for small blocks (which does not), `many_small_unchecked_blocks_share_a_file` and `a_wrong_block_is_taken_back_on_a_disk_that_is_full`,
+in `crates/store/tests/store/unchecked.rs`. What is open has `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit`. The other tests there crash, fail, fill and damage the disk at each step, and the store's fuzzer has a variant with such blocks.

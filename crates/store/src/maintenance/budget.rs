@@ -110,10 +110,14 @@ impl Maintenance {
     /// Whether a write of `bytes` would take the folder past its size limit, or leave no room under that to
     /// compact after it. Room for a usual write is always kept.
     pub(crate) fn would_pass_limit(&self, writer: &Writer, bytes: u64) -> bool {
+        bytes > writer.options().usual_write_bytes() && !self.fits_under_limit(writer, bytes)
+    }
+
+    /// Whether the size limit has room for a write of `bytes`, and to compact after it.
+    pub(crate) fn fits_under_limit(&self, writer: &Writer, bytes: u64) -> bool {
         let DiskUse { bytes: used_bytes, limit_bytes, .. } = self.disk_use(writer);
         let Needs { compaction_bytes, snapshot_bytes, .. } = self.needs(writer);
-        bytes > writer.options().usual_write_bytes()
-            && used_bytes + bytes + compaction_bytes + snapshot_bytes > limit_bytes
+        used_bytes + bytes + compaction_bytes + snapshot_bytes <= limit_bytes
     }
 
     /// The most that can be written to the disk so that what it replaces can still be compacted.

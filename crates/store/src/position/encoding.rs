@@ -65,9 +65,12 @@ impl Decodable for Position {
             (RETURNING, Some(base), None) => Ok(Self::Returning(base)),
             (PINNED, Some(base), Some(end)) => Ok(Self::Pinned(base, progress, end)),
             (PARTIAL, base, None) => Ok(Self::Partial { base, progress, has_lost_records }),
-            (TENTATIVE | TENTATIVE_RETURNING, Some(base), None) => {
-                Ok(Self::Tentative { base, progress, is_returning: kind == TENTATIVE_RETURNING })
-            }
+            (TENTATIVE | TENTATIVE_RETURNING, Some(base), pinned_end) => Ok(Self::Tentative {
+                base,
+                progress,
+                is_returning: kind == TENTATIVE_RETURNING,
+                pinned_end,
+            }),
             _ => Err(Error::Custom("no such position")),
         }
     }

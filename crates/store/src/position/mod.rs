@@ -40,7 +40,7 @@ pub enum Position {
         /// Whether damage has cost records, which the blocks after the base need not bring back.
         has_lost_records: bool,
     },
-    /// It has no complete root either, and its last writes are provisional. They have blocks that may be wrong.
+    /// It has no complete root either, and its last writes can be rolled back. They have blocks that may be wrong.
     Tentative {
         /// The header that those blocks go on from.
         base: TrustedHeader,
@@ -48,6 +48,8 @@ pub enum Position {
         progress: Progress,
         /// Whether the next opening rolls the provisional writes back.
         is_returning: bool,
+        /// Where the log ended before those blocks, if that state is pinned and their writes are final.
+        pinned_end: Option<u64>,
     },
 }
 
@@ -116,10 +118,8 @@ impl Position {
             progress: self.progress().then(progress),
             has_lost_records: has_lost_records || self.has_lost_records(),
         };
-        let tentative = |base: &TrustedHeader, progress, is_returning| Self::Tentative {
-            base: base.clone(),
-            progress,
-            is_returning,
+        let tentative = |base: &TrustedHeader, progress, is_returning, pinned_end| {
+            Self::Tentative { base: base.clone(), progress, is_returning, pinned_end }
         };
         match (self, step) {
             (_, Step::Declare(header)) => Self::Complete(header),
@@ -150,12 +150,16 @@ impl Position {
                 Self::Partial { base: Some(base), progress, has_lost_records: false }
                 | Self::Moving(base, progress),
                 Step::BeginTentative,
-            ) => tentative(base, progress.clone(), false),
-            (Self::Tentative { base, is_returning, .. }, Step::Write { progress, .. }) => {
-                tentative(base, self.progress().then(progress), *is_returning)
-            }
+            ) => tentative(base, progress.clone(), false, None),
+            (
+                Self::Tentative { base, is_returning, pinned_end, .. },
+                Step::Write { progress, .. },
+            ) => tentative(base, self.progress().then(progress), *is_returning, *pinned_end),
             (Self::Tentative { base, .. }, Step::RollBack) => {
-                tentative(base, self.progress(), true)
+                tentative(base, self.progress(), true, None)
+            }
+            (Self::Tentative { base, is_returning: false, .. }, Step::Pin(end)) => {
+                tentative(base, self.progress(), false, Some(end.to_word()))
             }
             (_, step @ (Step::Pin(_) | Step::PinEarlier(..) | Step::BeginTentative))
             | (Self::Returning(_), step @ (Step::Write { .. } | Step::GiveUpBase))
@@ -216,12 +220,15 @@ impl Position {
 
     /// Whether nothing that the last writes have replaced may leave the disk, since they may be rolled back.
     pub(crate) fn is_provisional(&self) -> bool {
-        matches!(self, Self::Moving(..) | Self::Returning(_) | Self::Tentative { .. })
+        matches!(
+            self,
+            Self::Moving(..) | Self::Returning(_) | Self::Tentative { pinned_end: None, .. }
+        )
     }
 
     /// Where the log ended at a base that is pinned.
     pub(crate) fn pinned_end(&self) -> Option<files::LogPosition> {
-        if let Self::Pinned(.., end) = self {
+        if let Self::Pinned(.., end) | Self::Tentative { pinned_end: Some(end), .. } = self {
             Some(files::LogPosition::from_word(*end))
         } else {
             None

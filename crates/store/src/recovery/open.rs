@@ -36,7 +36,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
     let mut replayed = replay_sound(folder, &options, Until::LastWholeWrite)?;
     match replayed.pinned_base() {
         Some(mark) if options.read_only => {
-            let hides_heal = !replayed.unfinished.is_unwanted;
+            let hides_heal = !replayed.unfinished.is_unwanted && replayed.meta.position.has_base();
             let base = folder.at_base(&mark)?;
             drop(replayed);
             return Ok(Opened { hides_heal, ..open(&base, options)? });

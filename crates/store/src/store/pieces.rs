@@ -121,7 +121,7 @@ impl Store {
             if !is_large && self.compact_beside_base(bytes)? {
                 continue;
             }
-            if self.end_tentative_without_room(bytes)? {
+            if self.compact_among_tentative(bytes)? {
                 continue;
             }
             if !self.fits(bytes) && !self.must_reopen() {

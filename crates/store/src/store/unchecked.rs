@@ -141,15 +141,27 @@ impl Store {
         self.begin_file_with(Step::BeginTentative)
     }
 
-    /// Makes those writes final if compaction cannot wait until after one of `bytes`. Returns whether it has.
-    pub(super) fn end_tentative_without_room(&mut self, bytes: u64) -> Result<bool> {
+    /// Compacts if that cannot wait until after a write of `bytes`, and returns whether it has. The state under
+    /// those writes is pinned, so that their own garbage can go. If that is too little, they stay for good.
+    pub(super) fn compact_among_tentative(&mut self, bytes: u64) -> Result<bool> {
         let is_open = self.position().is_tentative() && !self.must_reopen();
         if !is_open || self.maintenance.can_wait_for(&self.writer, bytes) {
             return Ok(false);
         }
-        self.give_up_base()?;
+        let version = self.writer.version();
+        if self.position().is_provisional() {
+            self.maintenance.pin_base(&mut self.writer, self.provisional.start)?;
+        }
         self.maintenance.compact_for(&mut self.writer, bytes)?;
-        Ok(true)
+        // The next block is saved after this write.
+        let with_block = bytes + self.writer.options().block_log_bytes();
+        if !self.maintenance.has_disk_for(&self.writer, bytes)
+            || !self.maintenance.fits_under_limit(&self.writer, with_block)
+        {
+            self.give_up_base()?;
+            self.maintenance.compact_for(&mut self.writer, bytes)?;
+        }
+        Ok(self.writer.version() != version)
     }
 
     /// Forgets the unchecked blocks of a store that has declared a header, or rolls back the heal that they wait for.

@@ -271,9 +271,28 @@ fn wrong_blocks_that_had_to_be_written_are_rolled_back_for_the_right_ones_whenev
 }
 
 #[test]
-#[should_panic(expected = "a wrong block has stayed")]
-fn known_issue_wrong_blocks_that_have_filled_the_size_limit_are_rolled_back_too() {
+fn wrong_blocks_whose_writes_have_filled_the_size_limit_are_rolled_back_too() {
     let options = room_for_two_blocks();
+    let (disk, right) = with_stray_blocks(&options, 40);
+    let repaired = disk.copy();
+    repaired.repair_store(options.clone()).unwrap();
+    assert!(is_put_right(&repaired, &options, &right), "a wrong block has stayed");
+    let read = disk.open_store(Options { read_only: true, ..options.clone() }).unwrap();
+    assert!(!read.has_base() && !read.is_healing_over_base());
+    assert!(disk.used_bytes() <= options.disk_limit_bytes(read.stored_bytes()));
+    drop(read);
+    let (is_right, moments) = disk.record(|| is_put_right(&disk, &options, &right));
+    assert!(is_right, "a wrong block has stayed");
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        assert!(is_put_right(&crashed(moment, at % CRASHES.len(), at), &options, &right), "{at}");
+    });
+}
+
+/// The limit has no room for the leaves that they replace beside their own.
+#[test]
+#[should_panic(expected = "a wrong block has stayed")]
+fn known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too() {
+    let options = Options { slack_bytes: 100_000, ..room_for_two_blocks() };
     let (disk, right) = with_stray_blocks(&options, 40);
     let is_right = is_put_right(&disk, &options, &right);
     let store = disk.open_store(options).unwrap();
@@ -321,14 +340,10 @@ fn small_unchecked_blocks_keep_within_the_size_limit_while_files_are_smaller_tha
     assert!(percent <= 100, "{percent}%");
 }
 
-/// The state is in one file as large as the slack, and compacting a file takes its room twice. A node loads
-/// a 32nd of its slack at a time.
 #[test]
-#[should_panic(expected = "the folder has passed its size limit")]
-fn known_issue_small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
+fn small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
     let percent = most_percent(2_000, &[(0, 150); 30], |_| true);
-    assert!(percent <= 120, "it has become worse: {percent}%");
-    assert!(percent <= 100, "the folder has passed its size limit");
+    assert!(percent <= 100, "{percent}%");
 }
 
 #[test]
