@@ -257,7 +257,10 @@ impl Supervisor {
                 self.logged = None;
                 Ok(Some((store, is_checked)))
             }
-            Err(Error::Damaged(_)) => Ok(None),
+            Err(Error::Damaged(why)) => {
+                warn!("the store needs a full repair: {why}");
+                Ok(None)
+            }
             Err(Error::Locked) => {
                 self.remedy.mend = Some((store, is_checked));
                 Err(Error::Locked)

@@ -73,7 +73,11 @@ impl Store {
         }
         self.drop_in_place(&bad, &repair)?;
         self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
-        self.redo_lost_writes()?;
+        // The repair that follows cannot know what has gone here.
+        self.redo_lost_writes().map_err(|error| match error {
+            Error::Damaged(why) => Error::Damaged(format!("it has {repair}; and {why}")),
+            error => error,
+        })?;
         self.hold_head();
         Ok(repair)
     }

@@ -564,6 +564,23 @@ fn code_that_only_a_lost_page_names_is_not_collected() {
 }
 
 #[test]
+fn a_mending_that_meets_more_damage_says_what_it_has_dropped() {
+    let mut world = World::sized(0, 60, 0);
+    deploy(&mut world, &code(0), 1);
+    world.codes.push(code(0));
+    let (mut validator, _) = Validator::new(world, options()).restart();
+    validator.confirm(|world| world.large_block(60, 0, 0));
+    let disk = validator.disk.copy();
+    let mut store = disk.open_store(options()).unwrap();
+    rot(&disk, keccak256(code(0)).as_slice());
+    store.reader().scrub(|| true).unwrap_err();
+    let slots = validator.world.state.leaves(Tree::Storage(B256::repeat_byte(7)));
+    rot(&disk, &slots.iter().next().unwrap().0[16..]);
+    let error = store.mend().unwrap_err().to_string();
+    assert!(error.contains("the accounts under"), "{error}");
+}
+
+#[test]
 fn code_comes_back_from_a_saved_block_however_many_accounts_name_it() {
     let options = Options { network: 1, ..Options::default() };
     let mut world = World::sized(0, 0, 0);
