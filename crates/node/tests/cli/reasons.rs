@@ -4,16 +4,18 @@ use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::Address;
-use larkspur_chain::{Block, Header, Network, SignedHeader};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
+use larkspur_chain::{AccountChange, AccountState, Block, Header, Network, SignedHeader};
 use larkspur_net::rlpx::{DISCONNECT, DisconnectReason};
 use larkspur_net::{Config, Contact, Event, NetworkHandle, random_key};
+use larkspur_store::Store;
 use larkspur_sync::Now;
+use larkspur_trie::Leaves;
 use larkspur_wire::Gossip;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Place, Running};
+use crate::harness::{PATIENCE, Place, Running};
 use crate::{RUN, common};
 
 /// Waits for the reason `code`, with `words` in its text.
@@ -262,4 +264,72 @@ fn the_sender_of_a_malformed_request_or_of_an_oversized_message_is_listed_as_a_l
         node.wait_until("it is listed", |status| status["liars"][0]["lies"].as_u64() >= Some(1));
         peer.stop();
     }
+}
+
+/// A chain with four roots a second, and its only server.
+struct FastChain {
+    server: Running,
+    validator: Store,
+    place: Place,
+}
+
+impl FastChain {
+    const INTERVAL: Duration = Duration::from_millis(250);
+
+    fn new() -> Self {
+        let place = Place::new();
+        let network =
+            Network { root_interval: Self::INTERVAL, retained_roots: 1024, ..common::network() };
+        place.write("network.toml", &network.to_toml());
+        common::genesis(&place.path("server/state"));
+        let server = place.start(&format!("{RUN} --datadir server"));
+        let mut chain =
+            Self { server, validator: common::genesis(&place.path("validator")), place };
+        chain.extend(&Block::default());
+        chain
+    }
+
+    fn extend(&mut self, block: &Block) {
+        sleep(Self::INTERVAL);
+        let header = common::apply(&mut self.validator, block, Now::unix_ms());
+        let answer = self.server.submit(header.signed(), &block.encode());
+        assert!(answer["error"].is_null(), "{answer}");
+    }
+
+    fn start_node(&self, flags: &str) -> Running {
+        self.place.start(&format!("{RUN} --peer {} {flags}", self.server.enode()))
+    }
+}
+
+/// A block that gives the contract this `code` and these `slots`.
+fn changing_contract(code: Bytes, slots: Leaves) -> Block {
+    let state = Some(AccountState { nonce: 3, balance: U256::ZERO, code_hash: keccak256(&code) });
+    let change = AccountChange { key: keccak256(common::CONTRACT), wipe: false, state, slots };
+    Block { accounts: vec![change], codes: vec![code] }
+}
+
+#[test]
+fn headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain() {
+    let mut chain = FastChain::new();
+    let code = (0..250_000u32).flat_map(|at| keccak256(at.to_be_bytes()).0).collect();
+    chain.extend(&changing_contract(code, Leaves::default()));
+    (0..8).for_each(|_| chain.extend(&Block::default()));
+    let joiner = chain.start_node("--download-rate 4Mbit");
+    let deadline = Instant::now() + PATIENCE;
+    let mut reasons = Vec::new();
+    loop {
+        chain.extend(&Block::default());
+        let status = joiner.status();
+        assert!(Instant::now() < deadline, "{status}");
+        // By then the last header from before the code is stale.
+        match status["peers"][0]["bytes"].as_u64().unwrap_or(0) {
+            ..2_000_000 => {}
+            2_000_000..7_000_000 => reasons.push(status["reason_code"].clone()),
+            _ => break,
+        }
+    }
+    let downloading = reasons.iter().filter(|reason| *reason == "downloading").count();
+    assert!(2 * downloading > reasons.len(), "{reasons:?}");
+    // Now the chain has halted.
+    joiner.wait_for("no_fresh_root");
 }

@@ -20,6 +20,8 @@ pub struct Report {
     pub unknown_validators: usize,
     /// How long ago a peer last sent something that verified or a fair part of a long reply, or else the engine started.
     pub served_ago: Duration,
+    /// Whether every peer that serves roots is in the middle of a long reply, behind which its headers wait.
+    pub are_headers_held_up: bool,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
