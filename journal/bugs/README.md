@@ -494,6 +494,7 @@ Commands, backups, RPC and `/status`.
 - [Four calls answered where they should have failed, or gave a default](operating/answers-that-should-be-errors.md)
 - [A backup could link the files of another store](operating/backup-links-another-store.md)
 - [A backup took a dead disk for bad sectors, and copied zeros for hours](operating/backup-of-a-dead-disk.md)
+- [A node that kept losing ground never said that it was stuck](operating/losing-ground-in-silence.md)
 - [While a large reply arrived, a joiner said that there was no fresh root](operating/long-reply-taken-for-a-halt.md)
 - [A backup of a damaged store exited with 0, and one of a mended store failed](operating/backup-of-damage.md)
 - [With a network file, `block` signed a number again, and `export` went by an earlier block](operating/block-signed-again-under-a-network-file.md)

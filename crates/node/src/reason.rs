@@ -110,6 +110,11 @@ impl Reason {
         }
     }
 
+    /// Whether the node is fetching what it lacks, with nothing in its way.
+    pub(crate) fn is_fetching(&self) -> bool {
+        matches!(self, Self::Downloading | Self::Healing | Self::CatchingUp)
+    }
+
     /// Whether the node has no peers or trusts no fresh root, which another network file may change.
     pub fn may_need_network_file(&self) -> bool {
         matches!(

@@ -65,6 +65,9 @@ pub struct Status {
     /// How far its join has come.
     #[serde(flatten)]
     pub progress: Progress,
+    /// Whether a long reply with state is arriving, which no counter shows until it ends.
+    #[serde(skip)]
+    pub is_state_arriving: bool,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
@@ -90,6 +93,11 @@ impl Status {
     /// Whether the node is complete at a fresh root, and so answers reads.
     pub fn synced(&self) -> bool {
         self.reason == Reason::Following
+    }
+
+    /// The state that has verified: ranges, code and healing, but no blocks.
+    pub(crate) fn fetched_bytes(&self) -> u64 {
+        self.progress.verified_bytes + self.progress.heal_bytes
     }
 }
 

@@ -12,7 +12,7 @@ A node counted as stuck only if nothing came. The warning that healing is not ga
 
 ## Fix
 
-The monitor notes the last pass at which the store grew, or a pass got further, by 1% (`node/src/monitor/futile.rs`). Four whole passes later the node gives advice, which names the measured limit: link, cap, peers, disk or processor.
+The monitor notes the last pass at which the store grew, or a pass got further, by 1% (`node/src/monitor/gain.rs`). Four whole passes later the node gives advice, which names the measured limit: link, cap, peers, disk or processor.
 
 At first it went by accounts alone, which [was wrong for large storage trees](gaining-heal-called-stuck.md).
 

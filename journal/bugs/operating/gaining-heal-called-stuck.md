@@ -26,5 +26,5 @@ A node that only keeps level can get further than ever by chance. It then drops 
 
 ## Tests
 
-`a_node_whose_passes_get_further_in_storage_alone_is_not_stuck`, in `node/src/monitor/futile.rs`, fails without the fix. It also has passes that get no further.
+`a_node_whose_passes_get_further_in_storage_alone_is_not_stuck`, in `node/src/monitor/gain.rs`, fails without the fix. It also has passes that get no further.
 `a_heal_says_how_far_it_is_in_a_large_storage_tree`, in `crates/sync/tests/traps`, checks the engine's figure.

@@ -88,6 +88,7 @@ impl Backend for Node {
             peers: peers.collect(),
             liars,
             held_up_by: self.shared.offenders.lock().stallers(Instant::now()),
+            is_state_arriving: report.is_state_arriving,
             undurable_bytes: report.undurable_bytes,
             checkpoints: report.checkpoints,
             disk_wait_seconds: (report.held_back + own_delay).as_secs_f64(),

@@ -122,8 +122,7 @@ impl Forecast {
     /// Learns from `seconds` that led from one status to the next. Time spent stuck teaches
     /// nothing about speed and is left out, unless the work went on, as it does with a wrong clock.
     pub(crate) fn observe(&mut self, before: &Status, now: &Status, seconds: f64) {
-        let fetched = |status: &Status| status.progress.verified_bytes + status.progress.heal_bytes;
-        let working = now.reason.advice().is_none() || fetched(now) > fetched(before);
+        let working = now.reason.advice().is_none() || now.fetched_bytes() > before.fetched_bytes();
         if now.synced() {
             *self = Self::resume(JoinRates { done: MAX_UNSYNCED_PROGRESS, ..JoinRates::default() });
         } else if working && is_open(now) {
@@ -224,7 +223,8 @@ impl Forecast {
             },
             // That takes as long as reading the whole store, and the reason shows its progress.
             Phase::Follow if matches!(status.reason, Reason::CheckingFiles { .. }) => None,
-            // What remains is at most a window of blocks, which takes moments.
+            // Blocks may come no faster than the chain makes them.
+            Phase::Follow if status.root_age_seconds > Some(status.root_max_age_seconds) => None,
             Phase::Follow => Some(0.0),
         }
     }

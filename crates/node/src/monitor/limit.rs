@@ -127,7 +127,7 @@ impl Gauge {
 
     /// The bytes a second that have lately verified, of ranges, code and healing alike.
     pub(crate) fn verified_rate(&self) -> f64 {
-        self.rate(|it| (it.status.progress.verified_bytes + it.status.progress.heal_bytes) as f64)
+        self.rate(|it| it.status.fetched_bytes() as f64)
     }
 
     /// The limit, if it can be told.

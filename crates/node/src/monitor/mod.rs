@@ -5,7 +5,7 @@
 
 mod disk;
 mod forecast;
-mod futile;
+mod gain;
 mod history;
 mod limit;
 mod report;
@@ -20,12 +20,12 @@ use rustix::time::{ClockId, clock_gettime};
 
 use self::disk::Disk;
 use self::forecast::{Forecast, JoinRates};
-use self::futile::LastGain;
+use self::gain::Gain;
 use self::history::{History, Point};
 pub use self::limit::Limit;
 use self::limit::{Gauge, Sample};
 pub use self::report::{Report, State};
-use crate::{Backend, DataDir, Reason, Settings, Status};
+use crate::{Backend, DataDir, Settings, Status};
 
 /// How often the counters are read: as often as a person looks.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ pub struct Monitor {
 
 struct Watch {
     forecast: Forecast,
-    last_gain: LastGain,
+    gain: Gain,
     gauge: Gauge,
     history: History,
     disk: Disk,
@@ -54,7 +54,7 @@ impl Monitor {
     ) -> io::Result<Arc<Self>> {
         let watch = Watch {
             forecast: Forecast::resume(load_pace(&datadir.pace()).unwrap_or_default()),
-            last_gain: LastGain::default(),
+            gain: Gain::default(),
             gauge: Gauge::new(settings.download_rate),
             history: History::new(),
             disk: Disk::default(),
@@ -75,20 +75,21 @@ impl Monitor {
     pub fn report(&self) -> Report {
         let status = self.node.status();
         let watch = self.watch.lock();
-        let working = matches!(status.reason, Reason::Downloading | Reason::Healing);
+        let limit = watch.gauge.limit().filter(|_| status.reason.is_fetching());
         let heal_gaining = watch.forecast.gaining(&status);
-        let futile = watch.last_gain.advice(&status.progress, watch.gauge.limit());
+        let not_gaining = watch.gain.advice(&status, limit);
+        let has_end = not_gaining.is_none();
         Report {
             state: if status.synced() { State::Synced } else { State::Syncing },
             reason: status.reason.to_string(),
             reason_code: status.reason.code().to_owned(),
-            advice: status.reason.advice().map(str::to_owned).or(futile.filter(|_| working)),
+            advice: status.reason.advice().map(str::to_owned).or(not_gaining),
             warnings: warnings(&status, &watch.disk, heal_gaining),
             progress: watch.forecast.done(&status),
-            seconds_left: watch.forecast.seconds_left(&status),
-            seconds_left_range: watch.forecast.seconds_left_range(&status),
+            seconds_left: watch.forecast.seconds_left(&status).filter(|_| has_end),
+            seconds_left_range: watch.forecast.seconds_left_range(&status).filter(|_| has_end),
             rate: watch.gauge.verified_rate(),
-            limit: if working { watch.gauge.limit() } else { None },
+            limit,
             heal_gaining,
             disk_free_bytes: watch.disk.free_bytes,
             disk_room_bytes: watch.disk.room_bytes(&status.progress),
@@ -112,10 +113,10 @@ impl Monitor {
         let cpu_wait = (!status.synced()).then(crate::machine::join_cpu_wait);
 
         let mut watch = self.watch.lock();
-        let Watch { forecast, last_gain, gauge, history, .. } = &mut *watch;
-        last_gain.observe(&status.progress, status.synced());
+        let Watch { forecast, gain, gauge, history, .. } = &mut *watch;
         if let Some(last) = gauge.last() {
             forecast.observe(&last.status, &status, seconds - last.seconds);
+            gain.observe(&last.status, &status, seconds - last.seconds);
         }
         history.offer(Point {
             seconds,

@@ -74,8 +74,11 @@ impl Report {
     pub fn pace(&self) -> Option<String> {
         let mut parts = Vec::new();
         if let Some(limit) = self.limit {
-            let rate = units::size(self.rate as u64);
-            parts.push(format!("{rate}/s from {}, limited by {limit}", self.peers()));
+            // The rate does not count blocks.
+            if self.reason_code != Reason::CatchingUp.code() {
+                parts.push(format!("{}/s from {}", units::size(self.rate as u64), self.peers()));
+            }
+            parts.push(format!("limited by {limit}"));
         }
         match self.heal_gaining {
             Some(true) => parts.push("gaining on the chain".to_owned()),

@@ -333,3 +333,30 @@ fn headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain() {
     // Now the chain has halted.
     joiner.wait_for("no_fresh_root");
 }
+
+#[test]
+fn a_follower_that_keeps_losing_ground_is_stuck_and_names_its_cap() {
+    let mut chain = FastChain::new();
+    let follower = chain.start_node("--download-rate 100kbit");
+    let deadline = Instant::now() + PATIENCE;
+    while follower.status()["state"] != "synced" {
+        assert!(Instant::now() < deadline, "{}", follower.status());
+        chain.extend(&Block::default());
+    }
+    let mut keys = Vec::from_iter((0..400u32).map(|at| keccak256(at.to_be_bytes())));
+    keys.sort();
+    let mut value = keys[0];
+    let status = loop {
+        let slots = keys.iter().map(|key| {
+            value = keccak256(value);
+            (*key, [&[1], &value[1..]].concat())
+        });
+        chain.extend(&changing_contract(common::CODE.into(), slots.collect()));
+        let status = follower.status();
+        if status["advice"].as_str().is_some_and(|it| it.contains("Raise --download-rate")) {
+            break status;
+        }
+        assert!(Instant::now() < deadline, "{status}");
+    };
+    assert!(status["limit"] == "cap" && status["seconds_left"].is_null(), "{status}");
+}

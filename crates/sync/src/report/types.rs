@@ -22,6 +22,8 @@ pub struct Report {
     pub served_ago: Duration,
     /// Whether every peer that serves roots is in the middle of a long reply, behind which its headers wait.
     pub are_headers_held_up: bool,
+    /// Whether a long reply with state is arriving, which no counter shows until it ends.
+    pub is_state_arriving: bool,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
