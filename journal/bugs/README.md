@@ -191,6 +191,7 @@ Keeping up with the head, and passing blocks on.
 - [A node that was a block behind when all stopped could not get that block](following/block-lost-in-an-outage.md)
 - [A peer that serves a few heals and stops can prolong a jam](following/brief-server-prolongs-a-jam.md)
 - [An honest node was called a liar for the chunk list of its own header](following/chunk-list-of-another-header.md)
+- [A restart threw away the verified chunks of a block](following/restart-loses-chunks.md)
 - [A damaged node far ahead of its peers waits for them, and they for it](following/damaged-node-far-ahead-of-its-peers.md)
 - [One peer could make a node on late blocks stale](following/false-heal-makes-a-node-stale.md)
 - [One peer can make a node stale if its blocks are five roots late](following/false-heal-on-later-blocks.md)

@@ -11,6 +11,7 @@
 
 pub(crate) mod abort_on_panic;
 mod calls;
+mod chunk_files;
 mod clock;
 mod config;
 mod eth_status;
@@ -213,6 +214,10 @@ impl Node {
         let trust = node.trust.clone();
         let saver = node
             .spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
+        let restore = |chunks| node.shared.chain.restore_chunks(chunks);
+        let chunk_files = chunk_files::ChunkFiles::open(datadir.path(), restore);
+        let interval = settings.checkpoint_interval;
+        node.spawn("chunks", move |shared, _| chunk_files.save_periodically(&shared, interval))?;
         let trust = node.trust.clone();
         node.spawn(SYNC_LOOP, move |shared, net| {
             sync_loop::run(&shared, &net, engine, &trust, &saver, vote_lock)

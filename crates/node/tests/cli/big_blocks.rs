@@ -137,3 +137,37 @@ pub(crate) fn bare_joiner(
     };
     (net, peer, events)
 }
+
+#[test]
+fn a_restart_keeps_the_verified_chunks_of_a_block_and_fetches_a_damaged_one_again() {
+    let (place, server) = network();
+    let follow = |flags: &str| {
+        place.start(&format!("{RUN} --datadir follower --peer {} {flags}", server.enode()))
+    };
+    let submit = |changes: Value| {
+        make_block(&place, &changes, "--key a.key --key b.key");
+        place.output(SUBMIT);
+    };
+    let received = |status: &Value| status["peers"][0]["bytes"].as_u64().unwrap_or(0);
+    submit(json!([]));
+    let follower = follow("");
+    follower.wait_for_block(1);
+    follower.stop();
+    let code = Bytes::from_iter((0..125_000u32).flat_map(|at| keccak256(at.to_be_bytes()).0));
+    submit(json!([{ "address": KEPT, "code": code }]));
+
+    let follower = follow("--download-rate 4Mbit");
+    follower.wait_until("most of the block has come", |status| received(status) > 2_500_000);
+    follower.stop();
+    let path = place.path("follower/2.larkspur-chunks");
+    if let Ok(mut saved) = std::fs::read(&path) {
+        saved[20_000] ^= 1;
+        std::fs::write(&path, saved).unwrap();
+    }
+
+    let follower = follow("");
+    let status = follower.wait_for_block(2);
+    assert!(received(&status) < 3_000_000 && status["lies"] == 0, "{status}");
+    assert!(follower.call("eth_getCode", json!([KEPT]))["result"] == json!(code));
+    wait_until("the file is removed", || !path.exists());
+}

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_store::{OldBlocks, Skip};
-use larkspur_wire::{Raw, Request, Response};
+use larkspur_wire::{Chunks, Raw, Request, Response};
 use parking_lot::RwLock;
 
 use super::blocks::Blocks;
+use super::chunks::SavedChunks;
 use super::standing::Standing;
 use super::{Equivocations, Freshness, Headers, ServedChunks};
 
@@ -45,6 +46,7 @@ impl Snapshot {
 pub struct ChainReader {
     blocks: Blocks,
     chunks: ServedChunks,
+    saved_chunks: SavedChunks,
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
 }
@@ -52,11 +54,36 @@ pub struct ChainReader {
 impl ChainReader {
     pub(super) fn new(blocks: Blocks, freshness: Freshness, snapshot: Snapshot) -> Self {
         let snapshot = Arc::new(RwLock::new(snapshot));
-        Self { blocks, chunks: ServedChunks::default(), freshness, snapshot }
+        Self {
+            blocks,
+            chunks: ServedChunks::default(),
+            saved_chunks: SavedChunks::default(),
+            freshness,
+            snapshot,
+        }
     }
 
     pub(crate) fn chunks(&self) -> &ServedChunks {
         &self.chunks
+    }
+
+    pub(crate) fn saved_chunks(&self) -> &SavedChunks {
+        &self.saved_chunks
+    }
+
+    /// The verified chunks of each block that is not whole yet, with its list. The caller should save them.
+    pub fn unfinished_blocks(&self) -> Vec<Chunks> {
+        self.chunks.unfinished()
+    }
+
+    /// Takes in what an earlier run has saved of one such block. It is verified again.
+    pub fn restore_chunks(&self, chunks: Chunks) {
+        self.saved_chunks.insert(chunks);
+    }
+
+    /// Whether the chunks that were restored for block `number` still wait for it to be wanted.
+    pub fn has_restored_chunks(&self, number: u64) -> bool {
+        self.saved_chunks.contains(number)
     }
 
     pub(super) fn publish(&self, snapshot: Snapshot) {

@@ -44,6 +44,7 @@ impl Engine {
         let wanted = self.syncer.as_ref().map_or(0..0, Syncer::wanted_blocks);
         let liars = self.chunks.want(wanted, &self.chain, self.clock.now());
         self.blame_for_chunks(liars);
+        self.chunks.resume(&self.chain);
         let requests = self.chunks.dispatch(&mut self.peers, self.clock.now());
         self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }

@@ -9,9 +9,10 @@ use std::time::Duration;
 use alloy_primitives::Bytes;
 use larkspur_chain::{Chunking, TrustedChunkList, TrustedHeader};
 use larkspur_trie::keccak_all;
-use larkspur_wire::{ChunkSet, PeerId};
+use larkspur_wire::{ChunkSet, Chunks, PeerId};
 
 use super::ServedChunks;
+use crate::chain::Chain;
 
 /// The chunks of one block that have come. They never take more memory than the block.
 #[derive(Debug)]
@@ -29,8 +30,8 @@ pub(super) struct Assembly {
     pub without_list: BTreeSet<PeerId>,
     pub refusers: BTreeSet<PeerId>,
     list: Option<TrustedChunkList>,
-    /// By index, each with its sender.
-    chunks: BTreeMap<usize, (Bytes, PeerId)>,
+    /// By index, each with its sender unless an earlier run has saved it.
+    chunks: BTreeMap<usize, (Bytes, Option<PeerId>)>,
     /// Those of them that match the list.
     checked: ChunkSet,
 }
@@ -88,7 +89,26 @@ impl Assembly {
     /// Keeps `chunk` unless one has come for its `index`.
     pub(super) fn insert(&mut self, index: usize, chunk: &[u8], sender: PeerId) {
         // A copy, so that keeping one chunk does not keep the whole reply.
-        self.chunks.entry(index).or_insert_with(|| (Bytes::copy_from_slice(chunk), sender));
+        self.chunks.entry(index).or_insert_with(|| (Bytes::copy_from_slice(chunk), Some(sender)));
+    }
+
+    /// Takes in those of the `saved` chunks that are true. One chunk is always left to fetch, since a reply
+    /// is what completes a block.
+    pub(super) fn resume(&mut self, saved: Chunks, chain: &Chain) {
+        let Some((list, validators)) = saved.list.zip(chain.signers(&self.header)) else { return };
+        let Ok(list) = list.verify(&self.header, validators) else { return };
+        let served = chain.reader().chunks();
+        self.set_list(list, served);
+        if !self.has_list() {
+            return;
+        }
+        let count = self.chunking().count();
+        for (index, chunk) in saved.indices.iter().zip(saved.chunks) {
+            if index < count && self.chunks.len() + 1 < count {
+                self.chunks.entry(index).or_insert((chunk, None));
+            }
+        }
+        self.check(served);
     }
 
     /// The block, if all chunks have come and the header names what they give.
@@ -113,7 +133,9 @@ impl Assembly {
             if hash == list.hashes[index] {
                 served.insert_chunk(&self.header, index, chunk.clone());
             } else {
-                liars.insert(*sender);
+                if let Some(sender) = sender {
+                    liars.insert(*sender);
+                }
                 self.chunks.remove(&index);
             }
         }
@@ -124,21 +146,21 @@ impl Assembly {
     /// Drops what `liar` has sent, as far as that has not been checked.
     pub(super) fn distrust(&mut self, liar: PeerId) {
         if !self.has_list() {
-            self.chunks.retain(|_, (_, sender)| *sender != liar);
+            self.chunks.retain(|_, (_, sender)| *sender != Some(liar));
         }
     }
 
     /// The peer that has sent every chunk so far, if one has.
     pub(super) fn only_sender(&self) -> Option<PeerId> {
         let mut senders = self.chunks.values().map(|(_, sender)| *sender);
-        let first = senders.next()?;
-        senders.all(|sender| sender == first).then_some(first)
+        let first = senders.next()??;
+        senders.all(|sender| sender == Some(first)).then_some(first)
     }
 
     /// Who has sent chunks that the true `block` refutes.
     pub(super) fn refuted_by(&self, block: &[u8]) -> BTreeSet<PeerId> {
         let is_false = |index, chunk: &[u8]| block.get(self.chunking().range(index)) != Some(chunk);
         let refuted = self.chunks.iter().filter(|(index, (chunk, _))| is_false(**index, chunk));
-        refuted.map(|(_, (_, sender))| *sender).collect()
+        refuted.filter_map(|(_, (_, sender))| *sender).collect()
     }
 }

@@ -286,6 +286,17 @@ impl ChunkFetcher {
         liars
     }
 
+    /// Gives the blocks that have been begun what an earlier run has saved of them.
+    pub(crate) fn resume(&mut self, chain: &Chain) {
+        let saved = chain.reader().saved_chunks();
+        for (number, assembly) in &mut self.assemblies {
+            if let Some(chunks) = saved.take(*number) {
+                assembly.resume(chunks, chain);
+            }
+        }
+        saved.review(chain);
+    }
+
     /// The requests to send now. Also tells `peers` which blocks they must not be asked for whole.
     pub(crate) fn dispatch(&mut self, peers: &mut Peers, now: Duration) -> Vec<(PeerId, Raw)> {
         let mut requests = Vec::new();

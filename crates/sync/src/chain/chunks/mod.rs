@@ -8,8 +8,10 @@
 
 mod assembly;
 mod fetcher;
+mod saved;
 mod served;
 mod supplier;
 
 pub(crate) use self::fetcher::{ChunkFetcher, Received};
+pub(crate) use self::saved::SavedChunks;
 pub(crate) use self::served::ServedChunks;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{ChunkList, Header, TrustedChunkList};
-use larkspur_wire::{MAX_CHUNKED_BLOCKS, Response, WantedChunks};
+use larkspur_wire::{Chunks, MAX_CHUNKED_BLOCKS, Response, WantedChunks};
 use parking_lot::RwLock;
 
 use crate::chain::Blocks;
@@ -53,6 +53,19 @@ impl ServedChunks {
         {
             listed.chunks.insert(index, chunk);
         }
+    }
+
+    /// The chunks of each block that is not whole yet, with its list.
+    pub(crate) fn unfinished(&self) -> Vec<Chunks> {
+        let all = self.0.read();
+        let unfinished = all.iter().filter(|(_, listed)| !listed.chunks.is_empty());
+        let chunks = unfinished.map(|(number, listed)| Chunks {
+            number: *number,
+            indices: listed.chunks.keys().copied().collect(),
+            chunks: listed.chunks.values().cloned().collect(),
+            list: Some(ChunkList::clone(&listed.list)),
+        });
+        chunks.collect()
     }
 
     /// Drops the chunks of block `number`, which is whole or no longer wanted.

@@ -1,0 +1,36 @@
+//! Chunks that an earlier run has saved, until their blocks are wanted. Nothing in them is trusted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use larkspur_wire::{Chunks, MAX_CHUNKED_BLOCKS};
+use parking_lot::Mutex;
+
+use crate::chain::Chain;
+
+/// By block number. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SavedChunks(Arc<Mutex<BTreeMap<u64, Chunks>>>);
+
+impl SavedChunks {
+    pub(crate) fn insert(&self, chunks: Chunks) {
+        self.0.lock().insert(chunks.number, chunks);
+    }
+
+    pub(crate) fn contains(&self, number: u64) -> bool {
+        self.0.lock().contains_key(&number)
+    }
+
+    pub(super) fn take(&self, number: u64) -> Option<Chunks> {
+        self.0.lock().remove(&number)
+    }
+
+    /// Drops those of blocks that have come, or that will not be fetched in chunks.
+    pub(super) fn review(&self, chain: &Chain) {
+        let Some(head) = chain.heard_head() else { return };
+        self.0.lock().retain(|number, _| {
+            let is_near = number.abs_diff(head.number) <= MAX_CHUNKED_BLOCKS as u64;
+            (is_near || chain.headers().get(*number).is_some()) && !chain.blocks().has_come(*number)
+        });
+    }
+}
