@@ -16,6 +16,10 @@ A connection carries one frame at a time, so the server's headers waited behind 
 A stale head is no reason while a long reply is arriving from every peer that serves roots. The node then says what it is doing.
 If any server is free to send a header and sends none, the chain is still said to have stopped. So it is under a root source, whose headers take another way.
 
+## What is left
+
+Headers can also wait behind many short replies. A follower on 100 kbit/s, whose roots are fresh for only 2 s, was still seen to say `no_fresh_root` for a moment.
+
 ## Cost
 
 A halt that begins during such a reply is reported once the reply has ended, or has stopped advancing. Reads are refused meanwhile, as before.
