@@ -28,6 +28,9 @@ Peers keep no signed list for an old block. So a forged chunk shows only at its 
 
 Peers that have restarted, or whose memory for blocks is full, have old blocks only on disk. Those still come whole, and some of them twice. To serve a chunk from there would take a read of the whole block.
 
+With eleven of the twelve peers restarted, two runs took 1.7 and 2.2 copies, and two without the fix 1.5 and 1.7. So this case may have become a little worse, though runs vary by as much.
+Giving up a block's chunks at the first refusal, even if some had come, did not help: 1.7 to 2.2 in four runs.
+
 ## Tests
 
 In `crates/sync/tests/traps/slow_replies.rs`, `old_large_blocks_cross_a_thin_link_about_once` fails without the fix. `known_issue_so_do_those_that_peers_have_only_on_disk` bounds what is left.
