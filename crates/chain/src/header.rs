@@ -124,7 +124,7 @@ impl SignedHeader {
     }
 
     /// Who made each signature, if anyone. The work is done as the iterator advances.
-    pub(crate) fn signers(&self) -> impl Iterator<Item = Option<Address>> {
+    pub fn signers(&self) -> impl Iterator<Item = Option<Address>> {
         signers_of(self.header.digest(), &self.signatures)
     }
 }

@@ -85,19 +85,20 @@ impl NetworkHandle {
         Ok(Self { hub, discovery, threads, waking })
     }
 
-    /// Tells each peer that has been sent all that was queued for it that we are stopping, and waits a moment for
-    /// those connections to end.
+    /// Tells each peer that we are stopping, once it has been sent all that was queued for it. It waits a moment for
+    /// that, and for the connections to end.
     pub fn take_leave(&self) {
-        let mut leaving = Vec::new();
-        for handle in self.hub.peers().into_iter().filter_map(|(peer, _)| self.hub.handle(peer)) {
-            if handle.outbox.unsent_bytes() == 0 {
-                handle.outbox.close(DisconnectReason::QUITTING);
-                leaving.push(Arc::downgrade(&handle));
-            }
-        }
+        let handles = self.hub.peers().into_iter().filter_map(|(peer, _)| self.hub.handle(peer));
+        let mut open = Vec::from_iter(handles.map(|handle| Arc::downgrade(&handle)));
         let began = std::time::Instant::now();
-        while leaving.iter().any(|it| it.strong_count() > 0) && began.elapsed() < STOP_TIMEOUT {
+        while !open.is_empty() && began.elapsed() < STOP_TIMEOUT {
+            for handle in open.iter().filter_map(|handle| handle.upgrade()) {
+                if handle.outbox.unsent_bytes() == 0 {
+                    handle.outbox.close(DisconnectReason::QUITTING);
+                }
+            }
             thread::sleep(Duration::from_millis(1));
+            open.retain(|handle| handle.strong_count() > 0);
         }
     }
 

@@ -6,6 +6,8 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::sync::LazyLock;
+use std::time::UNIX_EPOCH;
 
 use larkspur_store::OsFileSystem;
 use tracing::warn;
@@ -13,11 +15,19 @@ use tracing::warn;
 use crate::DataDir;
 use crate::durable::replace_durably;
 
+/// What tells this process from earlier ones. It starts its node again for each new network file.
+static PROCESS: LazyLock<String> = LazyLock::new(|| {
+    format!("{}@{}", std::process::id(), UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos())
+});
+
 /// The `given` number, unless it has been spent.
 pub(crate) fn unspent(datadir: &DataDir, given: Option<u64>) -> Option<u64> {
     let number = given?;
     let is_new = match fs::read_to_string(datadir.spent_go_on()) {
-        Ok(note) => note.trim().parse().is_ok_and(|spent: u64| spent != number),
+        Ok(note) => note
+            .trim()
+            .split_once(' ')
+            .is_some_and(|(spent, by)| spent != number.to_string() || by == *PROCESS),
         Err(error) => error.kind() == ErrorKind::NotFound,
     };
     if !is_new {
@@ -29,14 +39,15 @@ pub(crate) fn unspent(datadir: &DataDir, given: Option<u64>) -> Option<u64> {
     is_new.then_some(number)
 }
 
-/// Notes what a node that is starting was `given`.
-pub(crate) fn spend(datadir: &DataDir, given: Option<u64>) {
+/// Notes what a node that is starting was `given`, and what of that was [`unspent`].
+pub(crate) fn spend(datadir: &DataDir, given: Option<u64>, unspent: Option<u64>) {
     let path = datadir.spent_go_on();
-    let Some(number) = given else {
-        fs::remove_file(path).ok();
-        return;
-    };
-    if let Err(error) = replace_durably(&OsFileSystem, &path, format!("{number}\n").as_bytes()) {
+    if given.is_none() {
+        fs::remove_file(&path).ok();
+    }
+    let Some(number) = unspent else { return };
+    let note = format!("{number} {}\n", *PROCESS);
+    if let Err(error) = replace_durably(&OsFileSystem, &path, note.as_bytes()) {
         warn!(
             "cannot write {}: {error}. Remove --go-on-from before the next start",
             path.display()

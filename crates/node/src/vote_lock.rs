@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 
 use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::process::{Flock, FlockType, fcntl_getlk};
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use tracing::warn;
 
 use crate::{DataDir, go_on, sync_name};
@@ -48,7 +48,9 @@ impl Voter {
             file => file?,
         };
         Ok(match fcntl_getlk(&file, &Flock::from(FlockType::WriteLock))? {
-            Some(lock) if lock.typ == FlockType::WriteLock => Self::CaughtUp,
+            Some(lock) if lock.typ == FlockType::WriteLock && !lock.pid.is_some_and(is_paused) => {
+                Self::CaughtUp
+            }
             Some(_) => Self::CatchingUp,
             None if file.metadata()?.len() == ALONE_BYTES => Self::StoppedAlone,
             None => Self::Stopped,
@@ -70,6 +72,12 @@ impl Voter {
     fn was_given_peers(datadir: &DataDir) -> bool {
         datadir.vote_lock().metadata().is_ok_and(|file| file.len() != ALONE_BYTES)
     }
+}
+
+/// Whether a signal has stopped that process, which then keeps its lock and hears nothing.
+fn is_paused(pid: Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    status.is_ok_and(|status| status.lines().any(|line| line.starts_with("State:\tT")))
 }
 
 /// The node's side. The lock ends when this is dropped.

@@ -27,7 +27,15 @@ A file beside the store notes that `--go-on-from` is spent, and each backup has 
 The 10 to 30 s before a cut shows. A witness that is as far behind, such as a joiner that has copied this node and connected again. A disk at block 0 beside an empty peer.
 A whole folder that is rolled back to before `--go-on-from` was given, with the flag left.
 
+## What its tester found
+
+- A named peer of 0.2.0 that had lost its state halted the node, since an empty peer counted only once it had sent `Stored`. Now its `Holding` is enough. So a released peer that is being repaired counts, if it is the only one named.
+- A goodbye was left out if anything was queued at that moment. The node now waits for the queue, within its second.
+- A new network file spent `--go-on-from`. The note now names the process.
+- `block` built on a node that was still paused, since that keeps its lock. It now asks the system. It does not see a frozen container, or a process in another namespace.
+- **Open.** After a proxy resets the link, the follower confirms a block that was made from the other node. That one has not seen it, and lets its key sign the number again. To refuse would also refuse the chain's blocks at every node whose last peer has died.
+
 ## Test
 
-In `crates/sync/tests/traps/votes.rs`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the seven after it.
+In `crates/sync/tests/traps/votes.rs`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the eight after it.
 In `crates/node/tests/cli/votes.rs`, `the_operators_word_counts_at_one_start_and_no_backup_brings_it_back` and the two after it.

@@ -18,6 +18,7 @@ The same tester found that a second draft of a handover's number cut the record'
 A backup of a node that has peers is refused like the stopped node itself.
 
 `sign` sees no store, and went on signing the last number again. Now every second block of a number is refused, unless the store lists the first or `--instead-of` names its hash. A hash that is left in a script does nothing later.
+Its tester showed that this halted the tutorial's loop after one failed round. So `sign` also follows a proposer who had signed the first block, since that key's record has allowed the second. A field in the block file would have been refused by released tools.
 
 Not chosen: to refuse the same number always, as Tendermint does, would halt `block | submit` after each failed `submit`. To have `submit` note its success would miss those who use RPC. The folder's inode is the same after a snapshot is rolled back.
 

@@ -163,10 +163,11 @@ impl Node {
         let key = datadir.read_key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
+        let go_on_from = go_on::unspent(&datadir, settings.go_on_from);
         let named = config::named_peers(&network, &settings, key);
         let config = larkspur_sync::Config {
             named_peers: named.len(),
-            go_on_from: go_on::unspent(&datadir, settings.go_on_from),
+            go_on_from,
             ..config::engine(&network, &settings)
         };
         let freshness = Freshness(config.max_age());
@@ -196,7 +197,7 @@ impl Node {
             config,
             router(shared.clone(), server.clone(), named),
         )?;
-        go_on::spend(&datadir, settings.go_on_from);
+        go_on::spend(&datadir, settings.go_on_from, go_on_from);
 
         let node = Self {
             network,

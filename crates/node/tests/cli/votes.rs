@@ -156,7 +156,13 @@ fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
         node.wait_for_log("--go-on-from 1 is ignored");
     }
     start_and_stop(&place, &run);
-    let _node = place.start(&go_on);
+    let node = place.start(&go_on);
+    place.output(BLOCK);
+    let starts = node.log().matches("node record").count();
+    write_edited(&place, "network.toml", |network| network.root_interval *= 2);
+    node.signal(Signal::HUP);
+    node.wait_for_log("taking the new network file");
+    wait_until("the new node runs", || node.log().matches("node record").count() > starts);
     place.output(BLOCK);
 }
 
@@ -173,6 +179,7 @@ fn no_block_is_made_from_a_node_that_was_paused_while_its_peer_went_on_and_stopp
     peer.wait_until("it has dropped the node", |status| status["peers"] == json!([]));
     set_balance(&place, "data", KEPT, 20);
     peer.stop();
+    place.refuses("block changes.json --datadir own", 1, &["was paused"]);
     node.signal(Signal::CONT);
     node.wait_until("it has noticed", |status| status["peers"] == json!([]));
     place.refuses("block changes.json --datadir own", 1, &["--go-on-from 1"]);
@@ -344,4 +351,16 @@ fn no_block_is_made_from_the_folder_of_a_released_version_until_this_one_has_run
     place.refuses(BLOCK, 1, &["its peers may have gone past"]);
     start_and_stop(&place, RUN);
     place.output(BLOCK);
+}
+
+#[test]
+fn sign_follows_a_proposer_who_signs_its_own_number_again_and_no_other() {
+    let (place, _node) = network();
+    for balance in [1, 2] {
+        make_block(&place, &json!([{ "address": KEPT, "balance": balance }]), "--key a.key");
+        place.output("sign block.json --key b.key");
+    }
+    place.output("key new c.key");
+    make_block(&place, &json!([]), "--key c.key");
+    place.refuses("sign block.json --key b.key", 1, &["--instead-of"]);
 }

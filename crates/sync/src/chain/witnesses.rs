@@ -55,7 +55,7 @@ struct Source {
     /// Whether it has sent `Holding`, and whether the last showed a complete root.
     has_told: bool,
     has_root: bool,
-    /// Whether it has sent `Stored`. Its store is then open, and it can copy a root that we do not offer yet.
+    /// Whether it has sent `Stored`. It can then copy a root that we do not offer yet.
     trades_by_hash: bool,
     /// Since when we have been listening to it as a witness.
     witness_since: Option<Duration>,
@@ -160,8 +160,8 @@ impl Witnesses {
                 Parting::HungUp | Parting::Goodbye => Word::Current,
             };
         }
-        let is_open = |peer: &&Source| peer.is_named && (peer.has_root || peer.trades_by_hash);
-        let has_asked_all = self.peers.values().filter(is_open).count() >= self.named_peers;
+        let has_answered = |peer: &&Source| peer.is_named && peer.has_told;
+        let has_asked_all = self.peers.values().filter(has_answered).count() >= self.named_peers;
         for peer in self.peers.values_mut().filter(|peer| peer.has_told) {
             // A copy of a state that was current is as good as any other.
             let has_current_copy = peer.has_root && self.word == Word::Current;

@@ -290,14 +290,13 @@ fn a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network() {
 }
 
 #[test]
-fn a_named_peer_that_is_empty_counts_once_its_store_is_open_and_nobody_else_is_left_to_ask() {
+fn a_named_peer_that_is_empty_counts_once_it_has_said_so_and_nobody_else_is_left_to_ask() {
     let (mut joiner, chain) = back_at_block_1(2);
     for peer in [5, 6] {
         joiner.connect_quietly(peer);
         joiner.handle(Event::Named(peer));
-        joiner.gossip(peer, &EMPTY);
         assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-        joiner.gossip(peer, &Gossip::Stored(None));
+        joiner.gossip(peer, &EMPTY);
     }
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
@@ -375,6 +374,18 @@ fn of_two_nodes_that_lose_each_other_at_most_the_one_that_validators_use_goes_on
             assert_eq!(is_confirmed, verdict != CatchUp::NotHeard);
         }
     }
+}
+
+/// A reset looks like the peer's death, after which a node must still take the chain's blocks. None is made from it.
+#[test]
+fn known_issue_a_follower_whose_link_was_reset_confirms_no_new_block() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    follow(&mut joiner, &chain, 2);
+    part(&mut joiner, Parting::HungUp);
+    let new = signed_again(&joiner, &chain, 3);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Ok(()));
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::InDoubt));
 }
 
 #[test]

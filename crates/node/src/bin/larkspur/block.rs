@@ -113,7 +113,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     if !keys.is_empty() {
         let made = crate::made::add(&args.source.datadir(), signed.header.hash());
-        crate::signed::record(&signed.header, &args.keys, &args.given_up, &made)?;
+        crate::signed::record(&signed, &args.keys, &args.given_up, &made)?;
     }
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()

@@ -2,7 +2,8 @@
 //!
 //! A node that has nobody to ask cannot tell that its disk is an old copy. The record can: a key signs no number
 //! below the highest that it has signed in the same epoch. It may have to sign that number again, after a refusal. It does so
-//! only from a store that [shows](crate::made) that it never took the first block, or at a person's word. Another
+//! only from a store that [shows](crate::made) that it never took the first block, after a validator who had signed the
+//! first and so has been through this check, or at a person's word. Another
 //! network, and a restarted one, have epochs of their own.
 
 use std::collections::BTreeSet;
@@ -10,9 +11,9 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256};
 use anyhow::{Context, Result, bail};
-use larkspur_chain::Header;
+use larkspur_chain::{Header, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::made::Made;
@@ -33,6 +34,9 @@ struct Signed {
     /// The path of the store that it was made from, if that could not list it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unlisted_in: Option<String>,
+    /// Whose signature it came with first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    proposer: Option<Address>,
 }
 
 /// A person's word that blocks which were signed are in no chain.
@@ -44,10 +48,10 @@ pub(crate) struct GivenUp {
     instead_of: Vec<B256>,
 }
 
-/// Durably records that the `keys` in these files sign `header`, or fails if any has signed past it, or another of its
+/// Durably records that the `keys` in these files sign the header of `signed`, or fails if any has signed past it, or another of its
 /// number that may be in the chain.
 pub(crate) fn record(
-    header: &Header,
+    signed: &SignedHeader,
     keys: &[PathBuf],
     given_up: &GivenUp,
     made: &Made,
@@ -55,13 +59,16 @@ pub(crate) fn record(
     for key in keys {
         // A key that comes through a pipe has no place for a record.
         if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
-            record_beside(&key, header, given_up, made)?;
+            record_beside(&key, signed, given_up, made)?;
         }
     }
     Ok(())
 }
 
-fn record_beside(key: &Path, header: &Header, given_up: &GivenUp, made: &Made) -> Result<()> {
+fn record_beside(key: &Path, signed: &SignedHeader, given_up: &GivenUp, made: &Made) -> Result<()> {
+    let header = &signed.header;
+    // A block that is made from a store comes with nobody else's signature.
+    let proposer = signed.signers().flatten().next().filter(|_| made.store.is_none());
     let mut path = key.as_os_str().to_owned();
     path.push(".signed");
     let path = PathBuf::from(path);
@@ -91,6 +98,7 @@ fn record_beside(key: &Path, header: &Header, given_up: &GivenUp, made: &Made) -
         }
         let may_replace = given_up.instead_of.contains(&last.hash)
             || made.hashes.contains(&last.hash)
+            || (proposer.is_some() && proposer == last.proposer)
             || (last.unlisted_in.is_some() && last.unlisted_in == made.store);
         if hash == last.hash {
             unlisted_in.clone_from(&last.unlisted_in);
@@ -110,7 +118,7 @@ fn record_beside(key: &Path, header: &Header, given_up: &GivenUp, made: &Made) -
     }
     epochs.retain(|it| !is_same(it));
     let Header { genesis, handover, number, .. } = *header;
-    epochs.insert(0, Signed { genesis, handover, number, hash, handovers, unlisted_in });
+    epochs.insert(0, Signed { genesis, handover, number, hash, handovers, unlisted_in, proposer });
     epochs.truncate(MAX_EPOCHS);
     match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
         Err(error)
