@@ -232,3 +232,30 @@ A review read the changes from `1b05b3c7` on. It found four looser, and all othe
 | `upgrade-chunks` | Its excuse for a released node's wait also covers clean stops, and callers that never dial again. | Unchanged. |
 
 Nobody has read the tests that were put back.
+
+## A review of the fixes of known issues
+
+A review, by a model that wrote none of them, read every existing test, story, judge, harness and promise that changed from `aaf6ded7` to `893a3702`, and the adapted reproducers.
+It ran nothing. Five tests and one reproducer were looser, and one promise is weaker.
+
+| test | change | verdict |
+|---|---|---|
+| `nothing_is_passed_on_from_a_source_that_changes_once_during_the_call` | Its source refuses batches. | **Looser.** It now covers only the fallback. A batch has one probe, before the question, so three of its four cases would fail there. It should run both ways, with those three as a known issue if need be. |
+| `store/tests/block_memory.rs` | It counts allocations, as an audit asked, in place of the process's peak. | **Looser.** The store's own buffers in `files/buffers.rs` are mapped, and no longer count. They should be added, under the same limit. |
+| `no_sector_of_a_heal_that_has_just_ended…` | It is plain, and demands a root for every sector. | That is stricter. **Looser** in that only one sector is now checked for sound pages that were cut off. The sweep should count the leaves that are kept. |
+| `a_handover_that_was_refused_as_early…` | It has two handovers and a crash, and takes any error when they come again. | **Looser.** It should name the error, and keep the old case, whose first refusal is `FromFuture`. |
+| `a_node_is_stuck_only_once_four_whole_passes…` | It has moved to `gain.rs`, and no longer looks for `--peer`. | **Looser.** That advice is still given to a node with two peers, and should be asserted. |
+| The reproducer of a batch that trips a rate limit | Its proxy takes batches, and charges each as one call. | **Looser.** It should charge each call, as the new one with a hundred receipts does. |
+| "Two valid chains leave a node syncing" (P45) | A submitted rival is only refused if either block is a handover. A peer's misdated one counts once its heirs sign. | **Weaker.** Not to halt is right. But even a sound rival is neither counted nor passed on, as "Two headers for one number" still promises. It should be counted for the alert, and both that promise and P45 should name the exception. |
+| The floor | Two more contradictions lower it. | Right: the node has confirmed neither block. |
+| `cli/handovers.rs`; `hear_of` and `a_refused_handover_that_is_sent_again…` in `traps/votes.rs` | Peers are complete, and say goodbye. A resent handover gets another exact error. | Right: the old ones voted on an empty or a dead peer's word. New tests have those cases. |
+| `the_block_of_a_receipt_is_not_denied…`; `agreeOnFailures` | A receipt waits for its block. The caller returns the gas that it has left. | Right: the old ones demanded the bugs. A new test has the lost assertion. |
+| `limits/transfers.rs` | A fast peer overtakes where it evicted, and a sender has no line. | Right. Eviction, and room for a reply, are asserted in new tests. |
+| The known issues of a torn mark, and of a gang in the pool for servers | The store may refuse to serve. The honest servers deliver bytes. | Right: a node asks `ensure_recovered` too, and only bytes tell a server from a gang. |
+| `a_crowd_that_has_every_piece_finishes…` | If a seed is not staged, the next one runs too. | As strict: the old seeds must still finish, and only the staging chooses a seed. |
+| The reproducers of votes, of a lost index, and the others of the root source | They delete the keys' records, add `--go-on-from`, let `block` refuse, have their own ports, or pass batches on. | As strict: their verdicts are unchanged. |
+| A file of a twin; `routers.rs`; `snap_2.rs`; the mock source; new signatures and shared functions | They follow the code. The twin's old case stays as a known issue. | As strict. |
+| The other known issues that became plain; small pages; long searches; the price of blob gas; `upgrade-chunks`; `packaging/test` | They assert the fix, or add cases. | Stricter. |
+| The promises of voting and of checkpoints; P28, P29 | They cover more. | Stricter. |
+
+`upgrade-chunks` now fails if a caller never dials again. Its excuse still covers any kind of restart.
