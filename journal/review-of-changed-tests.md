@@ -259,3 +259,10 @@ It ran nothing. Five tests and one reproducer were looser, and one promise is we
 | The promises of voting and of checkpoints; P28, P29 | They cover more. | Stricter. |
 
 `upgrade-chunks` now fails if a caller never dials again. Its excuse still covers any kind of restart.
+
+It then read on to `dc7bae23`, and found one more.
+
+| test | change | verdict |
+|---|---|---|
+| `a_named_peer_that_is_empty_counts…`, and the promise of a witness | An empty `Holding` is enough, with no `Stored`. | **Looser.** The old assertion is reversed, so a named peer of 0.1.0 or 0.2.0 counts before its store is open. That case should stay as a known issue. |
+| Two tests in `cli/votes.rs`; the promise of a block that only its date links | They add a reload and a refusal. The block waits for its hashes. | Stricter. |
