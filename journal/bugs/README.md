@@ -34,7 +34,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
-| [A flooded bootnode that takes no peers is of no use](discovery/forged-flood-hides-the-network.md) | `known_issue_a_bootnode_that_takes_no_peers_is_of_no_use_while_no_udp_reaches_it` |
+| [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
 ## Blocks
 

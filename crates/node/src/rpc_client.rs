@@ -91,7 +91,7 @@ pub(crate) fn present<'de, D: Deserializer<'de>>(
 /// A blocking client of one endpoint. Clones share their connections.
 #[derive(Clone)]
 pub struct RpcClient {
-    agent: Agent,
+    agent: Arc<Mutex<Agent>>,
     url: Uri,
     clock_lead: Arc<Mutex<Duration>>,
     /// Until when the endpoint wants no more calls.
@@ -122,7 +122,7 @@ impl RpcClient {
             .max_idle_connections_per_host(usize::MAX)
             .proxy(None);
         Self {
-            agent: config.build().into(),
+            agent: Arc::new(Mutex::new(config.build().into())),
             url,
             clock_lead: Arc::default(),
             paused_until: Arc::default(),
@@ -200,7 +200,13 @@ impl RpcClient {
             return Err(ureq::Error::StatusCode(StatusCode::TOO_MANY_REQUESTS.into()));
         }
         let sent = SystemTime::now();
-        let mut response = self.agent.post(&self.url).send_json(call)?;
+        let agent = self.agent.lock().clone();
+        let response = agent.post(&self.url).send_json(call);
+        if matches!(response, Err(ureq::Error::Timeout(_))) {
+            // After a failover all kept connections are silent, and each would cost a timeout.
+            *self.agent.lock() = agent.config().clone().into();
+        }
+        let mut response = response?;
         let status = response.status();
         if status == StatusCode::TOO_MANY_REQUESTS {
             return Err(self.pause(retry_after(response.headers()).unwrap_or_default()));
@@ -270,14 +276,19 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn calls_that_are_made_together_keep_their_connections_for_the_next() {
-        const CALLS: usize = 32;
+    const CALLS: usize = 32;
+
+    /// An endpoint that answers once it has that many calls, each with the port that it came from.
+    fn endpoint() -> (tokio::runtime::Runtime, Uri) {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let all_have_come = Arc::new(Barrier::new(CALLS));
-        let name_the_port = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, _: String| {
+        let name_the_port = async move |ConnectInfo(from): ConnectInfo<SocketAddr>,
+                                        call: String| {
+            if call.contains("hang") {
+                std::future::pending::<()>().await;
+            }
             all_have_come.wait().await;
             Json(json!({ "id": 1, "result": from.port() }))
         };
@@ -285,15 +296,24 @@ mod tests {
             .fallback(name_the_port)
             .into_make_service_with_connect_info::<SocketAddr>();
         runtime.spawn(axum::serve(listener, service).into_future());
+        (runtime, url.parse().unwrap())
+    }
 
-        let client = RpcClient::with_timeout(url.parse().unwrap(), Duration::from_secs(60));
-        let ports = || {
-            thread::scope(|scope| {
-                let calls =
-                    [(); CALLS].map(|()| scope.spawn(|| client.call::<u16>("port", json!([]))));
-                HashSet::from(calls.map(|call| call.join().unwrap().unwrap()))
-            })
-        };
-        assert_eq!(ports(), ports());
+    fn ports(client: &RpcClient) -> HashSet<u16> {
+        thread::scope(|scope| {
+            let calls = [(); CALLS].map(|()| scope.spawn(|| client.call("port", json!([]))));
+            HashSet::from(calls.map(|call| call.join().unwrap().unwrap()))
+        })
+    }
+
+    #[test]
+    fn calls_that_are_made_together_keep_their_connections_until_one_times_out() {
+        let (_runtime, url) = endpoint();
+        let client = RpcClient::with_timeout(url, Duration::from_secs(10));
+        let kept = ports(&client);
+        assert_eq!(ports(&client), kept);
+        client.call::<u16>("hang", json!([])).unwrap_err();
+        // The kernel may give a few of the ports out again.
+        assert!(ports(&client).intersection(&kept).count() < CALLS / 2);
     }
 }

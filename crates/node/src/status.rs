@@ -128,6 +128,25 @@ pub struct Peer {
     pub lies: u64,
 }
 
+#[cfg(test)]
+impl Peer {
+    pub(crate) fn for_tests(id: u8, bytes: u64) -> Self {
+        Self {
+            id: B256::repeat_byte(id),
+            addr: ([127, 0, 0, id], 1).into(),
+            enode: String::new(),
+            inbound: false,
+            protocols: Vec::new(),
+            client: String::new(),
+            reputation: Reputation::Useful,
+            bytes,
+            rate: 0.0,
+            round_trip_ms: None,
+            lies: 0,
+        }
+    }
+}
+
 /// A node that was caught lying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Liar {

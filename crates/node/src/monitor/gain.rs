@@ -201,6 +201,14 @@ mod tests {
         assert!(!is_stuck_after(&[0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7], Reason::Healing));
     }
 
+    #[test]
+    fn a_node_that_is_stuck_behind_slow_peers_is_told_to_name_another() {
+        let mut node = Watched::new(Reason::Healing, Phase::Heal);
+        node.status.peers = [1, 2].map(|id| crate::Peer::for_tests(id, 0)).into();
+        assert!(node.stuck_seconds(|_, status| status.progress.heal_passes += 1) > 0);
+        assert!(node.gain.advice(&node.status, Some(Limit::Peers)).unwrap().contains("--peer"));
+    }
+
     /// Whether it is stuck after passes that each go through 30% of the accounts, and end at these `places` in
     /// their storage.
     fn is_stuck_after(places: impl Iterator<Item = (u8, f64)>) -> bool {

@@ -201,7 +201,6 @@ fn shown_in_sum(mut falls: HashMap<B256, f64>, now: &HashMap<B256, f64>) -> Opti
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Reputation;
 
     fn limit(cap: Option<u64>, bytes: fn(u64) -> [u64; 2], adjust: fn(&mut Sample)) -> Limit {
         gauge(cap, bytes, adjust).limit().unwrap()
@@ -215,19 +214,7 @@ mod tests {
     ) -> Gauge {
         let mut gauge = Gauge::new(cap);
         for second in 0..20 {
-            let peers = (0..).zip(bytes(second)).map(|(id, bytes)| Peer {
-                id: B256::repeat_byte(id),
-                addr: ([127, 0, 0, id], 1).into(),
-                enode: String::new(),
-                inbound: false,
-                protocols: Vec::new(),
-                client: String::new(),
-                reputation: Reputation::Useful,
-                bytes,
-                rate: 0.0,
-                round_trip_ms: None,
-                lies: 0,
-            });
+            let peers = (0..).zip(bytes(second)).map(|(id, bytes)| Peer::for_tests(id, bytes));
             let status = Status { peers: peers.collect(), ..Status::default() };
             let mut sample = Sample {
                 seconds: second as f64,

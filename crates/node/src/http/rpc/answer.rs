@@ -39,6 +39,21 @@ pub(super) enum Answer {
         newest: u64,
     },
     PassedOn(Question),
+    /// The same, where the source may know of a block that would change the answer.
+    PassedOnSoFar(Question<SoFar>),
+}
+
+/// A result as of our newest block.
+pub(super) struct SoFar {
+    pub json: String,
+    /// The later block that will change it, if the root source has named one.
+    pub until: Option<u64>,
+}
+
+impl From<Question> for Question<SoFar> {
+    fn from(Question { size, ask }: Question) -> Self {
+        Self::new(size, || Ok(SoFar { json: ask()?, until: None }))
+    }
 }
 
 impl Answer {

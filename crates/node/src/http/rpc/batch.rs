@@ -14,7 +14,7 @@ use jsonrpsee_types::error::{
 use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
 use larkspur_evm::Failure;
 
-use super::answer::{Answer, Question, pass_on};
+use super::answer::{Answer, Question, SoFar, pass_on};
 use super::error::Error;
 use super::methods::Waits;
 use super::params::{BlockId, Params};
@@ -38,7 +38,7 @@ const ARRIVAL_TIME: Duration = Duration::from_secs(2);
 
 /// What a call needs before it can be answered.
 enum Need {
-    Source(Question),
+    Source(Question<SoFar>),
     /// The block that the root source has under this name.
     Tag(BlockId),
     /// A block that is about to come.
@@ -183,7 +183,8 @@ impl Batch {
             source.read_failed(error);
         }
         match answer {
-            Ok(Answer::PassedOn(question)) => return Some(Need::Source(question)),
+            Ok(Answer::PassedOn(question)) => return Some(Need::Source(question.into())),
+            Ok(Answer::PassedOnSoFar(question)) => return Some(Need::Source(question)),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
             Err(error) => self.finish_call(Err(error)),
@@ -200,9 +201,11 @@ impl Batch {
                 let answer = pass_on(question, &self.caller).await;
                 let pause = answer.as_ref().err().and_then(|error| self.pause_to_wait_out(error));
                 self.has_source_answered = Some(answer.is_ok());
-                match pause {
-                    Some(pause) => tokio::time::sleep(pause).await,
-                    None => self.finish_call(answer),
+                let later = answer.as_ref().ok().and_then(|it| it.until);
+                match (pause, later.filter(|number| self.may_wait_for(*number))) {
+                    (Some(pause), _) => tokio::time::sleep(pause).await,
+                    (None, Some(number)) => self.wait_for(BlockId::Number(number)).await,
+                    (None, None) => self.finish_call(answer.map(|it| it.json)),
                 }
             }
             Need::Tag(tag) => {
@@ -212,17 +215,29 @@ impl Batch {
                     self.finish_call(Err(error));
                 }
             }
-            Need::Block(block) => {
-                self.caller.end_turn();
-                let since = Instant::now();
-                let arrival = self.rpc.heads.wait_for(block);
-                tokio::time::timeout(self.arrival_time_left, arrival).await.ok();
-                self.arrival_time_left = self.arrival_time_left.saturating_sub(since.elapsed());
-            }
+            Need::Block(block) => self.wait_for(block).await,
         }
         if !self.calls.is_empty() {
             self.caller.take_turn().await;
         }
+    }
+
+    /// Whether block `number` is about to come, or has come while the source was being asked.
+    fn may_wait_for(&self, number: u64) -> bool {
+        let source = &self.rpc.source;
+        !self.arrival_time_left.is_zero()
+            && source.open(BlockId::Latest).is_ok_and(|(newest, _)| {
+                number <= newest.number
+                    || source.is_arriving(BlockId::Number(number), newest.number)
+            })
+    }
+
+    async fn wait_for(&mut self, block: BlockId) {
+        self.caller.end_turn();
+        let since = Instant::now();
+        let arrival = self.rpc.heads.wait_for(block);
+        tokio::time::timeout(self.arrival_time_left, arrival).await.ok();
+        self.arrival_time_left = self.arrival_time_left.saturating_sub(since.elapsed());
     }
 
     fn source_pause(&self) -> Duration {

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
-use super::answer::{Answer, Question, to_json};
+use super::answer::{Answer, Question, SoFar, to_json};
 use super::blocks::{self, Found};
 use super::error::Error;
 use super::params::{BlockId, Params};
@@ -208,7 +208,7 @@ fn look_up(
     if let Some(root_source) = source.root_source() {
         let chain = root_source.through(&header);
         let last = U64::from(header.number);
-        return Ok(Answer::passed_on(move || {
+        return Ok(Answer::PassedOnSoFar(Question::new(AnswerSize::Small, move || {
             let judge = |found| judge_found(&chain, hash, found);
             // Our own block then shows whether the answer is right, which saves the source a probe.
             let found = if chain.is_known_to_list(hash) {
@@ -216,9 +216,10 @@ fn look_up(
             } else {
                 chain.ask(method, json!([hash]), judge)?
             };
-            let is_later = U64::deserialize(&found["blockNumber"]).is_ok_and(|it| it > last);
-            Ok(if is_later { unmined(found) } else { found })
-        }));
+            let later = U64::deserialize(&found["blockNumber"]).ok().filter(|it| *it > last);
+            let found = if later.is_some() { unmined(found) } else { found };
+            Ok(SoFar { json: to_json(&found), until: later.map(|it| it.to()) })
+        })));
     }
     if blocks::outline(&header)?.transactions.contains(&hash) {
         return Err(Error::NoTransactions(header.number));

@@ -467,6 +467,24 @@ fn the_block_of_a_receipt_is_not_denied_before_the_node_has_heard_of_it() {
 }
 
 #[test]
+fn a_receipt_waits_for_its_block_if_that_is_about_to_come() {
+    let it = Sourced::start();
+    it.reach_block(header(0xa2, it.root));
+    let (blocks, a3) = (it.source.blocks.clone(), header(0xa3, it.root));
+    it.source.set_fault(move |method, _| {
+        (method == "eth_getTransactionReceipt").then(|| {
+            blocks.lock().push(a3.clone());
+            json!({ "result": receipt(0xa3) })
+        })
+    });
+    let asked = std::time::Instant::now();
+    let answer = it.node.call("eth_getTransactionReceipt", json!([transaction(0xa3)]));
+    // On a busy machine the block may take longer than a call waits.
+    let has_waited = asked.elapsed().as_secs() >= 2 && answer.get("result") == Some(&Value::Null);
+    assert!(answer["result"] == receipt(0xa3) || has_waited, "{answer}");
+}
+
+#[test]
 fn a_transaction_is_pending_until_the_node_has_reached_its_block() {
     let it = Sourced::start();
     let headers = [header(0xa2, it.root), header(0xa3, it.root)];
