@@ -251,6 +251,7 @@ Crashes, bit rot and lost files in the store.
 - [On a full disk that copies on write, damage could pass for a torn write](damage/mark-on-a-disk-that-copies.md)
 - [After an opening on a full disk, damage could pass for a torn write](damage/mark-stays-behind-on-a-full-disk.md)
 - [A mending that met more damage did not say what it had dropped](damage/mending-not-reported.md)
+- [A mending that failed halfway still held a root whose code it had dropped](damage/failed-mending-holds-its-root.md)
 - [Mending kept a failed trial, and gave up a sound base](damage/mending-over-provisional-writes.md)
 - [A bad sector in a heal that had ended cost its root and the confirmed one under it](damage/middle-of-a-heal.md)
 - [A second bad sector was not made good from the saved blocks](damage/second-bad-sector.md)

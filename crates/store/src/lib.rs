@@ -57,6 +57,7 @@ pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
 pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
+pub use files::mapped_buffer_bytes;
 pub use files::{
     Cache, FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
     read_either_way,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use alloy_primitives::{U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
-use larkspur_store::{Options, Sender, Store};
+use larkspur_store::{Options, Sender, Store, mapped_buffer_bytes};
 use larkspur_trie::EMPTY_CODE;
 
 /// What is allocated now, and the most that has been.
@@ -67,6 +67,6 @@ fn a_block_of_many_changes_takes_no_more_memory_than_a_write_may() {
     let header = TrustedHeader::vouched(header, header.hash());
     store.apply(&[(header.clone(), encoded)], Sender::Peer).unwrap();
     assert_eq!(store.head(), Some(header));
-    let taken = PEAK_BYTES.load(Relaxed) - before;
+    let taken = PEAK_BYTES.load(Relaxed) - before + mapped_buffer_bytes();
     assert!(taken <= 4 * write_bytes, "the block has taken {taken} bytes, more than a write may");
 }

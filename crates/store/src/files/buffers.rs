@@ -4,6 +4,7 @@
 //! are huge pages where the system allows. They pass from one file's threads to the next's, and are freed with the last.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use memmap2::MmapMut;
@@ -11,6 +12,13 @@ use parking_lot::Mutex;
 
 /// What the device is given at a time.
 pub(super) const BUFFER_BYTES: usize = 4 << 20;
+
+static MAPPED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// The size of all write buffers that this process has ever mapped. No allocator sees those.
+pub fn mapped_buffer_bytes() -> usize {
+    MAPPED_BYTES.load(Ordering::Relaxed)
+}
 
 /// The buffers that nobody is using.
 #[derive(Default)]
@@ -38,6 +46,7 @@ impl Buffers {
 
 fn new_buffer() -> io::Result<MmapMut> {
     let buffer = MmapMut::map_anon(BUFFER_BYTES)?;
+    MAPPED_BYTES.fetch_add(BUFFER_BYTES, Ordering::Relaxed);
     #[cfg(target_os = "linux")]
     buffer.advise(memmap2::Advice::HugePage).ok();
     Ok(buffer)

@@ -25,6 +25,7 @@ mod snapshot;
 mod stretch;
 mod system;
 
+pub use self::buffers::mapped_buffer_bytes;
 pub(crate) use self::device::{OnDevice, restore};
 pub(crate) use self::folder::{Folder, Name};
 pub(crate) use self::frozen::Frozen;

@@ -71,7 +71,8 @@ impl Store {
         if self.has_state_before(&bad, &suspects)? {
             return Err(Error::Damaged("it may have to go back to an earlier state".into()));
         }
-        self.drop_in_place(&bad, &repair)?;
+        // If that fails halfway, code may be gone that the held roots name.
+        self.drop_in_place(&bad, &repair).inspect_err(|_| self.reader.drop_held_roots())?;
         self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
         // The repair that follows cannot know what has gone here.
         self.redo_lost_writes().map_err(|error| match error {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountState, Block, Header, Signature, SignedHeader, TrustedHeader};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{Errno, SimFs};
 use larkspur_store::{Applied, Error, Options, Position, SavedBlock, Sender, Store, Submitted};
 use larkspur_trie::{Account, Span, Tree};
 use rayon::prelude::*;
@@ -81,6 +81,10 @@ impl Validator {
 
     /// Zeroes each sector of the log's files but for the `earlier` ones, and shows `check` the recovered store.
     fn sweep(&self, earlier: &[PathBuf], check: impl Fn(&Store) + Sync) {
+        self.sweep_disks(earlier, |store, _| check(store));
+    }
+
+    fn sweep_disks(&self, earlier: &[PathBuf], check: impl Fn(&Store, &SimFs) + Sync) {
         let sectors = sectors_since(&self.disk, earlier);
         assert!(!sectors.is_empty());
         sectors.par_iter().for_each(|(path, at)| {
@@ -90,8 +94,8 @@ impl Validator {
                     let running =
                         is_running.then(|| disk.open_store(self.options.clone()).unwrap());
                     disk.make_unreadable(path, at.clone());
-                    check(&recover(&disk, &self.options, running));
-                    check(&recover(&disk, &self.options, None));
+                    check(&recover(&disk, &self.options, running), &disk);
+                    check(&recover(&disk, &self.options, None), &disk);
                 });
             }
         });
@@ -326,20 +330,21 @@ fn before_a_heal(seed: u64, options: Options) -> (Validator, Vec<PathBuf>, World
     (validator, earlier, later, peer)
 }
 
-/// The same once it has healed, with the header that it has healed to.
-fn after_a_heal(seed: u64) -> (Validator, Vec<PathBuf>, TrustedHeader) {
+/// The same once it has healed, with the state that it has healed to.
+fn after_a_heal(seed: u64) -> (Validator, Vec<PathBuf>, World) {
     let (mut validator, earlier, later, peer) = before_a_heal(seed, options());
     let healed = signed(*later.header());
     later.finish(&peer, &mut validator.store);
-    validator.store.declare(healed.clone()).unwrap();
+    validator.store.declare(healed).unwrap();
     validator.store.save_applied(&[]).unwrap();
-    (validator, earlier, healed)
+    (validator, earlier, later)
 }
 
 #[test]
 fn a_heal_whose_end_is_lost_is_rolled_back() {
     for seed in sweep_seeds() {
-        let (validator, _, healed) = after_a_heal(seed);
+        let (validator, _, later) = after_a_heal(seed);
+        let healed = signed(*later.header());
         let disk = validator.without_its_end();
         let store = recover(&disk, &options(), None);
         validator.assert_has_confirmed_root(&store);
@@ -360,15 +365,38 @@ fn assert_has_a_root(store: &Store, confirmed: &TrustedHeader, healed: &TrustedH
     }
 }
 
+/// The heal has changed over half of these slots, and one sector costs under a quarter.
+fn assert_has_healed_slots(store: &Store, later: &World) {
+    let giant = Tree::Storage(B256::repeat_byte(7));
+    let kept = world::read(&store.reader().working(), giant);
+    let all = later.state.leaves(giant);
+    let all = BTreeSet::from_iter(all.iter());
+    let sound = kept.iter().filter(|leaf| all.contains(leaf));
+    assert!(sound.count() > all.len() * 3 / 4, "it has cut off sound pages");
+}
+
 #[test]
 fn no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it() {
     for seed in sweep_seeds() {
-        let (mut validator, earlier, healed) = after_a_heal(seed);
-        validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
-        // This writes a snapshot, which has only the heal's pages.
-        validator.disk = validator.disk.copy();
-        validator.disk.repair_store(options()).unwrap();
-        validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
+        let (mut validator, earlier, later) = after_a_heal(seed);
+        let healed = signed(*later.header());
+        let accounts = later.range(&validator.store, Tree::Accounts, Span::ALL, usize::MAX);
+        for has_snapshot in [false, true] {
+            if has_snapshot {
+                // It has only the heal's pages.
+                validator.disk = validator.disk.copy();
+                validator.disk.repair_store(options()).unwrap();
+            }
+            validator.sweep_disks(&earlier, |store, disk| {
+                assert_has_a_root(store, &validator.head, &healed);
+                if store.head().is_none() {
+                    // The slots are hidden while their account is lost.
+                    let mut store = disk.copy().open_store(options()).unwrap();
+                    store.write(&accounts).unwrap();
+                    assert_has_healed_slots(&store, &later);
+                }
+            });
+        }
     }
 }
 
@@ -417,7 +445,6 @@ fn either_a_peer_or_the_next_block_leads_on_from_a_damaged_heal_wherever_its_rep
     for has_snapshot in [false, true] {
         let (disk, validator, later, peer) = with_a_damaged_heal(has_snapshot);
         let healed = signed(*later.header());
-        let giant = Tree::Storage(B256::repeat_byte(7));
         let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
         moments.par_iter().chain([&disk]).enumerate().for_each(|(at, moment)| {
             in_case(format_args!("snapshot: {has_snapshot}, change {at}"), || {
@@ -425,11 +452,7 @@ fn either_a_peer_or_the_next_block_leads_on_from_a_damaged_heal_wherever_its_rep
                 let mut store = recover(&disk, &options(), None);
                 assert_has_a_root(&store, &validator.head, &healed);
                 while store.maintain().unwrap() {}
-                let kept = world::read(&store.reader().working(), giant);
-                let all = later.state.leaves(giant);
-                let all = BTreeSet::from_iter(all.iter());
-                let sound = kept.iter().filter(|leaf| all.contains(leaf));
-                assert!(sound.count() > all.len() * 3 / 4, "it has cut off sound pages");
+                assert_has_healed_slots(&store, &later);
 
                 let alone = disk.copy();
                 later.finish(&peer, &mut store);
@@ -578,6 +601,28 @@ fn a_mending_that_meets_more_damage_says_what_it_has_dropped() {
     rot(&disk, &slots.iter().next().unwrap().0[16..]);
     let error = store.mend().unwrap_err().to_string();
     assert!(error.contains("the accounts under"), "{error}");
+}
+
+#[test]
+fn a_mending_that_fails_at_any_call_holds_no_root_whose_code_it_has_dropped() {
+    let mut world = World::sized(0, 60, 0);
+    deploy(&mut world, &code(0), 1);
+    world.codes.push(code(0));
+    let validator = Validator::new(world, options());
+    for calls in 0.. {
+        let disk = validator.disk.copy();
+        let mut store = disk.open_store(options()).unwrap();
+        rot(&disk, &code(0));
+        store.reader().scrub(|| true).unwrap_err();
+        let before = disk.calls();
+        disk.fail_after(calls, Errno::NOMEM);
+        store.mend().ok();
+        let has_dropped_it = store.reader().code(&keccak256(code(0))) == Ok(None);
+        assert!(!has_dropped_it || store.reader().latest().is_none(), "call {calls}");
+        if disk.calls() - before <= calls {
+            break;
+        }
+    }
 }
 
 #[test]
