@@ -16,7 +16,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
 | [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/held-headers-pass-memory.md) | `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting` |
-| [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction` |
+| [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction`, `known_issue_a_probe_misses_a_change_within_a_split_batch_and_a_fork_that_has_our_block` |
 | [Old blocks that peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_peers_have_only_on_disk` |
 | [A node that is far behind, and names no peer, confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
@@ -413,6 +413,7 @@ Root sources, other clients, and forks of a pinned state.
 - [Some calls gave another result than go-ethereum's, and no error](ethereum/calls-differ-from-geth.md)
 - [An estimate was 700 times too high](ethereum/estimate-counts-burnt-gas.md)
 - [`BLOCKHASH` differed from go-ethereum's in an estimate that overrides `number`](ethereum/estimate-under-another-number.md)
+- [Six faults of the first probes, witnesses and disputes](ethereum/faults-of-probes-and-disputes.md)
 - [Under a root source, tips and the next base fee were made up](ethereum/fees-made-up.md)
 - [A filter that was not polled for 1,024 heads was ended](ethereum/filter-ends-after-1024-heads.md)
 - [Filters and subscriptions left out heads that could be read](ethereum/filters-skip-heads.md)

@@ -17,6 +17,7 @@ The answer was not compared with our blocks, which list their transactions.
 That left a backend that is further behind, since `null` names no block. So any other question now goes [in one batch with a probe](../../many-backends.md#a-probe-in-the-same-batch), which shows that its backend has our newest block.
 
 A balancer that splits batches or refuses them has no request that ties two answers to one backend. Its late backend's `null` is then byte for byte a sound one's, and only refusing every `null` would avoid it.
+One probe also sees less than the old checks in two cases: a failover in the middle of a split batch, and a fork under another chain id that has our very block.
 
 ## Cost
 

@@ -21,5 +21,5 @@ If the wider search has too many logs (at first any failure counted, and a teste
 ## Again, behind a slow link or with reth's words
 
 A tester of clients got -32603 for the same search when the wider one timed out, or was refused in words that the node did not know. Now a timeout narrows it, and so does any refusal that comes twice. HTTP 5xx and 429 stay errors.
-If the source takes batches, the witness is sought in the last 128 blocks at most, since [the probe](../../many-backends.md#a-probe-in-the-same-batch) shows a backend that is further behind. It cannot replace the witness, because nothing shows whether a balancer splits batches.
-A search that meets a rate limit by itself waits out one pause. The test's last case fails without this.
+[The probe](../../many-backends.md#a-probe-in-the-same-batch) cannot replace the witness or shorten its range, because nothing shows whether a balancer splits batches.
+A search that meets a rate limit by itself waits for up to 2 s. The test's last case fails without this.

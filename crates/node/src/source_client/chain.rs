@@ -4,14 +4,15 @@
 //! matter which backend gives a header. Below any reorganisation it takes the source's word.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{iter, thread};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use super::outline::KEPT_BYTES;
 use super::{Outline, SourceClient, SourceError, UNKNOWN_BLOCK, until_not_late};
 
 /// How far from our block parent hashes are followed. Ethereum has finalized any block that is deeper.
@@ -100,12 +101,22 @@ impl SourceChain {
         Ok(self.gives(&block)?.then_some(block))
     }
 
-    /// Whether one of our blocks that are at hand lists this `transaction`.
+    /// Whether one of our newest blocks lists this `transaction`. It reads no more of them than stay in the cache.
     pub(crate) fn is_known_to_list(&self, transaction: B256) -> bool {
-        let head = self.source.known_outline(self.head.hash());
-        iter::successors(head, |child| self.source.known_outline(child.parent_hash))
-            .take(LINKED_BLOCKS as usize)
-            .any(|block| block.transactions.contains(&transaction))
+        let mut hash = self.head.hash();
+        let mut bytes = 0;
+        for _ in 0..LINKED_BLOCKS {
+            let Some(block) = self.source.known_outline(hash) else { break };
+            if block.transactions.contains(&transaction) {
+                return true;
+            }
+            bytes += size_of_val(&block.transactions[..]) as u64;
+            if bytes > KEPT_BYTES / 2 {
+                break;
+            }
+            hash = block.parent_hash;
+        }
+        false
     }
 
     /// Whether block `number` is so near ours that parent hashes decide which it is.

@@ -193,9 +193,7 @@ impl SourceChain {
         let rest = shown.map_or(first, |shown| shown + 1);
         let Some((number, all)) = self.last_logs(rest..=last)? else { return Ok(logs) };
         if number > rest {
-            // The probe has shown that its backend is not far behind, unless a balancer has split the batch.
-            let most_blocks = if self.source.takes_batches() { LINKED_BLOCKS } else { u64::MAX };
-            let mut first = rest.max(number.saturating_sub(most_blocks));
+            let mut first = rest;
             let before = loop {
                 let search = || self.logs_before(first..=number, witness(&all, filter), filter);
                 let found = match search() {
@@ -216,7 +214,9 @@ impl SourceChain {
             }
             logs.extend(before);
         }
-        logs.extend(allowed(all, filter)?);
+        let of_last = allowed(all, filter)?;
+        self.last_block_of(&of_last, number..=number)?;
+        logs.extend(of_last);
         Ok(logs)
     }
 
@@ -232,11 +232,15 @@ impl SourceChain {
         for part in filter.parts() {
             let params = part.widened_to(witness).params(first, last);
             found.extend(self.source.ask(GET_LOGS, params, |mut logs: Vec<Log>| {
-                if self.last_block_of(&logs, first..=last)? != Some(last) {
+                let is_witness =
+                    |log: &Log| log.block().is_ok_and(|(_, hash)| Some(hash) == witness.block_hash);
+                if !logs.iter().any(is_witness) {
                     return Err(SourceError::Incomplete(last));
                 }
                 logs.retain(|log| log.fields.block_number != Some(U64::from(last)));
-                allowed(logs, &part)
+                let logs = allowed(logs, &part)?;
+                self.last_block_of(&logs, first..=last)?;
+                Ok(logs)
             })?);
         }
         found.sort_by_key(|log| (log.fields.block_number, log.fields.log_index));
@@ -285,9 +289,9 @@ impl SourceChain {
                 }
             }
         }
-        let Some(number) = self.last_with_logs(unseen)? else { return Ok(None) };
-        let block =
-            self.source.outline(self.hash_at(number)?)?.ok_or(SourceError::Lacks(number))?;
+        // To link it would take every header between. That is done only if one of its logs is to be given.
+        let Some((number, hash)) = self.last_with_logs(unseen)? else { return Ok(None) };
+        let block = self.source.outline(hash)?.ok_or(SourceError::Lacks(number))?;
         let logs = self.source.logs_of(&block)?;
         if logs.is_empty() {
             return Err(SourceError::Incomplete(number));
@@ -297,13 +301,16 @@ impl SourceChain {
 
     /// The last of `blocks` in which a search finds any log. That takes far fewer calls than their headers would.
     /// The first searches are short, since a busy chain's blocks have many.
-    fn last_with_logs(&self, mut blocks: Range<u64>) -> Result<Option<u64>, SourceError> {
+    fn last_with_logs(&self, mut blocks: Range<u64>) -> Result<Option<(u64, B256)>, SourceError> {
         let any = Filter { addresses: Vec::new(), topics: Vec::new() };
         let mut count = 2;
         while !blocks.is_empty() {
             let first = blocks.start.max(blocks.end.saturating_sub(count));
             let last = blocks.end - 1;
-            let judge = |logs: Vec<Log>| self.last_block_of(&logs, first..=last);
+            let judge = |logs: Vec<Log>| {
+                let blocks = logs.iter().map(Log::block).collect::<Result<Vec<_>, _>>()?;
+                Ok(blocks.into_iter().filter(|(number, _)| (first..=last).contains(number)).max())
+            };
             match self.source.ask(GET_LOGS, any.params(first, last), judge) {
                 Ok(None) => blocks.end = first,
                 // The source allows no such search, so its probe is all that there is.

@@ -8,7 +8,7 @@ use quick_cache::sync::Cache;
 use serde::Deserialize;
 
 /// Room for a default window of mainnet's blocks, twice over.
-const KEPT_BYTES: u64 = 4 << 20;
+pub(super) const KEPT_BYTES: u64 = 4 << 20;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]

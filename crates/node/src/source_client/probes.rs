@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{ATTEMPTS, SourceClient, SourceError};
 
@@ -27,10 +27,6 @@ pub(super) enum Batches {
 }
 
 impl SourceClient {
-    pub(super) fn takes_batches(&self) -> bool {
-        matches!(*self.batches.lock(), Batches::Taken)
-    }
-
     /// The result of `probe`, and the outcome of the `question` after it. There are none if the source takes no batches.
     pub(crate) fn call_with_probe<P: DeserializeOwned, T: DeserializeOwned>(
         &self,
@@ -40,20 +36,21 @@ impl SourceClient {
         if matches!(*self.batches.lock(), Batches::Refused(at) if at.elapsed() < REVIEW_TIME) {
             return Ok(None);
         }
-        let mut attempts = 0;
-        let failure = loop {
-            attempts += 1;
-            match self.client.call_both(probe.clone(), question.clone()) {
-                Ok((Ok(probe), answer)) => {
-                    *self.batches.lock() = Batches::Taken;
-                    let answer = answer.map_err(|failure| self.explain(failure));
-                    return Ok(Some(Probed { probe, answer }));
-                }
-                Err(failure) if failure.is_passing() => return Err(self.explain(failure)),
-                Ok((Err(failure), _)) | Err(failure) if attempts == ATTEMPTS => break failure,
-                _ => {}
+        let failure = match self.client.call_both(probe, question) {
+            Ok((Ok(probe), answer)) => {
+                *self.batches.lock() = Batches::Taken;
+                let answer = answer.map_err(|failure| self.explain(failure));
+                return Ok(Some(Probed { probe, answer }));
             }
+            Ok((Err(failure), _)) | Err(failure) => failure,
         };
+        if failure.is_passing() {
+            return Err(self.explain(failure));
+        }
+        if self.answers_a_plain_batch()? {
+            *self.batches.lock() = Batches::Taken;
+            return Err(self.explain(failure));
+        }
         let mut batches = self.batches.lock();
         match *batches {
             Batches::Taken => *batches = Batches::Failing(Instant::now()),
@@ -67,6 +64,19 @@ impl SourceClient {
             }
         }
         Err(self.explain(failure))
+    }
+
+    /// A batch may have failed for what it asked. This one asks nothing that a source could mind.
+    fn answers_a_plain_batch(&self) -> Result<bool, SourceError> {
+        let call = || ("eth_chainId", json!([]));
+        for _ in 0..ATTEMPTS {
+            match self.client.call_both::<Value, Value>(call(), call()) {
+                Ok((Ok(_), Ok(_))) => return Ok(true),
+                Err(failure) if failure.is_passing() => return Err(self.explain(failure)),
+                _ => {}
+            }
+        }
+        Ok(false)
     }
 }
 

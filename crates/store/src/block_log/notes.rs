@@ -55,6 +55,8 @@ pub struct SourceNotes {
     pub safe: Option<Tagged>,
     /// The highest that it has called `finalized`.
     pub finalized: Option<Tagged>,
+    /// A newer head that it has named, and that the node could neither follow nor rule out.
+    pub unchecked: Option<TrustedHeader>,
 }
 
 /// A block that the chain has left.

@@ -60,7 +60,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
         eth_status::keep_current(source.clone(), shared.forks.clone(), network.eth, net.clone())?;
     let window = network.retained_roots as usize;
     let watch = move || {
-        let Some(seen) = seen_by_store(&shared, window) else { return };
+        let Some((seen, unchecked)) = seen_by_store(&shared, window) else { return };
         let mut watcher = Watcher {
             source,
             shared: shared.clone(),
@@ -71,7 +71,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             is_on_other_chain: false,
             late_since: None,
             left_since: None,
-            unchecked: None,
+            unchecked,
             dispute: None,
             void_above: None,
         };
@@ -94,8 +94,8 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
 }
 
 /// The blocks of the source that the store holds, unless the node stops before that is open. Without
-/// them, the first answer after a start could take the node back.
-fn seen_by_store(shared: &Shared, window: usize) -> Option<Seen> {
+/// them, the first answer after a start could take the node back. With them comes [`Watcher::unchecked`].
+fn seen_by_store(shared: &Shared, window: usize) -> Option<(Seen, Option<TrustedHeader>)> {
     while !shared.is_stopping() {
         if let Some(reader) =
             shared.store.reader().filter(|_| shared.has_reported_store.load(SeqCst))
@@ -113,7 +113,8 @@ fn seen_by_store(shared: &Shared, window: usize) -> Option<Seen> {
             {
                 seen.follow(head);
             }
-            return Some(seen);
+            let unchecked = reader.source_notes().unchecked.filter(|it| seen.sort(it) == Sort::New);
+            return Some((seen, unchecked));
         }
         thread::sleep(MIN_POLL_INTERVAL);
     }
@@ -377,8 +378,10 @@ impl Watcher {
     fn save_notes(&mut self) {
         let Some(reader) = self.shared.store.reader() else { return };
         let abandoned = self.seen.to_save();
+        let unchecked = self.unchecked.as_ref().map(|it| TrustedHeader::vouched(**it, it.hash()));
         let saved = reader.change_source_notes(|notes| {
             notes.abandoned.clone_from(&abandoned);
+            notes.unchecked.clone_from(&unchecked);
             for tag in [&mut notes.safe, &mut notes.finalized] {
                 tag.take_if(|tag| self.void_above.is_some_and(|last| tag.number > last));
             }

@@ -56,8 +56,8 @@ pub(super) struct Batch {
     arrival_time_left: Duration,
     /// When the client stops waiting.
     deadline: Instant,
-    /// Whether the root source has answered one of the calls since its last pause, once it has been asked.
-    has_source_answered: Option<bool>,
+    /// Whether the root source has answered one of the calls since its last pause.
+    has_source_answered: bool,
     reply: String,
 }
 
@@ -76,7 +76,7 @@ impl Batch {
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
             deadline: Instant::now() + CALL_TIMEOUT,
-            has_source_answered: None,
+            has_source_answered: false,
             reply: if is_batch { "[" } else { "" }.into(),
         });
         while let Some(waits) = batch.next_waits() {
@@ -195,14 +195,12 @@ impl Batch {
     async fn provide(&mut self, need: Need) {
         match need {
             Need::Source(question) => {
-                // The first call may meet the limit by itself, and keeps the headers that it has fetched.
-                let is_open = self.source_pause().is_zero();
-                self.has_source_answered.get_or_insert(is_open);
                 let answer = pass_on(question, &self.caller).await;
                 let pause = answer.as_ref().err().and_then(|error| self.pause_to_wait_out(error));
-                self.has_source_answered = Some(answer.is_ok());
                 let later = answer.as_ref().ok().and_then(|it| it.until);
-                match (pause, later.filter(|number| self.may_wait_for(*number))) {
+                let later = later.filter(|number| self.may_wait_for(*number));
+                self.has_source_answered = answer.is_ok() && later.is_none();
+                match (pause, later) {
                     (Some(pause), _) => tokio::time::sleep(pause).await,
                     (None, Some(number)) => self.wait_for(BlockId::Number(number)).await,
                     (None, None) => self.finish_call(answer.map(|it| it.json)),
@@ -240,17 +238,17 @@ impl Batch {
         self.arrival_time_left = self.arrival_time_left.saturating_sub(since.elapsed());
     }
 
-    fn source_pause(&self) -> Duration {
-        self.rpc.source.root_source().map_or(Duration::ZERO, |source| source.pause_left())
-    }
-
-    /// A request that has run into the root source's rate limit goes on at the pace of that, for as long as it gains.
-    fn pause_to_wait_out(&self, error: &Error) -> Option<Duration> {
-        let pause = self.source_pause();
-        let is_paused =
-            !pause.is_zero() && matches!(error, Error::RootSource(SourceError::Unreachable(_)));
-        (is_paused && self.has_source_answered? && Instant::now() + pause < self.deadline)
-            .then_some(pause)
+    /// A batch that has run into the root source's rate limit goes on at the pace of that, for as long as it gains. Any
+    /// other call waits no longer than for a block, since a WebSocket answers nothing else meanwhile.
+    fn pause_to_wait_out(&mut self, error: &Error) -> Option<Duration> {
+        let pause = self.rpc.source.root_source()?.pause_left();
+        if pause.is_zero() || !matches!(error, Error::RootSource(SourceError::Unreachable(_))) {
+            return None;
+        }
+        if !self.has_source_answered {
+            self.arrival_time_left = self.arrival_time_left.checked_sub(pause)?;
+        }
+        (Instant::now() + pause < self.deadline).then_some(pause)
     }
 
     /// An answer counts against the listener's budget at once, because a batch's reply grows for as long

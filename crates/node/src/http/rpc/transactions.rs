@@ -209,9 +209,10 @@ fn look_up(
         let chain = root_source.through(&header);
         let last = U64::from(header.number);
         return Ok(Answer::PassedOnSoFar(Question::new(AnswerSize::Small, move || {
-            let judge = |found| judge_found(&chain, hash, found);
+            let is_listed = chain.is_known_to_list(hash);
+            let judge = |found| judge_found(&chain, hash, is_listed, found);
             // Our own block then shows whether the answer is right, which saves the source a probe.
-            let found = if chain.is_known_to_list(hash) {
+            let found = if is_listed {
                 chain.source.ask(method, json!([hash]), judge)?
             } else {
                 chain.ask(method, json!([hash]), judge)?
@@ -234,11 +235,12 @@ fn look_up(
 fn judge_found(
     chain: &SourceChain,
     hash: B256,
+    is_listed: bool,
     found: Option<Map<String, Value>>,
 ) -> Result<Value, SourceError> {
     let found = Value::from(found);
     match (U64::deserialize(&found["blockNumber"]), B256::deserialize(&found["blockHash"])) {
-        (Ok(number), Ok(_)) if !chain.is_near(number.to()) && !chain.is_known_to_list(hash) => {}
+        (Ok(number), Ok(_)) if !chain.is_near(number.to()) && !is_listed => {}
         (Ok(number), Ok(block)) => chain.ensure_has(number.to(), block)?,
         (number, _) => {
             let number = number.ok().map(|it| it.to::<u64>());

@@ -393,6 +393,27 @@ fn a_range_whose_last_logs_are_before_the_nodes_headers_has_a_witness_too() {
 }
 
 #[test]
+fn such_a_witness_needs_none_of_the_headers_between() {
+    let it = after_a_late_join();
+    it.source.blocks.lock().remove(2);
+    for block in &mut it.source.blocks.lock()[2..0x2e] {
+        block["logsBloom"] = json!(Bloom::ZERO);
+    }
+    let mut only = log(0x11);
+    only["blockNumber"] = json!("0x11");
+    it.source.set_fault(move |method, params| {
+        let has_it =
+            params[0]["fromBlock"] == "0x11" || params[0]["blockHash"] == json!(hash(0x11));
+        let is_wanted = params[0]["address"] != json!([Address::ZERO]);
+        let logs = if has_it && is_wanted { json!([only]) } else { json!([]) };
+        (method == "eth_getLogs").then(|| json!({ "result": logs }))
+    });
+    let filter = json!({ "address": Address::ZERO, "fromBlock": "0x11", "toBlock": "0x3e" });
+    let answer = it.node.call("eth_getLogs", json!([filter]));
+    assert_eq!(answer["result"], json!([]), "{answer}");
+}
+
+#[test]
 fn a_filter_with_as_many_addresses_as_the_source_allows_is_not_widened_past_that() {
     let (it, headers) = after_a_reorganisation();
     it.source.set_fault(move |method, params| {
@@ -575,4 +596,21 @@ fn a_long_search_for_a_quiet_contract_needs_neither_a_busy_ones_logs_nor_each_he
         assert_eq!(answer["result"], json!([]), "{answer}");
         assert!(fetched.load(SeqCst) <= 1);
     }
+}
+
+#[test]
+fn the_search_for_a_witness_covers_the_whole_range_though_the_source_takes_batches() {
+    let it = Sourced::start();
+    join_a_long_chain(&it, true, "");
+    // It splits them, and gives the search to a backend that is far behind.
+    it.source.set_batcher(|calls, answer| {
+        let late = |call: &Value| json!({ "id": call["id"], "result": [] });
+        calls
+            .iter()
+            .map(|it| if it["method"] == "eth_getLogs" { late(it) } else { answer(it) })
+            .collect()
+    });
+    let filter = json!({ "address": log(0xa2)["address"], "fromBlock": "0x1", "toBlock": "0xc0" });
+    let answer = it.node.call("eth_getLogs", json!([filter]));
+    assert_eq!(answer["result"].as_array().map(Vec::len), Some(0xc0), "{}", answer["error"]);
 }

@@ -106,3 +106,27 @@ fn a_transaction_is_sent_after_the_calls_before_it_and_before_those_after_it() {
     }
     assert_eq!(results(&it, &calls), expected);
 }
+
+#[test]
+fn a_first_batch_that_fails_for_its_question_does_not_end_the_probes() {
+    let it = Sourced::start();
+    it.source.set_batcher(|calls, answer| match calls[1]["method"].as_str() {
+        Some("eth_getLogs") => json!({ "status": 504 }),
+        Some("eth_chainId") => calls.iter().map(answer).collect(),
+        _ => calls.iter().map(|call| json!({ "id": call["id"], "result": null })).collect(),
+    });
+    assert_eq!(it.node.call("eth_getLogs", json!([{}]))["error"]["code"], -32603);
+    assert_eq!(it.receipt()["error"]["code"], -32603);
+}
+
+#[test]
+fn a_single_call_waits_out_only_a_short_pause() {
+    for (seconds, is_answered) in [(1, true), (20, false)] {
+        let (it, calls) = (Sourced::start(), AtomicUsize::new(0));
+        it.source.set_batcher(move |batch, answer| match calls.fetch_add(1, SeqCst) {
+            0 => json!({ "status": 429, "retry-after": seconds }),
+            _ => batch.iter().map(answer).collect(),
+        });
+        assert_eq!(it.receipt().get("result").is_some(), is_answered, "{seconds} s");
+    }
+}

@@ -272,8 +272,8 @@ fn an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents() 
     }
 }
 
-#[test]
-fn a_disputed_head_is_followed_without_a_new_block_once_all_backends_name_it() {
+/// A node that has once been named a rival of its head, and that rival.
+fn in_a_dispute() -> (Sourced, Value) {
     let it = Sourced::start();
     let now = Now::unix_ms() / 1_000;
     it.reach_block(dated(&it, 0xa2, 0xa1, now));
@@ -283,7 +283,26 @@ fn a_disputed_head_is_followed_without_a_new_block_once_all_backends_name_it() {
         (params[0] == "latest" && polls.fetch_add(1, SeqCst) == 0).then(|| reply.clone())
     });
     it.node.wait_for("root_source");
+    (it, b2)
+}
+
+#[test]
+fn a_disputed_head_is_followed_without_a_new_block_once_all_backends_name_it() {
+    let (it, b2) = in_a_dispute();
     it.reach_block(b2);
+}
+
+#[test]
+fn a_restart_does_not_make_the_old_side_of_a_dispute_readable() {
+    let (mut it, b2) = in_a_dispute();
+    it.node.stop();
+    it.node = Sourced::run(&it.place, &it.source);
+    it.node.wait_until("the true reason", |status| {
+        assert_eq!(it.latest()["error"]["code"], -32002);
+        status["reason_code"] == "root_source"
+    });
+    it.reach_block(b2);
+    it.restart().node.wait_for_block(2);
 }
 
 /// These very answers also come from a real reorganisation that one backend has not heard of.
