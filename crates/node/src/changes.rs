@@ -26,7 +26,7 @@ pub enum Error {
     #[error("account {0} is deleted, so its change can have no other field")]
     DeletedAndChanged(Address),
     /// The parent state could not be read.
-    #[error(transparent)]
+    #[error("cannot read the state")]
     Store(#[from] larkspur_store::Error),
 }
 

@@ -15,6 +15,8 @@ Commands open the store themselves, and had no way to tell the node. It reads `i
 Those two commands leave an empty file, `state/DAMAGED`. The node looks for that every second. It then reads at full speed what an opening needs, and all else if that is sound, and mends what it finds.
 A report does not begin a snapshot again while one is replacing damage, or a command that is retried could keep it from ending.
 
+At first `block` did not report a bad page, since the error of its changes hid the error of the store. A tester of this fix found that.
+
 Reading `index` more often would not have covered pages. A request over HTTP would need the node's address, which these commands are not given.
 
 ## Cost
@@ -23,4 +25,4 @@ The command still fails once. A report can cost one reading of the whole store. 
 
 ## Test
 
-`a_node_mends_the_damage_that_a_backup_has_met` in `crates/node/tests/cli/damage.rs`.
+`a_node_mends_the_damage_that_a_backup_has_met` and `a_block_that_meets_a_damaged_page_tells_the_node`, in `crates/node/tests/cli/damage.rs`.

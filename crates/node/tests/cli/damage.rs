@@ -1,7 +1,9 @@
 //! A node whose disk has let it down puts that right by itself.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
+use alloy_primitives::keccak256;
 use larkspur_store::{Options, Store};
 use serde_json::json;
 
@@ -163,4 +165,20 @@ fn a_node_mends_the_damage_that_a_backup_has_met() {
     wait_until("it has taken the report", || !place.path("data/state/DAMAGED").exists());
     let backup = || place.command("backup --datadir data --to copy").output().unwrap();
     wait_until("a backup can be made", || backup().status.success());
+}
+
+#[test]
+fn a_block_that_meets_a_damaged_page_tells_the_node() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    // An opening reads no page that this snapshot covers.
+    Store::repair(place.path("data/state"), Options::default(), || true).unwrap();
+    let node = place.start(RUN);
+    node.wait_until("its store is open", |status| status["number"] == 0);
+    let log = place.path("data/state/00000001.log");
+    let key = keccak256(USER);
+    let at = fs::read(&log).unwrap().windows(16).rposition(|it| it == &key[16..]).unwrap();
+    fs::File::options().write(true).open(log).unwrap().write_all_at(&[0; 16], at as u64).unwrap();
+    place.write("changes.json", &json!([{"address": USER, "balance": "1"}]).to_string());
+    place.refuses("block changes.json --datadir data", 1, &["damaged", "the node has been told"]);
 }
