@@ -12,3 +12,5 @@ Otherwise a chain that starts again would have had no `finalized` until it was a
 **Cost.** One sync each time that a client finds a tag moved. If the disk does not take that, the call fails.
 
 **Test.** `a_kill_takes_neither_safe_nor_finalized_back_but_a_chain_that_starts_again_does`, which fails without the fix.
+
+A tester of the fix saw in the code that a late backend could still put `safe` below a `finalized` that had been given. It is now raised to that: `a_late_backend_does_not_put_safe_below_a_finalized_block_that_was_given` fails without this.

@@ -28,7 +28,7 @@ The third row is still followed, until the chain's next block. To doubt it would
 
 ## Cost
 
-Each reorganisation takes three more calls and one more round trip. A disputed one stops reads for up to a block. A dissenter that gets none of the three calls is not heard.
+Each reorganisation takes three more calls and one more round trip. A disputed one stops reads for up to a block. A dissenter that gets none of the three calls is not heard, and neither is one whose calls fail. Our branch's next block ends a dispute even if it is of the rival's second, and so may be an orphan itself.
 
 ## Test
 

@@ -61,7 +61,15 @@ fn ask(source: &dyn StateSource, chain: &SourceChain, name: &'static str) -> Res
     };
     chain.source.check_chain()?;
     let named = chain.source.ask("eth_getBlockByNumber", json!([name, false]), judge)?;
-    let named = named.ok_or(Error::NoTag(name))?;
+    let mut named = named.ok_or(Error::NoTag(name))?;
+    let finalized = source.reader()?.source_notes().finalized;
+    if name == "safe"
+        && let Some(finalized) = finalized
+        && finalized > named
+        && chain.has(finalized.number, finalized.hash)?
+    {
+        named = finalized;
+    }
     let saved = || Ok::<_, Error>(*place_of(name, &mut source.reader()?.source_notes()));
     let before = saved()?;
     let is_abandoned = match before {

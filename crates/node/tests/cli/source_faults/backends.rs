@@ -614,3 +614,11 @@ fn the_search_for_a_witness_covers_the_whole_range_though_the_source_takes_batch
     let answer = it.node.call("eth_getLogs", json!([filter]));
     assert_eq!(answer["result"].as_array().map(Vec::len), Some(0xc0), "{}", answer["error"]);
 }
+
+#[test]
+fn a_late_backend_does_not_put_safe_below_a_finalized_block_that_was_given() {
+    let (it, headers) = after_a_reorganisation();
+    let finalized = it.node.call("eth_getBlockByNumber", json!(["finalized"]));
+    assert_eq!(finalized["result"]["number"], "0x5");
+    assert_eq!(tags_after(&it, &headers[2]), ["0x5", "0x5"]);
+}
