@@ -242,7 +242,8 @@ func leaveToCommands(l *link) {
 	before := contents(n.folder())
 	n.isOlder.Store(false)
 	n.audit(l.chain, l.chain.head().Number)
-	n.expect("tools", n.askCommands() && n.command("db", "stats").Run() == nil, "the commands read a folder of the older release")
+	n.expect("votes", n.refusesToSignAfter(l.chain.head()), "`block` finds its last block, and refuses a folder that may have had peers")
+	n.expect("tools", n.askForState() && n.command("db", "stats").Run() == nil, "the commands read a folder of the older release")
 	n.expect("tools", maps.Equal(before, contents(n.folder())), "they leave it as it is")
 }
 

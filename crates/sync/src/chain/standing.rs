@@ -77,21 +77,21 @@ impl Snapshot {
             .max(self.lost_number(unix_ms))
     }
 
-    /// The floor that `base` sets. If the root source has left it, that is the common ancestor, or else the
-    /// lowest block that is known of the base's branch. A source that has gone back below all those leaves none.
+    /// The floor that `base` sets. If the root source has left it, that is the highest block that can be the
+    /// common ancestor. A source that has gone back below all that is known of the base's branch leaves none.
     fn floor_of(&self, base: &TrustedHeader, unix_ms: u64) -> u64 {
         if !self.is_contradicted(base, unix_ms) {
             return base.number;
         }
         let Some(head) = self.headers.newest().filter(|_| self.has_root_source()) else { return 0 };
-        let mut lowest = base.number;
+        let mut highest_common = base.number;
         for (number, hash) in self.line(base) {
-            lowest = number;
             if self.headers.get(number).is_some_and(|kept| kept.hash() == hash) {
-                break;
+                return highest_common.min(head.number);
             }
+            highest_common = number.saturating_sub(1);
         }
-        if lowest <= head.number { lowest } else { 0 }
+        if highest_common <= head.number { highest_common } else { 0 }
     }
 
     /// The number of the header that damage has cost the store, or zero. It does not count once its validators

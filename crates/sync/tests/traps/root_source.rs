@@ -125,15 +125,31 @@ fn a_shorter_branch_takes_a_node_no_further_back_than_the_common_ancestor() {
     for (name, state) in [(0xa2, 1), (0xa3, 2), (0xa4, 3), (0xa5, 4)] {
         reach(&mut joiner, &chain, &block(&chain, name, name - 1, state));
     }
-    let b4 = Header { timestamp_ms: 1, ..*block(&chain, 0xb4, 0xa3, 5) };
+    assert_goes_to_a_shorter_branch_and_no_lower(&mut joiner, &chain);
+}
+
+/// The source goes to B4, a child of A3, while the peers offer only the blocks before that.
+fn assert_goes_to_a_shorter_branch_and_no_lower(joiner: &mut Joiner, chain: &Chain) {
+    let b4 = Header { timestamp_ms: 1, ..*block(chain, 0xb4, 0xa3, 5) };
     let b4 = TrustedHeader::vouched(b4, B256::repeat_byte(0xb4));
     joiner.claims.extend([(0, 1..=2), (1, 1..=2)]);
-    joiner.turn(&chain, |_| true);
-    tell(&mut joiner, &chain, &b4);
-    joiner.run_for(&chain, A_WHILE, all_but(&b4));
+    joiner.turn(chain, |_| true);
+    tell(joiner, chain, &b4);
+    joiner.run_for(chain, A_WHILE, all_but(&b4));
     assert_eq!(joiner.synced_at(), None);
     joiner.claims.clear();
-    reach(&mut joiner, &chain, &b4);
+    reach(joiner, chain, &b4);
+}
+
+#[test]
+fn nor_does_it_if_a_heal_has_skipped_that_ancestor() {
+    let chain = chain();
+    let mut joiner = at_a1(&chain);
+    for (name, state) in [(0xa2, 1), (0xa3, 2), (0xa4, 3)] {
+        joiner.handle(Event::Header(block(&chain, name, name - 1, state)));
+    }
+    reach(&mut joiner, &chain, &block(&chain, 0xa5, 0xa4, 4));
+    assert_goes_to_a_shorter_branch_and_no_lower(&mut joiner, &chain);
 }
 
 #[test]
