@@ -29,6 +29,9 @@ A connection sends nothing while it waits for its next part.
 A server with 256 MiB and nine threads for state was asked for five such codes by 100 readers of 200 kB/s. Its peak was 245 MiB, and it used 11 s of processor time in about half a minute. So the allocator now keeps no free memory
 while an answer is made again. That gave 179 MiB, for 34 s. Meanwhile a new node joined in 2 s and one of 0.2.0 in 5 s, and nobody was dropped.
 
+A tester had 100 mock readers fetch a code of 8 MB from a server with one core and 256 MiB. That took 8 s of processor time, where the waiting line took 1 s.
+Beside a busy program, 6 to 28 readers that send no pings of their own were dropped, against none with the line and 82 with 0.2.0. Our ping probably waits behind the unfinished frame. Larkspur's nodes do send pings.
+
 ## The receiver
 
 It cannot forget what has arrived, so it keeps its line. Giving out memory only as bytes come was weighed, with room always kept for one answer to finish. On paper, ten equal servers then fill the memory

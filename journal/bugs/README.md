@@ -33,6 +33,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
+| [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md) | `known_issue_a_node_whose_passes_get_further_in_an_earlier_tree_is_not_stuck` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
@@ -549,6 +550,7 @@ Commands, backups, RPC and `/status`.
 - [The unit hid the interfaces, and an early reload ended the service](operating/gaps-in-the-unit.md)
 - [`memory.high` was not read](operating/memory-high-ignored.md)
 - [A client that shuts its sending side gets no answer](operating/half-closed-client.md)
+- [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md)
 
 ## Tests
 

@@ -227,6 +227,15 @@ mod tests {
         node.step(1.0, |_| {})
     }
 
+    /// It is called stuck until a pass gets beyond where the first had been.
+    #[test]
+    fn known_issue_a_node_whose_passes_get_further_in_an_earlier_tree_is_not_stuck() {
+        let places =
+            || [(9, 0.5)].into_iter().chain((0..9).map(|pass| (1, f64::from(pass) / 10.0)));
+        assert!(is_stuck_after(places()));
+        assert!(!is_stuck_after(places().chain([(9, 0.6)])));
+    }
+
     #[test]
     fn a_node_whose_passes_get_further_in_storage_alone_is_not_stuck() {
         assert!(!is_stuck_after((0..9).map(|pass| (1, f64::from(pass) / 10.0))));
