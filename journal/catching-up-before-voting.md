@@ -29,8 +29,8 @@ When the last witness goes, no rule is both safe and always available, since a d
 | option | result |
 |---|---|
 | Always go on | Both sides of a cut vote. |
-| Never go on | A follower's crash halts the chain, and a node that loses its peer takes no more blocks in order. |
-| Go by how the connection ended | Chosen. After silence nobody goes on. After a hang-up, which a proxy can also cause, blocks are made only from the node that was first to have the last one. |
+| Never go on | A follower's crash halts the chain. |
+| Go by how the connection ended | Chosen. After silence nobody goes on. After a hang-up, which a proxy can also cause, only the node that was first to have the last block votes. |
 
 A planned move to a follower must not need a flag, so a node that is stopped now sends devp2p's "client quitting", once nothing is queued for that peer.
 

@@ -19,7 +19,7 @@ A file beside the store notes that `--go-on-from` is spent, and each backup has 
 ## Cost
 
 - A node with named peers that has been paused or cut off votes again only after 2 s with a witness, or at its operator's word. That includes a validator's node whose only follower loses power.
-- No block is made from a follower whose last peer has died, or was a released version and has stopped, without `--go-on-from`.
+- No new block is made from, or confirmed by, a follower whose last peer has died, or was a released version and has stopped, without `--go-on-from`.
 - A stop waits up to a second for its goodbyes.
 
 ## What only the keys' records catch
@@ -33,9 +33,9 @@ A whole folder that is rolled back to before `--go-on-from` was given, with the 
 - A goodbye was left out if anything was queued at that moment. The node now waits for the queue, within its second.
 - A new network file spent `--go-on-from`. The note now names the process.
 - `block` built on a node that was still paused, since that keeps its lock. It now asks the system. It does not see a frozen container, or a process in another namespace.
-- **Open.** After a proxy resets the link, the follower confirms a block that was made from the other node. That one has not seen it, and lets its key sign the number again. To refuse would also refuse the chain's blocks at every node whose last peer has died.
+- After a hang-up the follower made no blocks, but still confirmed them. With a proxy that was stopped, each side then confirmed a block 4. Now it does neither.
 
 ## Test
 
-In `crates/sync/tests/traps/votes.rs`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the eight after it.
+In `crates/sync/tests/traps/votes.rs`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the seven after it.
 In `crates/node/tests/cli/votes.rs`, `the_operators_word_counts_at_one_start_and_no_backup_brings_it_back` and the two after it.

@@ -24,9 +24,6 @@ pub enum CatchUp {
     CaughtUp,
     /// The validators have got as far as this number, and it has not.
     Behind(u64),
-    /// It knows of none, but the validators may have used another node since. It confirms what they send, and no
-    /// block is made from it.
-    InDoubt,
     /// It was given peers, and none has told it where the network is since it started, was paused or was cut off.
     NotHeard,
 }
@@ -72,7 +69,6 @@ impl Chain {
         }
         match self.witnesses.word() {
             Word::Current => CatchUp::CaughtUp,
-            Word::Interrupted => CatchUp::InDoubt,
             Word::Awaited | Word::Lapsed => CatchUp::NotHeard,
         }
     }
@@ -85,7 +81,7 @@ impl Chain {
     /// Whether the block of `header`, which is the next or one of the store's own, may be confirmed.
     pub(crate) fn may_confirm(&self, header: &TrustedHeader) -> bool {
         match self.catch_up() {
-            CatchUp::CaughtUp | CatchUp::InDoubt => true,
+            CatchUp::CaughtUp => true,
             // A peer that shows it may have got it from us.
             _ if self.is_unlinked(header.number) => false,
             // Only a node that has nobody to ask goes by the date alone.

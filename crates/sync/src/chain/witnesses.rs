@@ -31,8 +31,6 @@ pub(super) enum Word {
     /// None since it started.
     Awaited,
     Current,
-    /// Its last witness has hung up, and the validators were giving their blocks to some other node.
-    Interrupted,
     /// It has been paused or cut off since.
     Lapsed,
 }
@@ -156,7 +154,8 @@ impl Witnesses {
         {
             self.word = match parting {
                 Parting::Silence => Word::Lapsed,
-                Parting::HungUp if base == Base::Other => Word::Interrupted,
+                // A proxy hangs up too, and the validators were giving their blocks to some other node.
+                Parting::HungUp if base == Base::Other => Word::Lapsed,
                 Parting::HungUp | Parting::Goodbye => Word::Current,
             };
         }

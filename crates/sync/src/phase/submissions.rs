@@ -278,7 +278,7 @@ impl<'a> Target<'a> {
     /// Why to take the next block, that of `header`, would be a vote that the node may not cast yet.
     fn bars_vote(&self, header: &TrustedHeader, chain: &Chain) -> Option<Rejection> {
         match chain.catch_up() {
-            CatchUp::CaughtUp | CatchUp::InDoubt => None,
+            CatchUp::CaughtUp => None,
             _ if chain.is_shown(header) => None,
             CatchUp::Behind(number) => Some(Rejection::Behind(number)),
             CatchUp::NotHeard => Some(Rejection::NotHeard(self.base.number)),
