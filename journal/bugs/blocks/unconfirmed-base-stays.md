@@ -13,18 +13,21 @@ Every base was a floor, whether or not anybody had been told of it.
 
 ## Fix
 
-1. The store notes such *unlinked* blocks before it writes them. A peer's header that contradicts one makes the node leave them all, and heal. Until then it is behind.
+1. The store notes such *unlinked* blocks before it writes them. If a peer's chain ends in another block of the last one's number, the node is behind. It heals once that chain goes on.
    An unlinked block is confirmed only by a node that has caught up: a peer that shows it may have got it from us. Nor does its date make the chain's later headers look misdated.
 2. A submitted child of the other header decides, if both have one root and the base was never confirmed. The store is declared at that header, with no peer.
+
+**A first version did harm.** It left the blocks at once, for any header against them. Its tester had two nodes each leave its base for the other's, so that neither had a state, and one leave the real block for a draft that its peer had only refused.
+To yield only to a peer that serves the root would not do either: a joiner may have copied the draft. So the node keeps its data, and a proof's headers say nothing of a peer's chain.
 
 Not chosen: to give up *every* base that the node has not confirmed. Two followers with different blocks would swap, and one would leave a block that is confirmed elsewhere.
 To let the real block replace the stray at once would also let the stray replace the real one.
 
 ## Cost
 
-One more sync for each unlinked block, and a field in the notes of format 12. In the second case the real block itself is still refused, and must come before its child in the same run.
+A node on a draft waits until the next block is made elsewhere. If validators have signed on top of a draft, the longer chain wins, as in any fork. One more sync for each unlinked block, and a field in the notes of format 12. In the second case the real block itself is still refused, and must come before its child in the same run.
 
 ## Test
 
-`blocks_from_before_a_peer_was_heard_give_way_to_that_peers` and the test after it in `crates/sync/tests/traps/votes.rs`.
+`blocks_from_before_a_peer_was_heard_give_way_to_that_peers_once_its_chain_goes_on` and the two after it in `crates/sync/tests/traps/votes.rs`.
 `the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` in `crates/sync/tests/traps/blocks/during_heals.rs`.

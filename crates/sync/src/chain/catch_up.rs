@@ -64,7 +64,10 @@ impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
         let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
-        if self.base().is_none_or(|base| base.number < reached) || self.has_left_base() {
+        if self.base().is_none_or(|base| base.number < reached)
+            || self.has_left_base()
+            || self.is_base_contested()
+        {
             return CatchUp::Behind(reached);
         }
         match self.witnesses.word() {
@@ -162,6 +165,7 @@ impl Chain {
         let is_restart = self.known.validators.epoch().restarted_from == Some(base.hash());
         if is_named || is_restart {
             self.witnesses.on_operators_word();
+            self.known.standing.unlinked = None;
         }
         if !is_named {
             self.hearing.highest = saved;

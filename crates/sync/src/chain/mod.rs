@@ -279,14 +279,12 @@ impl Chain {
         if self.is_refused_handover(header) {
             return Ok(());
         }
-        let may_replace_base = !self.has_left_base() && self.unlinked_against(header).is_some();
-        if (!is_news || equivocations.contains(header)) && !may_replace_base {
+        if !is_news || equivocations.contains(header) {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
             Ok(header) => {
                 self.on_news(peer, &header);
-                self.yield_to(&header);
                 self.insert(header);
             }
             Err(Untrusted::UnknownValidators(_)) => self.claims.insert(peer, signed),

@@ -63,8 +63,9 @@ impl Chain {
         {
             self.on_confirmed(header, block);
         }
-        for header in Vec::from_iter(self.headers().window().cloned()) {
-            self.yield_to(&header);
+        // A peer may have spoken first.
+        if let Some(head) = self.heard_head().cloned() {
+            self.on_peers_head(&head);
         }
         self.reader.publish(self.known.clone());
     }

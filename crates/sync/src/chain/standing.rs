@@ -28,6 +28,7 @@ pub(super) struct Standing {
     pub confirmed: u64,
     /// See [`unlinked`](super::unlinked).
     pub unlinked: Option<Unlinked>,
+    pub contested: Option<B256>,
     pub left: Option<Left>,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,

@@ -1,6 +1,7 @@
 //! Blocks that the store has applied, though nothing showed them to be the network's.
 //!
-//! No validator has been told that they are confirmed. So they give way to the network's own, and the floor with them.
+//! No validator has been told that they are confirmed. A node does not vote on one while a peer has another. It keeps
+//! it all the same, since the peer's may be the draft, until the chain goes on.
 
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::Unlinked;
@@ -22,25 +23,23 @@ impl Chain {
             && unlinked.is_some_and(|(it, base)| it.includes(number, base))
     }
 
-    /// The number of such a block that `header` cannot be in one chain with.
-    pub(super) fn unlinked_against(&self, header: &Header) -> Option<u64> {
-        let base = self.base().filter(|base| self.is_unlinked(base.number))?;
-        if self.is_from_future(header) {
-            return None;
+    /// Notes the `head` of a peer's chain, which has just been taken in.
+    pub(crate) fn on_peers_head(&mut self, head: &Header) {
+        if let Some(base) = self.base()
+            && head.number == base.number
+            && self.is_unlinked(base.number)
+            && head.hash() != base.hash()
+            && self.known.equivocations.contains(head)
+        {
+            self.known.standing.contested = Some(base.hash());
         }
-        let named =
-            [(header.number.checked_sub(1)?, header.parent), (header.number, header.hash())];
-        let differs = |(number, hash): &(u64, _)| {
-            self.is_unlinked(*number) && self.hash_at(*number, base).is_some_and(|own| own != *hash)
-        };
-        named.into_iter().find(differs).map(|(number, _)| number)
     }
 
-    /// Leaves the base if a peer has shown a trusted `header` against it.
-    pub(super) fn yield_to(&mut self, header: &TrustedHeader) {
-        if let Some(number) = self.unlinked_against(header) {
-            self.leave_base_from(number);
-        }
+    /// Whether the base is such a block, and a peer has another in its place.
+    pub(super) fn is_base_contested(&self) -> bool {
+        self.base().is_some_and(|base| {
+            self.known.standing.contested == Some(base.hash()) && self.is_unlinked(base.number)
+        })
     }
 
     /// Leaves a base that was never confirmed, if the submitted `child` goes on from another header with the same root.
@@ -56,7 +55,7 @@ impl Chain {
             && base.number > self.confirmed_number()
             && !self.is_from_future(child)
         {
-            self.leave_base_from(parent.number);
+            self.leave_base();
             self.insert(parent);
         }
     }
@@ -66,16 +65,15 @@ impl Chain {
         self.base().is_some_and(|base| self.known.standing.has_left(base))
     }
 
-    fn leave_base_from(&mut self, number: u64) {
+    fn leave_base(&mut self) {
         let Some(base) = self.base().filter(|_| !self.has_left_base()).cloned() else { return };
+        let number = base.number;
         tracing::warn!(
             "block {number} was never confirmed here, and is given up for the network's"
         );
-        let line = Vec::from_iter(self.known.line(&base).take_while(|(at, _)| *at >= number));
-        let is_kept = |header: &TrustedHeader| !line.contains(&(header.number, header.hash()));
+        let is_kept = |header: &TrustedHeader| header.hash() != base.hash();
         self.known.headers.retain(is_kept);
         self.blocks.retain(is_kept);
-        self.saved_blocks.retain(|saved| saved.number() < number);
         self.known.standing.left = Some(Left { base: base.hash(), from: number });
         self.reader.publish(self.known.clone());
     }

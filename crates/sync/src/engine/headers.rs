@@ -30,11 +30,22 @@ impl Engine {
         // A handover must be taken in before the headers that its validators sign.
         headers.sort_by_key(|signed| signed.header.number);
         let newest = headers.last().map(|signed| signed.header.number);
+        // Either header of a proof may be one that the peer has only refused.
+        let is_proof = match &headers[..] {
+            [SignedHeader { header: one, .. }, SignedHeader { header: other, .. }] => {
+                other.number - one.number <= 1 && other.parent != one.hash()
+            }
+            _ => false,
+        };
+        let head = headers.last().filter(|_| !is_proof).map(|signed| signed.header);
         let taken =
             headers.into_iter().try_for_each(|signed| self.chain.on_announced(from, signed));
         if let Err(untrusted) = taken {
             self.recorder.on_rejected_header(untrusted);
             self.on_lie(from, &untrusted);
+        }
+        if let Some(head) = head {
+            self.chain.on_peers_head(&head);
         }
         self.announcer.on_header(from, newest, self.chain.headers());
         self.on_offers_changed();

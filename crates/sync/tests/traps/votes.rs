@@ -533,19 +533,21 @@ fn submit_draft(
 }
 
 #[test]
-fn blocks_from_before_a_peer_was_heard_give_way_to_that_peers() {
-    for (drafts, peer_at) in [(1, 1), (3, 1), (1, 2), (1, 4)] {
+fn blocks_from_before_a_peer_was_heard_give_way_to_that_peers_once_its_chain_goes_on() {
+    for peer_at in [1, 2, 4] {
         for crashes in [false, true] {
-            let (mut joiner, mut chain, draft) = on_drafts(drafts);
+            let (mut joiner, mut chain, draft) = on_drafts(1);
             if crashes {
                 come_back(&mut joiner, &chain);
             }
             hear_of(&mut joiner, &chain, &chain.headers[peer_at]);
             assert!(submit_draft(&mut joiner, &chain, &draft).is_err());
             assert!(matches!(joiner.engine.catch_up(), Some(CatchUp::Behind(_))));
+            assert_eq!(joiner.store().head().as_ref(), Some(&draft));
 
-            chain.headers.truncate(peer_at + 1);
-            chain.window = 0..=peer_at as u64;
+            let last = peer_at.max(2);
+            chain.headers.truncate(last + 1);
+            chain.window = 0..=last as u64;
             joiner.connect(0);
             joiner.run(&chain, |_| true, |it| it.store().head().as_ref() == Some(chain.head()));
             assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
@@ -569,4 +571,16 @@ fn such_a_block_is_not_confirmed_for_an_echo_and_is_kept_once_it_has_been_confir
     come_back(&mut joiner, &chain);
     hear_of(&mut joiner, &chain, &chain.headers[1]);
     assert_eq!(submit_draft(&mut joiner, &chain, &draft), Ok(()));
+}
+
+#[test]
+fn such_blocks_are_not_held_up_by_a_shorter_chain_or_by_a_header_that_a_peer_has_refused() {
+    for is_refused in [false, true] {
+        let (mut joiner, chain, first) = on_drafts(if is_refused { 1 } else { 3 });
+        meet(&mut joiner, &chain, if is_refused { &first } else { &chain.headers[1] });
+        let proof = [&first, &chain.headers[1]].map(|it| it.signed().clone());
+        joiner.gossip(5, &Gossip::Headers(proof.into()));
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+        assert_eq!(submit_draft(&mut joiner, &chain, &first), Ok(()));
+    }
 }
