@@ -50,6 +50,16 @@ impl Equivocations {
             self.seen.pop_first();
         }
         self.seen.extend([first, second].map(|header| (header.number, header.hash())));
+        self.report(equivocation);
+        true
+    }
+
+    /// Counts and logs it, unless it is the latest already. Its headers are still news if a peer shows them.
+    pub(super) fn report(&mut self, equivocation: &Equivocation) {
+        if self.latest.as_ref() == Some(equivocation) {
+            return;
+        }
+        let Equivocation { first, second } = equivocation;
         self.count += 1;
         self.latest = Some(equivocation.clone());
         let evidence =
@@ -63,7 +73,6 @@ impl Equivocations {
             second.number,
             second.hash()
         );
-        true
     }
 }
 

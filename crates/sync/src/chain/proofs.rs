@@ -3,7 +3,7 @@
 //! A proof that stops this node's reads is shown to every peer, whenever that connects, and a proof
 //! that a peer shows counts however old its headers are.
 
-use larkspur_chain::{Equivocation, Header};
+use larkspur_chain::{Equivocation, Header, TrustedHeader};
 
 use super::Chain;
 
@@ -27,6 +27,14 @@ impl Chain {
                 self.freshness.0,
             );
             self.unannounced.push(equivocation);
+        }
+    }
+
+    /// Counts a refused header for the number of our `own`, and does no more about it.
+    pub(crate) fn report_rival(&mut self, own: Option<TrustedHeader>, second: TrustedHeader) {
+        if let Some(first) = own.or_else(|| self.headers().get(second.number).cloned()) {
+            self.known.equivocations.report(&Equivocation { first, second });
+            self.reader.publish(self.known.clone());
         }
     }
 

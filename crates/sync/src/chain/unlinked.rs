@@ -51,6 +51,7 @@ impl Chain {
         };
         let twin = [&pair.first, &pair.second].into_iter().find(is_twin).cloned();
         if let Some(parent) = twin
+            && self.known.equivocations.contains(&parent)
             && !self.is_base(&parent)
             && base.number > self.confirmed_number()
             && !self.is_from_future(child)

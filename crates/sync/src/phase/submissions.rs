@@ -170,7 +170,10 @@ impl Submission {
             // Validators sign the number of a refused block again, and may still be sending the first. One block that
             // no node need have applied is no second history, and must not halt the network.
             Err(Rejection::Equivocation(_))
-                if self.header.is_handover() || chain.has_handover_at(&self.header) => {}
+                if self.header.is_handover() || chain.has_handover_at(&self.header) =>
+            {
+                chain.report_rival(self.own_header, self.header)
+            }
             Err(Rejection::Equivocation(_)) => {
                 if let Some(own) = self.own_header {
                     chain.insert_own(own, Bytes::new());

@@ -376,6 +376,18 @@ fn of_two_nodes_that_lose_each_other_at_most_the_one_that_validators_use_goes_on
     }
 }
 
+/// It says just what an empty one does. The node is behind as soon as the peer's store is open.
+#[test]
+fn known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(5);
+    joiner.handle(Event::Named(5));
+    joiner.gossip(5, &EMPTY);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
+}
+
 #[test]
 fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silent() {
     let (mut joiner, chain) = back_at_block_1(0);
@@ -440,14 +452,20 @@ fn handover_at(timestamp_ms: u64, chain: &Chain) -> TrustedHeader {
 fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
     let (mut joiner, chain) = with_a_trust_period();
     let early = [1_900_000, 1_900_001].map(|timestamp_ms| handover_at(timestamp_ms, &chain));
-    for early in early.clone() {
-        assert_eq!(submit(&mut joiner, &chain, early), Err(Rejection::ImpossibleTime));
+    for (unix_ms, refusal) in
+        [(900_000, Rejection::ImpossibleTime), (1_400_000, Rejection::FromFuture)]
+    {
+        joiner.unix_ms = unix_ms;
+        for early in early.clone() {
+            assert_eq!(submit(&mut joiner, &chain, early), Err(refusal));
+        }
     }
     submit_real(&mut joiner, &chain, 2).unwrap();
     joiner.unix_ms = 1_900_000;
     for number in [3, 4] {
         for early in early.clone() {
-            assert!(submit(&mut joiner, &chain, early).is_err());
+            let refusal = Rejection::Equivocation(chain.headers[2].hash());
+            assert_eq!(submit(&mut joiner, &chain, early), Err(refusal));
         }
         assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
         joiner.crash();
@@ -466,6 +484,7 @@ fn a_draft_that_is_submitted_after_a_handover_of_its_number_halts_nothing() {
         );
         assert_eq!(joiner.synced_at().as_ref(), Some(&handover));
     }
+    assert_eq!(joiner.engine.chain().equivocations().count(), 2);
 }
 
 #[test]
@@ -504,6 +523,17 @@ fn known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_n
     hear_of(&mut joiner, &chain, &handover_at(1_900_000, &chain));
     assert!(joiner.engine.chain().validators().equivocation().is_some());
     assert_eq!(joiner.store().head(), Some(next));
+}
+
+#[test]
+fn known_issue_a_draft_that_was_applied_before_a_peer_showed_its_handover_halts_nothing() {
+    let (mut joiner, chain) = with_a_trust_period();
+    joiner.config.named_peers = 1;
+    come_back(&mut joiner, &chain);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Unlinked(3)));
+    hear_of(&mut joiner, &chain, &handover_at(900_000, &chain));
+    assert!(joiner.engine.chain().validators().equivocation().is_some());
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
 }
 
 /// A node that has applied so many drafts after block 0 before it heard from a peer, and the first of them.
