@@ -34,6 +34,9 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md) | `known_issue_a_node_whose_passes_get_further_in_an_earlier_tree_is_not_stuck` |
+| [Headers behind a large reply are taken for a halted chain](operating/long-reply-taken-for-a-halt.md) | `known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain` |
+| [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md) | None yet. |
+| [A node that is far behind drops its saved chunks](sync/saved-chunks-dropped.md) | None yet. |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
@@ -184,6 +187,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A flipped bit in the store's own copy of a debt was never doubted](sync/wrong-debt-never-doubted.md)
 - [A stop can cost a block that had already been fetched](sync/stop-costs-a-block-in-two-seeds.md)
 - [A stop cost blocks that waited for an earlier one](sync/stop-costs-a-waiting-block.md)
+- [A node that is over 32 roots behind drops its saved chunks at a start](sync/saved-chunks-dropped.md)
 
 ## Following
 
@@ -551,6 +555,7 @@ Commands, backups, RPC and `/status`.
 - [`memory.high` was not read](operating/memory-high-ignored.md)
 - [A client that shuts its sending side gets no answer](operating/half-closed-client.md)
 - [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md)
+- [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md)
 
 ## Tests
 

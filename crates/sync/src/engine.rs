@@ -204,7 +204,6 @@ impl Engine {
             is_state_arriving: self.peers.iter().any(|(id, peer)| {
                 peer.arrival().is_advancing(now) && self.requests.awaits_state_from(id)
             }),
-            are_headers_held_up: self.peers.are_all_servers_in_long_replies(now),
             undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
             ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
         }

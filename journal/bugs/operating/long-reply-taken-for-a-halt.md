@@ -1,6 +1,6 @@
 # While a large reply arrived, a joiner said that there was no fresh root
 
-Fixed.
+Open: its fix was undone.
 
 ## How it showed
 
@@ -11,19 +11,12 @@ and advised checking the network, its file and its clock. All were sound, and it
 
 A connection carries one frame at a time, so the server's headers waited behind the code. The reason was worked out from the age of the last header alone.
 
-## Fix
+## The fix that was undone
 
-A stale head is no reason while a long reply is arriving from every peer that serves roots. The node then says what it is doing.
-If any server is free to send a header and sends none, the chain is still said to have stopped. So it is under a root source, whose headers take another way.
-
-## What is left
-
-Headers can also wait behind many short replies. A follower on 100 kbit/s, whose roots are fresh for only 2 s, was still seen to say `no_fresh_root` for a moment.
-
-## Cost
-
-A halt that begins during such a reply is reported once the reply has ended, or has stopped advancing. Reads are refused meanwhile, as before.
+A stale head was no reason while a long reply was arriving from every peer that served roots. A tester of that fix showed that ordinary replies, back to back, count as one long one.
+A joiner then did not say that the chain had halted for as long as it downloaded, and did not take the file of a restarted network. That was worse.
+A second try must ask whether the very message that is arriving began before the head went stale.
 
 ## Test
 
-`headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain`, in `crates/node/tests/cli/reasons.rs`.
+`known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain`, in `crates/node/tests/cli/reasons.rs`.

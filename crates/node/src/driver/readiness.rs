@@ -59,8 +59,7 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         let unheard = Reason::NoFreshRoot { age: None };
         return report.rejected_header.map_or(unheard, Reason::HeadersRejected);
     }
-    // Only signed headers come from peers, and can wait behind their replies.
-    if let Some(head) = stale.filter(|head| !(head.is_signed() && report.are_headers_held_up)) {
+    if let Some(head) = stale {
         let age = Duration::from_millis(Now::unix_ms().saturating_sub(head.timestamp_ms));
         return Reason::NoFreshRoot { age: Some(age) };
     }

@@ -20,8 +20,6 @@ pub struct Report {
     pub unknown_validators: usize,
     /// How long ago a peer last sent something that verified or a fair part of a long reply, or else the engine started.
     pub served_ago: Duration,
-    /// Whether every peer that serves roots is in the middle of a long reply, behind which its headers wait.
-    pub are_headers_held_up: bool,
     /// Whether a long reply with state is arriving, which no counter shows until it ends.
     pub is_state_arriving: bool,
     /// Verified data that is not yet durable.
