@@ -10,6 +10,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
+| [`sign` follows a proposer that has no record](blocks/last-number-signed-again.md) | `known_issue_sign_does_not_follow_a_proposer_that_has_lost_its_record` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing`, `known_issue_a_draft_that_was_applied_before_a_peer_showed_its_handover_halts_nothing` |
 | [A released peer that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |

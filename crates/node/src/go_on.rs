@@ -7,6 +7,8 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::sync::LazyLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::UNIX_EPOCH;
 
 use larkspur_store::OsFileSystem;
@@ -20,14 +22,20 @@ static PROCESS: LazyLock<String> = LazyLock::new(|| {
     format!("{}@{}", std::process::id(), UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos())
 });
 
+static IS_OVERTAKEN: AtomicBool = AtomicBool::new(false);
+
+/// Notes that the node is behind, or may be. A new network file then does not repeat the operator's word.
+pub(crate) fn on_overtaken() {
+    IS_OVERTAKEN.store(true, SeqCst);
+}
+
 /// The `given` number, unless it has been spent.
 pub(crate) fn unspent(datadir: &DataDir, given: Option<u64>) -> Option<u64> {
     let number = given?;
     let is_new = match fs::read_to_string(datadir.spent_go_on()) {
-        Ok(note) => note
-            .trim()
-            .split_once(' ')
-            .is_some_and(|(spent, by)| spent != number.to_string() || by == *PROCESS),
+        Ok(note) => note.trim().split_once(' ').is_some_and(|(spent, by)| {
+            spent != number.to_string() || (by == *PROCESS && !IS_OVERTAKEN.load(SeqCst))
+        }),
         Err(error) => error.kind() == ErrorKind::NotFound,
     };
     if !is_new {

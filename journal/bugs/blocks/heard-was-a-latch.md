@@ -31,7 +31,7 @@ A whole folder that is rolled back to before `--go-on-from` was given, with the 
 
 - A named peer of 0.2.0 that had lost its state halted the node, since an empty peer counted only once it had sent `Stored`. Now its `Holding` is enough. So a released peer that is being repaired counts, if it is the only one named.
 - A goodbye was left out if anything was queued at that moment. The node now waits for the queue, within its second.
-- A new network file spent `--go-on-from`. The note now names the process.
+- A new network file spent `--go-on-from`. The note now names the process. A second tester showed that a new file then repeated the word to a node that knew better. So it ends once the node is behind, or may be.
 - `block` built on a node that was still paused, since that keeps its lock. It now asks the system. It does not see a frozen container, or a process in another namespace.
 - After a hang-up the follower made no blocks, but still confirmed them. With a proxy that was stopped, each side then confirmed a block 4. Now it does neither.
 

@@ -28,6 +28,9 @@ Two more syncs for each signature, and `block --key` writes one small file in th
 A validator whose node dies between `block` and `submit` must submit that same block elsewhere, or give `--instead-of`. So must each validator who uses `sign` after a refusal.
 Not caught: a block that was made from this store and confirmed by another node, and a copy that was taken between `block` and `submit`. There [the node's own verdict](heard-was-a-latch.md) is the only guard.
 
+**Open.** A tester of that change showed that a cosigner's record is only as good as the proposer's, for the last number. If the proposer's key is piped, or its record was restored too, `sign` follows it to a second block.
+`sign` sees the same two headers as after a failed `submit`, and to refuse both halts the tutorial's loop.
+
 ## Test
 
 `the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_signed_again_after_a_crash` and

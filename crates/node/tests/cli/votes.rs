@@ -164,6 +164,16 @@ fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
     node.wait_for_log("taking the new network file");
     wait_until("the new node runs", || node.log().matches("node record").count() > starts);
     place.output(BLOCK);
+
+    // The refusal takes longer than a pause must last.
+    node.signal(Signal::STOP);
+    wait_until("it is paused", || !place.command(BLOCK).output().unwrap().status.success());
+    node.signal(Signal::CONT);
+    wait_until("it has noticed", || !place.command(BLOCK).output().unwrap().status.success());
+    write_edited(&place, "network.toml", |network| network.root_interval *= 2);
+    node.signal(Signal::HUP);
+    wait_until("the third node runs", || node.log().matches("node record").count() > starts + 1);
+    place.refuses(BLOCK, 1, &["has not heard"]);
 }
 
 #[test]
@@ -363,4 +373,19 @@ fn sign_follows_a_proposer_who_signs_its_own_number_again_and_no_other() {
     place.output("key new c.key");
     make_block(&place, &json!([]), "--key c.key");
     place.refuses("sign block.json --key b.key", 1, &["--instead-of"]);
+}
+
+#[test]
+fn known_issue_sign_does_not_follow_a_proposer_that_has_lost_its_record() {
+    let (place, node) = network();
+    place.output("backup --datadir data --to copy");
+    make_block(&place, &json!([]), "--key a.key");
+    place.write("block.json", &place.output("sign block.json --key b.key"));
+    place.output(SUBMIT);
+    node.stop();
+    restore(&place);
+    place.refuses(&format!("{BLOCK} --key a.key"), 1, &["has signed block 1"]);
+    fs::remove_file(place.path("a.key.signed")).unwrap();
+    make_block(&place, &json!([]), "--key a.key");
+    place.output("sign block.json --key b.key");
 }
