@@ -266,3 +266,33 @@ It then read on to `dc7bae23`, and found one more.
 |---|---|---|
 | `a_named_peer_that_is_empty_counts…`, and the promise of a witness | An empty `Holding` is enough, with no `Stored`. | **Looser.** The old assertion is reversed, so a named peer of 0.1.0 or 0.2.0 counts before its store is open. That case should stay as a known issue. |
 | Two tests in `cli/votes.rs`; the promise of a block that only its date links | They add a reload and a refusal. The block waits for its hashes. | Stricter. |
+
+## A review of the repairs to those fixes
+
+A review, by a model that wrote none of them, read every existing test, story, judge, harness and promise that changed from `dc7bae23` to `b006470b`.
+It ran nothing. Two tests were looser, and one promise is weaker. `testing/outside/PROMISES.md` did not change.
+
+| test | change | verdict |
+|---|---|---|
+| `blocks_from_before_a_peer_was_heard_give_way…`, with three drafts | The case has moved to `such_blocks_are_not_held_up…`, with the opposite assertion. | **Looser.** The node must now confirm its draft of block 1, though its peer's chain ends in another block 1. To keep the data is right, but that needs no vote. The case should be a known issue, and the changelog's "is not confirmed against theirs" should name it. |
+| The promise of a block that was applied before a peer was heard | A peer's rival makes the node behind only if it has the newest block's number. | **Weaker**, by that case. |
+| `headers_that_wait_behind_a_large_code…` | Its fix was undone, and it is a known issue. | **Looser**, and listed as open. One `no_fresh_root` is enough, and the other reasons may be anything. They should be bounded. The halt during a download, for which the fix was undone, got no test. |
+| `blocks_from_before_a_peer_was_heard_give_way…`, with one draft | The node heals only once the peer's chain goes on. | Right: the old one had two nodes swap their blocks. The draft is still refused. |
+| `leaveToCommands`, in `upgrades.go` | `block` must refuse a released version's folder, and name its last block. | Right: that was already promised. |
+| `a_disputed_head_is_followed…`; `a_shorter_branch_takes_a_node…`; two tests in `last_writes.rs`; the peers in `limit.rs` | They share functions. | As strict. |
+| `of_two_nodes_that_lose_each_other…`; the deleted known issue of a reset link; the promise of "in doubt" | A follower confirms nothing after a hang-up. The first test has the deleted one's case. | Stricter. |
+| `the_operators_word_counts_at_one_start…`; `calls_that_are_made_together…`; `a_draft_that_is_submitted_after_a_handover…` | They add a reload after a pause, a timeout, and a count. | Stricter. |
+| The promises of the floor and of two valid chains | One contradiction fewer lowers the floor. A refused rival is logged and counted. | Stricter. |
+
+Of the looser ones in the section before:
+
+| test | since |
+|---|---|
+| `block_memory.rs` | Made good: mapped buffers count, under the same limit. |
+| `no_sector_of_a_heal_that_has_just_ended…` | Made good: it counts the kept leaves for each sector that leaves no head. |
+| `a_handover_that_was_refused_as_early…` | Made good: it names each error, and has `FromFuture` again. |
+| `a_node_is_stuck_only_once_four_whole_passes…` | Made good: a new test looks for `--peer`. |
+| `a_named_peer_that_is_empty_counts…` | Made good: the released peer is a known issue. |
+| `nothing_is_passed_on_from_a_source_that_changes_once…` | In part. What a batch misses is a known issue. But the case that it catches takes any error, and has a source that is behind throughout, not only until it answers. A probe after the question would pass. |
+| P45 | In part. The rival is counted. P45 and "Two headers for one number" still name no exception, though it is not passed on and stops no reads. |
+| The reproducer of a batch that trips a rate limit | It is not in the repository, and was not read again. |
