@@ -296,3 +296,5 @@ Of the looser ones in the section before:
 | `nothing_is_passed_on_from_a_source_that_changes_once…` | In part. What a batch misses is a known issue. But the case that it catches takes any error, and has a source that is behind throughout, not only until it answers. A probe after the question would pass. |
 | P45 | In part. The rival is counted. P45 and "Two headers for one number" still name no exception, though it is not passed on and stops no reads. |
 | The reproducer of a batch that trips a rate limit | It is not in the repository, and was not read again. |
+
+Since that review, the case of three drafts is a known issue, the test of headers behind a large code bounds its other reasons, the probe's test asserts its error code, and P45's result names its exception. Nobody else has read those four changes.

@@ -38,6 +38,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Headers behind a large reply are taken for a halted chain](operating/long-reply-taken-for-a-halt.md) | `known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain` |
 | [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md) | None yet. |
 | [A node that is far behind drops its saved chunks](sync/saved-chunks-dropped.md) | None yet. |
+| [A longer chain of drafts is confirmed against a peer's block](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 

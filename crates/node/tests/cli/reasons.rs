@@ -330,6 +330,8 @@ fn known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_
         }
     }
     assert!(reasons.contains(&json!("no_fresh_root")), "{reasons:?}");
+    let expected = reasons.iter().filter(|it| *it == "no_fresh_root" || *it == "downloading");
+    assert!(2 * expected.count() > reasons.len(), "{reasons:?}");
     // Now the chain has halted.
     joiner.wait_for("no_fresh_root");
 }

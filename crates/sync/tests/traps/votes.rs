@@ -603,14 +603,25 @@ fn such_a_block_is_not_confirmed_for_an_echo_and_is_kept_once_it_has_been_confir
     assert_eq!(submit_draft(&mut joiner, &chain, &draft), Ok(()));
 }
 
+/// A peer shows that there are two headers of block 1, and the node confirms its own `draft` all the same.
+fn assert_confirms_beside_a_proof(joiner: &mut Joiner, chain: &Chain, draft: &TrustedHeader) {
+    let proof = [draft, &chain.headers[1]].map(|it| it.signed().clone());
+    joiner.gossip(5, &Gossip::Headers(proof.into()));
+    assert_eq!(verdict_in_a_while(joiner, chain), CatchUp::CaughtUp);
+    assert_eq!(submit_draft(joiner, chain, draft), Ok(()));
+}
+
 #[test]
-fn such_blocks_are_not_held_up_by_a_shorter_chain_or_by_a_header_that_a_peer_has_refused() {
-    for is_refused in [false, true] {
-        let (mut joiner, chain, first) = on_drafts(if is_refused { 1 } else { 3 });
-        meet(&mut joiner, &chain, if is_refused { &first } else { &chain.headers[1] });
-        let proof = [&first, &chain.headers[1]].map(|it| it.signed().clone());
-        joiner.gossip(5, &Gossip::Headers(proof.into()));
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
-        assert_eq!(submit_draft(&mut joiner, &chain, &first), Ok(()));
-    }
+fn such_a_block_is_not_held_up_by_a_header_that_a_peer_has_refused() {
+    let (mut joiner, chain, first) = on_drafts(1);
+    meet(&mut joiner, &chain, &first);
+    assert_confirms_beside_a_proof(&mut joiner, &chain, &first);
+}
+
+/// The validators have signed two chains, and the longer one wins, though the peer may have confirmed its own.
+#[test]
+fn known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers() {
+    let (mut joiner, chain, first) = on_drafts(3);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_confirms_beside_a_proof(&mut joiner, &chain, &first);
 }

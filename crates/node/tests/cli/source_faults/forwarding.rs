@@ -214,6 +214,10 @@ fn known_issue_a_probe_misses_a_change_within_a_split_batch_and_a_fork_that_has_
                 .then(|| json!({ "result": wrong }))
         });
         let answer = pinned.call("eth_getTransactionReceipt", json!([TRANSACTION]));
-        assert_eq!(answer.get("error").is_some(), is_noticed, "{check}: {answer}");
+        assert_eq!(
+            answer["error"]["code"].as_i64(),
+            is_noticed.then_some(-32603),
+            "{check}: {answer}"
+        );
     }
 }
