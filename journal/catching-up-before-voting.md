@@ -12,7 +12,7 @@ A validator's node came back on an old disk, and the tutorial's `block | submit`
 - **Who must hear from a peer.** A node that names another. To go by `peers.txt` would stop a network of one node once a visitor had left.
 - **Old blocks in order.** A node at 2 that knows of 141 cannot tell the real block 3 from a new one by hashes. To refuse both would end [replaying](replaying-blocks.md). So the date decides: a new block is
   later than the highest header, and than the node's start. While a peer offers that number, the submitted block first waits 5 s for it. A block that was too late once stays so when a newer head comes.
-  The price: a real block that is dated after the highest header is held up, and a false one that is dated back is applied. [Only a node that names no peer confirms it.](bugs/blocks/confirmed-before-hearing.md)
+  The price: a real block that is dated after the highest header is held up, and a false one that is dated back is taken.
 - **A submitted header without its parent** counts only for that parent. The first design counted its own number, but a validator may sign that again after the refusal.
 - **The step for a person** is `--go-on-from N`. It names the block, and counts at one start. `network restart` alone would have done, but it needs a new file on every node for one dead peer.
 

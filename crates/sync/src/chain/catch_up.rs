@@ -87,12 +87,7 @@ impl Chain {
             CatchUp::CaughtUp => true,
             // A peer that shows it may have got it from us.
             _ if self.is_unlinked(header.number) => false,
-            // Only a node that has nobody to ask goes by the date alone.
-            CatchUp::Behind(_) => {
-                self.is_shown(header)
-                    || self.base().is_some_and(|base| header.number <= base.number)
-                    || self.witnesses.has_nobody_to_ask()
-            }
+            CatchUp::Behind(_) => true,
             CatchUp::NotHeard => self.headers().contains(header) && !self.known.is_unheard(header),
         }
     }

@@ -70,10 +70,6 @@ impl Witnesses {
         self.word
     }
 
-    pub(super) fn has_nobody_to_ask(&self) -> bool {
-        self.named_peers == 0
-    }
-
     /// Notes that the operator has said where the network is.
     pub(super) fn on_operators_word(&mut self) {
         self.word = Word::Current;
@@ -88,7 +84,7 @@ impl Witnesses {
             Some(Gap::OfWallClock) => self.first_witness_since().is_some(),
             None => false,
         };
-        if !has_slept || self.has_nobody_to_ask() {
+        if !has_slept || self.named_peers == 0 {
             return;
         }
         if self.word != Word::Awaited {
@@ -146,7 +142,7 @@ impl Witnesses {
 
     /// Gives the word for this step. A witness counts once it has been listened to for `listening`.
     pub(super) fn review(&mut self, base: Base, listening: Duration) {
-        if self.has_nobody_to_ask() {
+        if self.named_peers == 0 {
             return;
         }
         if let Some(parting) = self.last_parting.take()

@@ -40,10 +40,10 @@ pub enum Rejection {
          whose parent's state it has had whole, so it needs block {0} next"
     )]
     Unchecked(u64),
-    /// The node has not caught up, and nothing shows that the block is the network's. It is applied durably, and
+    /// The node has not heard from a peer, and nothing shows that the block is the network's. It is applied durably, and
     /// the one with this number is needed next.
     #[error(
-        "this node is still syncing: it has applied the block, but has not caught up with a peer, and cannot tell \
+        "this node is still syncing: it has applied the block, but has heard from no peer, and cannot tell \
          whether the network has another of that number, so it needs block {0} next"
     )]
     Unlinked(u64),

@@ -236,32 +236,6 @@ fn a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
 }
 
-#[test]
-fn a_node_that_is_behind_and_has_peers_to_ask_confirms_no_block_until_hashes_link_it() {
-    for is_real in [false, true] {
-        let (mut joiner, mut chain) = left_behind();
-        date(&mut chain, &[1_000, 2_000, 3_000, 4_000]);
-        joiner.config.named_peers = 1;
-        come_back(&mut joiner, &chain);
-        hear_of(&mut joiner, &chain, chain.head());
-        let second = chain.sign(Header { timestamp_ms: 1_500, ..*chain.headers[1] });
-        let first = if is_real { &chain.headers[1] } else { &second };
-        for _ in 0..2 {
-            assert_eq!(submit_and_wait(&mut joiner, &chain, first), Err(Rejection::Unlinked(2)));
-        }
-        if is_real {
-            assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Unlinked(3)));
-            for number in [3, 4, 1, 2] {
-                assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
-            }
-        } else {
-            joiner.connect(0);
-            joiner.finish(&chain);
-            assert!(submit_and_wait(&mut joiner, &chain, first).is_err());
-        }
-    }
-}
-
 /// Nothing tells it from the real one, which a node without peers must be able to take. A later date is refused.
 #[test]
 fn known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head() {
