@@ -365,6 +365,7 @@ Peer slots, dialling, and what a connection may cost.
 - [With `--listen [::]`, one host counted as any number of subnets](connections/one-host-many-subnets.md)
 - [One host could take every file descriptor](connections/one-host-takes-every-descriptor.md)
 - [A follower with few slots swapped out its only useful peer](connections/only-useful-peer-swapped.md)
+- [A peer that was reading a large answer was dropped as silent](connections/ping-behind-an-answer.md)
 - [A node with two slots dropped the prompt peer in the moment that it had found it](connections/prompt-peer-dropped-at-once.md)
 - [One burst of dials could make a joiner wait for hours](connections/queue-outlasts-a-burst.md)
 - [A redraw took a follower's only server](connections/redraw-takes-the-only-server.md)

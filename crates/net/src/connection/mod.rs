@@ -26,7 +26,7 @@ use self::handshake::Established;
 use self::socket::{Reader, Writer};
 use crate::close_reasons::CloseReason;
 use crate::event::Event;
-use crate::handle::{ConnectionHandle, Next, Outbox, Traffic};
+use crate::handle::{ConnectionHandle, Next, Traffic};
 use crate::hub::{Hub, Received};
 use crate::identity::Contact;
 use crate::limits::{MessageKind, RequestAllowance, Unasked};
@@ -80,10 +80,10 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
     debug!(peer, addr = %info.addr, inbound = info.inbound, client = info.client, "connected");
     hub.emit(Event::Connected { peer, info });
 
-    let mut writing = pin!(write(writer, &handle.outbox));
+    let mut writing = pin!(write(writer, &handle));
     let (end, may_write) = tokio::select! {
         Err(end) = read(&hub, peer, &handle, &mut reader) => (end, true),
-        () = keepalive::until_silent(&hub, &handle) => (ConnectionError::Timeout, true),
+        () = keepalive::until_silent(&hub, peer, &handle) => (ConnectionError::Timeout, true),
         () = handle.budget.evicted() => (ConnectionError::Evicted, true),
         () = handle.outbox.closed() => (ConnectionError::Closed, true),
         written = &mut writing => (written.map_or_else(ConnectionError::from, |()| ConnectionError::Closed), false),
@@ -255,11 +255,16 @@ fn answer_eth(raw: &Raw, handle: &ConnectionHandle) -> Result<(), Breach> {
 }
 
 /// Empties the outbox into the socket, until its final bytes are out.
-async fn write(mut writer: Writer, outbox: &Outbox) -> io::Result<()> {
+async fn write(mut writer: Writer, handle: &ConnectionHandle) -> io::Result<()> {
+    let ConnectionHandle { outbox, traffic, .. } = handle;
     loop {
         match outbox.next().await {
             Next::Frames(class, frames, charges) => {
+                let has_ping = frames.iter().any(|frame| frame.id == PING);
                 writer.send(class, frames).await?;
+                if has_ping {
+                    traffic.on_ping_sent();
+                }
                 outbox.written(charges);
             }
             Next::Large(class, answer) => {

@@ -8,6 +8,8 @@ pub(crate) struct Traffic {
     /// What had been received at the end of the last frame.
     finished: AtomicU64,
     sent: AtomicU64,
+    /// What had been sent at the end of our last ping.
+    pinged: AtomicU64,
     paused: AtomicBool,
 }
 
@@ -35,6 +37,14 @@ impl Traffic {
 
     pub(crate) fn count_sent(&self, bytes: usize) {
         self.sent.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn on_ping_sent(&self) {
+        self.pinged.store(self.sent(), Relaxed);
+    }
+
+    pub(crate) fn last_ping_end(&self) -> u64 {
+        self.pinged.load(Relaxed)
     }
 
     /// Whether we have stopped reading for a reason of our own, so that silence is not the peer's.

@@ -77,6 +77,13 @@ impl Uplink {
         });
     }
 
+    /// How many of our bytes have reached the machine of `peer`, if the system says.
+    pub(crate) fn arrived_bytes(&self, peer: PeerId) -> Option<u64> {
+        let state = self.state.lock();
+        let socket = state.sockets.get(&peer)?;
+        socket.acks.arrived_bytes((*socket.half).as_ref())
+    }
+
     /// Serves the queue's timer, until the network stops.
     pub(crate) async fn run(self: Arc<Self>) {
         loop {

@@ -57,6 +57,11 @@ impl AckReader {
         Self { acked_at_first: info(stream).map_or(0, |it| it.acked_bytes) }
     }
 
+    /// How many bytes have arrived without a gap.
+    pub(super) fn arrived_bytes(&self, stream: &TcpStream) -> Option<u64> {
+        Some(info(stream)?.acked_bytes.saturating_sub(self.acked_at_first))
+    }
+
     /// What has become of the `granted_bytes` so far. If the system does not say, all count as delivered,
     /// and so no rate is ever imposed.
     pub(super) fn read(&mut self, stream: &TcpStream, granted_bytes: u64) -> Ack {

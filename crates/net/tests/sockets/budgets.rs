@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
-use larkspur_net::{Config, Event, PeerId, Reputation, random_key};
+use larkspur_net::{Config, Event, Reputation, random_key};
 use larkspur_wire::{Baseline, Encoding, Gossip, Protocol, Raw, Request, Response};
 
-use crate::support::{Client, Node, PATIENCE, config, pair, reply, socket_from, until};
+use crate::support::{Client, Node, PATIENCE, config, reply, socket_from, until};
 
-const MIB: usize = 1 << 20;
+pub(crate) const MIB: usize = 1 << 20;
 
 /// An id of the base protocol that means nothing.
 const UNUSED_ID: u8 = 5;
@@ -72,7 +72,7 @@ fn peers_that_do_not_read_share_one_budget_and_do_not_cost_another_subnet_its_re
 }
 
 /// A request for one code of any size.
-fn request_for_a_large_code() -> Raw {
+pub(crate) fn request_for_a_large_code() -> Raw {
     Request::GetByteCodes { hashes: vec![B256::ZERO], bytes: 8 * MIB as u64 }
         .encode(1, Encoding::Snap)
 }
@@ -144,48 +144,6 @@ fn a_fast_server_that_has_sent_nothing_yet_overtakes_a_slow_one_and_both_replies
     assert!(node.message().0 == fast_code);
     drop(brake);
     assert!(node.message().0 == slow_code);
-}
-
-/// Has `node` send `peer` a code of 8 MB, and returns that answer. It is made again by `again`.
-fn answer_with_a_large_code(node: &Node, peer: PeerId, again: fn(Bytes) -> Bytes) -> Raw {
-    let mut code = vec![0; 8_000_000];
-    rand::fill(&mut code[..]);
-    let code = Bytes::from(code);
-    let request = Request::decode(&request_for_a_large_code()).unwrap().2;
-    let response = Response::ByteCodes(vec![code.clone()]);
-    let raw = response.encode(1, Encoding::Snap);
-    node.network.answer(peer, 1, Encoding::Snap, &request, response.into(), move |refill| {
-        let response = Response::ByteCodes(vec![again(code.clone())]);
-        thread::spawn(move || refill.fill(response.into()));
-    });
-    raw
-}
-
-#[test]
-fn answers_that_are_larger_than_all_the_memory_arrive_whole_in_either_framing() {
-    let [(node, lark_peer), (joiner, server)] =
-        pair(Config { memory_bytes: 4 * MIB, ..config() }, config());
-    for _ in 0..2 {
-        joiner.network.send(server, request_for_a_large_code());
-        node.message();
-        let sent = answer_with_a_large_code(&node, lark_peer, |code| code);
-        assert!(joiner.message().0 == sent);
-    }
-    let (mut client, (snap_peer, _)) = (Client::snap(&node), node.connected());
-    for sent in [(); 6].map(|()| answer_with_a_large_code(&node, snap_peer, |code| code)) {
-        assert!(client.raw() == sent);
-    }
-}
-
-#[test]
-fn an_answer_that_cannot_be_made_again_ends_its_connection_and_nothing_else_is_sent_for_it() {
-    let node = Node::start(Config { memory_bytes: 4 * MIB, ..config() });
-    let (mut client, (peer, _)) = (Client::snap(&node), node.connected());
-    answer_with_a_large_code(&node, peer, |code| {
-        [&rand::random::<[u8; 8]>(), &code[8..]].concat().into()
-    });
-    assert!(client.stream.read_to_end(&mut Vec::new()).unwrap() < 3 * MIB);
-    assert_eq!(node.disconnected(), peer);
 }
 
 #[test]
