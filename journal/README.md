@@ -160,7 +160,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly replaced)
 - [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md) (partly replaced)
 - [Memory and processor time are charged to addresses](budgets-by-address.md) (partly replaced)
-- [A large answer is made again, and not kept](making-large-answers-again.md)
+- [A large answer is made again, and not kept](making-large-answers-again.md) (partly replaced)
 - [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md) (replaced)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md) (partly replaced)
 - [A node looks for the first subnets in a random order](first-subnets.md) (partly replaced)

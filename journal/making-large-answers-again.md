@@ -1,5 +1,7 @@
 # A large answer is made again, and not kept
 
+**Status: partly replaced.** Readers now [share one copy of an item](bugs/connections/crowd-has-an-answer-made-again.md), which is encrypted piece by piece. Only what does not fit even so is made again.
+
 ## The problem
 
 A code or a block of 8 MB is one frame, and a peer with 1 Mbit/s reads it for a minute. With `--memory 256MiB` two fit. Evicting the oldest [let none finish](bugs/connections/large-answers-evict-each-other.md),
@@ -30,7 +32,7 @@ A server with 256 MiB and nine threads for state was asked for five such codes b
 while an answer is made again. That gave 179 MiB, for 34 s. Meanwhile a new node joined in 2 s and one of 0.2.0 in 5 s, and nobody was dropped.
 
 A tester had 100 mock readers fetch a code of 8 MB from a server with one core and 256 MiB. That took 8 s of processor time, where the waiting line took 1 s.
-Beside a busy program, 6 to 28 readers that send no pings of their own were dropped, against none with the line and 82 with 0.2.0. Our ping probably waits behind the unfinished frame. Larkspur's nodes do send pings.
+Beside a busy program, 6 to 28 readers that send no pings of their own were dropped, against none with the line and 82 with 0.2.0. Our ping [waited behind the unfinished frame](bugs/connections/ping-behind-an-answer.md).
 
 ## The receiver
 

@@ -344,6 +344,7 @@ The limits on disk and memory, and a full disk.
 Peer slots, dialling, and what a connection may cost.
 
 - [An honest peer in a crash loop was banned](connections/banned-for-greetings.md)
+- [A crowd that read one large code took a whole core](connections/crowd-has-an-answer-made-again.md)
 - [A peer that was killed in a large reply could not dial again for 90 s](connections/dead-peer-cannot-return.md)
 - [Connections that had closed left a debt under a cap](connections/debt-of-closed-connections.md)
 - [After a pause, a node dropped honest peers for the headers that had piled up](connections/dropped-for-piled-up-headers.md)

@@ -1,8 +1,7 @@
 //! An answer that cannot be cut to fit, and of which only [a part](crate::limits::SendBuffer) may be in memory.
 //!
-//! When that part has been written, the network's owner makes the answer again. It is sealed from the same state of
-//! the cipher, and so gives the same frame. A frame that ends in another MAC is another answer's. None of it is
-//! sent, since that would use the key stream twice, and the connection ends.
+//! When that part has been written, the network's owner makes the answer again. If it is not the same as before, none
+//! of it is sent, and the connection ends.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use larkspur_wire::{Answer, Encoding, Outgoing};
 use tokio::sync::oneshot;
 
 use crate::limits::SendBuffer;
-use crate::rlpx::{Sealer, Unsealed};
+use crate::rlpx::{FrameInParts, Sealer, Unsealed};
 use crate::uplink::Sink;
 
 /// Asks the network's owner to make an answer again.
@@ -24,13 +23,6 @@ pub(super) struct Envelope {
     pub(super) message_id: u8,
     pub(super) request_id: u64,
     pub(super) encoding: Encoding,
-}
-
-/// What tells one frame from another.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Sealed {
-    bytes: usize,
-    mac: [u8; 16],
 }
 
 pub(crate) struct LargeAnswer {
@@ -63,48 +55,45 @@ impl LargeAnswer {
         sealer: &mut Sealer,
         sink: &mut Sink,
     ) -> io::Result<()> {
-        let mut begun = None;
-        let mut written = 0;
+        let mut stage = Stage::Unsealed(sealer.fork());
         loop {
             let (done, filled) = oneshot::channel();
-            let refill = Refill {
-                envelope: self.envelope,
-                buffer: self.buffer.clone(),
-                sealer: sealer.fork(),
-                begun,
-                written,
-                done,
-            };
+            let refill =
+                Refill { envelope: self.envelope, buffer: self.buffer.clone(), stage, done };
             match self.buffer.take_unsealed() {
-                Some(message) => refill.seal(message),
+                Some(message) => refill.fill_from(message),
                 None => (self.ask_again)(refill),
             }
             let gone = |_| io::Error::other("the rest of a large answer is no longer held");
-            let (sealed, sealer_after) = filled.await.map_err(gone)?;
-            begun = Some(sealed);
-            while let Some(slice) = self.buffer.next_slice() {
-                sink.write(class, &slice).await?;
-                written += slice.len();
-                self.buffer.on_written();
+            let mut sealed = filled.await.map_err(gone)?;
+            while let Some(slice) = self.buffer.take_slice() {
+                sink.write(class, &sealed.frame.seal(slice)).await?;
             }
-            if written == sealed.bytes {
-                *sealer = sealer_after;
+            if sealed.frame.is_sent() {
+                *sealer = sealed.sealer_after;
                 return Ok(());
             }
+            stage = Stage::Sealed(sealed);
         }
     }
+}
+
+enum Stage {
+    Unsealed(Sealer),
+    Sealed(Box<Sealed>),
+}
+
+struct Sealed {
+    frame: FrameInParts,
+    sealer_after: Sealer,
 }
 
 /// A connection's need for the rest of a large answer. It sends nothing meanwhile, and ends if this is dropped.
 pub struct Refill {
     envelope: Envelope,
     buffer: Arc<SendBuffer>,
-    /// As it was before the frame.
-    sealer: Sealer,
-    /// The frame, once some of it has been `written`.
-    begun: Option<Sealed>,
-    written: usize,
-    done: oneshot::Sender<(Sealed, Sealer)>,
+    stage: Stage,
+    done: oneshot::Sender<Box<Sealed>>,
 }
 
 impl Refill {
@@ -112,17 +101,22 @@ impl Refill {
     pub fn fill(self, answer: Answer) {
         let Envelope { message_id, request_id, encoding } = self.envelope;
         let Outgoing { buffer, start, .. } = answer.into_outgoing(request_id, encoding);
-        self.seal(Unsealed::new(message_id, buffer, start));
+        self.fill_from(Unsealed::new(message_id, buffer, start));
     }
 
-    fn seal(mut self, message: Unsealed) {
-        let (buffer, start) = self.sealer.seal_in_place(message);
-        let frame = &buffer[start..];
-        let mac = *frame.last_chunk().expect("every frame ends in a MAC");
-        let sealed = Sealed { bytes: frame.len(), mac };
-        if self.begun.is_none_or(|begun| begun == sealed) {
-            self.buffer.fill(&frame[self.written..]);
-            self.done.send((sealed, self.sealer)).ok();
+    fn fill_from(self, message: Unsealed) {
+        let keep = |unsent: &[u8]| self.buffer.fill(unsent);
+        let sealed = match self.stage {
+            Stage::Unsealed(mut sealer) => {
+                let frame = sealer.seal_in_parts(message, keep);
+                Some(Box::new(Sealed { frame, sealer_after: sealer }))
+            }
+            Stage::Sealed(sealed) => {
+                sealed.frame.with_unsent(message.payload(), keep).and(Some(sealed))
+            }
+        };
+        if let Some(sealed) = sealed {
+            self.done.send(sealed).ok();
         }
     }
 }

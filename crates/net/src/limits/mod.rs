@@ -11,6 +11,7 @@ mod cpu;
 mod memory;
 mod requests;
 mod send_buffers;
+mod slices;
 mod transfers;
 mod unasked;
 

@@ -3,21 +3,20 @@
 //! A code, a block or an access list cannot be cut to fit, and a slow peer needs minutes to read one. But it can be
 //! made again. So all such answers share a fixed amount of memory, and when that is full, the one that has most
 //! forgets its end. None waits for another, and no peer is dropped for its pace.
+//!
+//! Many peers often want the same item. What their answers have in common is kept once, and each is charged its part.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use larkspur_wire::Host;
 use parking_lot::Mutex;
 
 use super::memory::{Charge, PeerMemory};
+use super::slices::{self, SLICE_BYTES, Slice, Slices};
 use super::transfers::Transfers;
 use crate::census::Census;
 use crate::rlpx::Unsealed;
-
-/// A frame is kept and forgotten in slices of this size. It is the least that a socket is let hold unsent.
-const SLICE_BYTES: usize = 32 << 10;
 
 /// The buffers of all connections.
 pub(super) struct SendBuffers {
@@ -31,6 +30,7 @@ pub(super) struct SendBuffers {
 struct Table {
     entries: BTreeMap<u64, Entry>,
     next_id: u64,
+    slices: Slices,
 }
 
 struct Entry {
@@ -38,50 +38,79 @@ struct Entry {
     host: Host,
     /// The answer, until the connection has sent what is before it.
     unsealed: Option<Unsealed>,
-    /// After that, the next bytes of its frame. The first slice is being written.
-    slices: VecDeque<Bytes>,
+    /// After that, its next bytes.
+    slices: VecDeque<Arc<Slice>>,
+    /// Whether the connection has a slice of its own, encrypted.
+    is_writing: bool,
+    charged_bytes: usize,
     charge: Option<Charge>,
 }
 
 impl Entry {
+    /// What it has apart from its `slices`.
+    fn own_bytes(&self) -> usize {
+        self.unsealed.as_ref().map_or(0, Unsealed::memory_bytes)
+            + usize::from(self.is_writing) * SLICE_BYTES
+    }
+
     fn bytes(&self) -> usize {
-        self.unsealed.as_ref().map_or(0, Unsealed::memory_bytes) + self.slices.len() * SLICE_BYTES
+        self.own_bytes() + self.slices.len() * SLICE_BYTES
     }
 
     fn can_shrink(&self) -> bool {
-        self.unsealed.is_some() || self.slices.len() > 1
+        self.unsealed.is_some() || self.bytes() > SLICE_BYTES
     }
 
     /// Forgets an eighth of its slices, so that few steps make room for the largest answer.
-    fn shrink(&mut self) {
+    fn shrink(&mut self, all: &mut Slices) {
         self.unsealed = None;
-        self.slices.truncate(self.slices.len() * 7 / 8);
+        self.truncate(self.slices.len() * 7 / 8, all);
     }
 
-    fn recharge(&mut self) {
-        self.charge = None;
-        self.charge = Some(self.peer.charge(self.bytes()));
+    fn truncate(&mut self, count: usize, all: &mut Slices) {
+        for slice in self.slices.drain(count..) {
+            all.release(slice);
+        }
+    }
+
+    /// Ends its charge unless that is for `bytes`. [`charge`](Self::charge) must follow.
+    fn reprice(&mut self, bytes: usize) {
+        if std::mem::replace(&mut self.charged_bytes, bytes) != bytes {
+            self.charge = None;
+        }
+    }
+
+    fn charge(&mut self) {
+        self.charge.get_or_insert_with(|| self.peer.charge(self.charged_bytes));
     }
 }
 
 impl Table {
-    fn entry(&mut self, id: u64) -> &mut Entry {
-        self.entries.get_mut(&id).expect("a buffer is listed as long as it lives")
+    fn entry(&mut self, id: u64) -> (&mut Entry, &mut Slices) {
+        (
+            self.entries.get_mut(&id).expect("a buffer is listed as long as it lives"),
+            &mut self.slices,
+        )
     }
 
     /// Shrinks the largest buffer of the host and the subnet that have most, until all are within `limit_bytes`.
+    /// They are charged only then, so that they get nobody evicted.
     fn shrink_to(&mut self, limit_bytes: usize) {
-        while self.entries.values().map(Entry::bytes).sum::<usize>() > limit_bytes {
+        while self.slices.bytes() + self.entries.values().map(Entry::own_bytes).sum::<usize>()
+            > limit_bytes
+        {
             let mut census = Census::default();
             self.entries.values().for_each(|it| census.add(it.host, it.bytes() as u64));
             let candidates = self.entries.values_mut().filter(|it| it.can_shrink());
             let largest = candidates.max_by_key(|it| (census.share(it.host), it.bytes()));
-            let Some(largest) = largest else { return };
-            largest.shrink();
-            if largest.charge.is_some() {
-                largest.recharge();
-            }
+            let Some(largest) = largest else { break };
+            largest.shrink(&mut self.slices);
         }
+        for entry in self.entries.values_mut() {
+            entry
+                .reprice(entry.own_bytes() + entry.slices.iter().map(slices::share).sum::<usize>());
+        }
+        self.entries.values_mut().for_each(Entry::charge);
     }
 }
 
@@ -96,7 +125,15 @@ impl SendBuffers {
         let mut table = self.table.lock();
         let id = table.next_id;
         table.next_id += 1;
-        let entry = Entry { peer, host, unsealed: None, slices: VecDeque::new(), charge: None };
+        let entry = Entry {
+            peer,
+            host,
+            unsealed: None,
+            slices: VecDeque::new(),
+            is_writing: false,
+            charged_bytes: 0,
+            charge: None,
+        };
         table.entries.insert(id, entry);
         SendBuffer { buffers: self.clone(), id }
     }
@@ -121,47 +158,50 @@ pub(crate) struct SendBuffer {
 impl SendBuffer {
     /// Keeps the answer until it can be sealed, if there is room.
     pub(crate) fn keep_unsealed(&self, answer: Unsealed) {
-        self.change(|entry| entry.unsealed = Some(answer));
+        self.change(|entry, _| entry.unsealed = Some(answer));
     }
 
     /// The answer, unless it has been forgotten.
     pub(crate) fn take_unsealed(&self) -> Option<Unsealed> {
-        self.change(|entry| entry.unsealed.take())
+        self.change(|entry, _| entry.unsealed.take())
     }
 
     /// Keeps as much of the start of `unsent` as there is room for.
     pub(crate) fn fill(&self, unsent: &[u8]) {
-        let slices = unsent.chunks(SLICE_BYTES).map(Bytes::copy_from_slice).collect();
-        self.change(|entry| entry.slices = slices);
+        let slices = slices::cut(unsent);
+        self.change(|entry, all| entry.slices.extend(slices.into_iter().map(|it| all.add(it))));
     }
 
-    /// The bytes to write next, unless it has run out.
-    pub(crate) fn next_slice(&self) -> Option<Bytes> {
-        self.buffers.table.lock().entry(self.id).slices.front().cloned()
-    }
-
-    /// Notes that the socket has taken those.
-    pub(crate) fn on_written(&self) {
+    /// The bytes to write next, unless it has run out. They count as kept until the next call.
+    pub(crate) fn take_slice(&self) -> Option<Vec<u8>> {
         let mut table = self.buffers.table.lock();
-        let entry = table.entry(self.id);
-        entry.slices.pop_front();
-        entry.recharge();
+        let (entry, all) = table.entry(self.id);
+        let mut shared_bytes = entry.charged_bytes - entry.own_bytes();
+        let bytes = entry.slices.pop_front().map(|slice| {
+            let bytes = slice.bytes.clone();
+            // It pays on for a slice that others still have, until all are charged anew.
+            shared_bytes = shared_bytes.saturating_sub(all.release(slice));
+            bytes
+        });
+        entry.is_writing = bytes.is_some();
+        entry.reprice(entry.own_bytes() + shared_bytes);
+        entry.charge();
+        bytes
     }
 
-    /// The buffer is charged only once room has been made, so that it gets nobody evicted.
-    fn change<T>(&self, change: impl FnOnce(&mut Entry) -> T) -> T {
+    fn change<T>(&self, change: impl FnOnce(&mut Entry, &mut Slices) -> T) -> T {
         let limit_bytes = self.buffers.limit_bytes();
         let mut table = self.buffers.table.lock();
-        table.entry(self.id).charge = None;
-        let result = change(table.entry(self.id));
+        let (entry, all) = table.entry(self.id);
+        let result = change(entry, all);
         table.shrink_to(limit_bytes);
-        table.entry(self.id).recharge();
         result
     }
 }
 
 impl Drop for SendBuffer {
     fn drop(&mut self) {
+        self.change(|entry, all| entry.truncate(0, all));
         self.buffers.table.lock().entries.remove(&self.id);
     }
 }
@@ -177,14 +217,21 @@ mod tests {
 
     fn filled(budgets: &Arc<Budgets>, subnet: u8) -> SendBuffer {
         let buffer = budgets.open(Host::of([10, 0, subnet, 1].into())).send_buffer();
-        buffer.fill(&vec![0; 2 * MIB]);
+        buffer.fill(&noise());
         buffer
+    }
+
+    fn noise() -> Vec<u8> {
+        let mut bytes = vec![0; 2 * MIB];
+        rand::fill(&mut bytes[..]);
+        bytes
     }
 
     fn kept(buffer: &SendBuffer) -> usize {
         let mut table = buffer.buffers.table.lock();
-        assert!(!table.entry(buffer.id).peer.is_evicted());
-        table.entry(buffer.id).bytes()
+        let (entry, _) = table.entry(buffer.id);
+        assert!(!entry.peer.is_evicted());
+        entry.bytes()
     }
 
     #[test]
@@ -194,7 +241,28 @@ mod tests {
         let crowd = Vec::from_iter((0..50).map(|_| filled(&budgets, 2)));
         assert_eq!(kept(&other), 2 * MIB);
         assert!(crowd.iter().map(kept).sum::<usize>() <= 3 * MIB);
-        assert!(crowd.iter().all(|it| it.next_slice().is_some()));
+        assert!(crowd.iter().all(|it| it.take_slice().is_some()));
+    }
+
+    #[test]
+    fn readers_of_one_item_are_charged_for_it_once_however_they_read_and_leave() {
+        let (budgets, item) = (Budgets::new(10 * MIB), noise());
+        let open = |subnet| budgets.open(Host::of([10, 0, subnet, 1].into())).send_buffer();
+        let mut readers = Vec::from_iter((0..8).map(open));
+        let buffers = readers[0].buffers.clone();
+        readers.iter().for_each(|it| it.fill(&item));
+        let check = || {
+            let table = buffers.table.lock();
+            let charged: usize = table.entries.values().map(|it| it.charged_bytes).sum();
+            assert!((table.slices.bytes()..3 * MIB).contains(&charged), "{charged}");
+        };
+        while let Some(reader) = readers.pop() {
+            for part in item.chunks(SLICE_BYTES).take(60 - 8 * readers.len()) {
+                check();
+                assert!(reader.take_slice().unwrap() == part);
+            }
+        }
+        assert_eq!(buffers.table.lock().slices.bytes(), 0);
     }
 
     #[test]

@@ -4,12 +4,14 @@ use alloy_primitives::B256;
 use alloy_rlp::{Decodable, Encodable};
 use bytes::Bytes;
 use larkspur_wire::MAX_MESSAGE_BYTES;
+use twox_hash::XxHash3_64;
 
 use super::breach::Breach;
 use super::gcm::{self, Gcm};
 use super::handshake::MAX_PACKET_BYTES;
 use super::keccak_mac::{self, KeccakMac};
 use super::message::{DISCONNECT, Frame, Framing, Unsealed};
+use super::parts::{FrameInParts, carried};
 use super::secrets::Secrets;
 use super::snappy;
 
@@ -48,7 +50,7 @@ impl Sealer {
         Self(Direction::new(secrets, remote_nonce, sent))
     }
 
-    /// A sealer in the same state. Of what the two seal next, only equal frames may both be sent.
+    /// A sealer in the same state. Only one of the two may seal anything more.
     pub(crate) fn fork(&self) -> Self {
         Self(self.0.clone())
     }
@@ -85,6 +87,32 @@ impl Sealer {
         buffer.splice(start..message.start, out);
         self.0.gcm.seal(&mut buffer, start);
         (buffer, start)
+    }
+
+    /// Seals a message, and keeps only the ends of its frame. `keep` is called with the bytes that the
+    /// [parts](FrameInParts::seal) are to be cut from.
+    pub(crate) fn seal_in_parts(
+        &mut self,
+        message: Unsealed,
+        keep: impl FnOnce(&[u8]),
+    ) -> FrameInParts {
+        let framing = self.0.framing;
+        let mut key_stream = match framing {
+            Framing::Gcm => self.0.gcm.next_key_stream(),
+            Framing::Plain | Framing::Snappy => self.0.keccak.next_key_stream(),
+        };
+        let mut id = alloy_rlp::encode(message.id);
+        key_stream(&mut id);
+        let payload = carried(framing, message.payload());
+        let digest = XxHash3_64::oneshot(&payload);
+        let unsent_bytes = payload.len();
+        keep(&payload);
+        drop(payload);
+
+        let (buffer, start) = self.seal_in_place(message);
+        let (before, rest) = buffer[start..].split_at(self.0.head_bytes() + id.len());
+        let after = rest[unsent_bytes..].to_vec();
+        FrameInParts { framing, before: before.to_vec(), after, key_stream, digest, unsent_bytes }
     }
 
     /// Appends a frame with `data` as it is: a message's id, then its payload as it travels.
@@ -250,6 +278,24 @@ mod tests {
                 for message in [frame.clone().into(), frame.into(), after(3), after(20)] {
                     let (buffer, start) = ends(framing).0.seal_in_place(message);
                     prop_assert_eq!(&buffer[start..], &bytes);
+                }
+            }
+        }
+
+        #[test]
+        fn frames_are_the_same_if_they_are_sealed_in_parts(
+            messages in prop::collection::vec((any::<u8>(), prop::collection::vec(any::<u8>(), 1..100)), 3),
+            part_bytes in 1..40usize,
+        ) {
+            for framing in FRAMINGS {
+                let [mut whole, mut in_parts] = [(); 2].map(|()| ends(framing).0);
+                for (id, payload) in messages.clone() {
+                    let (mut bytes, mut kept) = (Vec::new(), Vec::new());
+                    whole.seal(id, &payload, &mut bytes);
+                    let message = Unsealed::new(id, payload, 0);
+                    let mut frame = in_parts.seal_in_parts(message, |it| kept = it.to_vec());
+                    let parts = kept.chunks(part_bytes).flat_map(|it| frame.seal(it.to_vec()));
+                    prop_assert_eq!(Vec::from_iter(parts), bytes);
                 }
             }
         }

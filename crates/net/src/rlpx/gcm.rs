@@ -2,10 +2,14 @@
 //!
 //! `size || data || tag`. The size is in the clear, and the tag covers it.
 
-use alloy_primitives::{B256, keccak256};
+use aes::Aes128;
+use alloy_primitives::{B128, B256, keccak256};
+use ctr::Ctr32BE;
+use ctr::cipher::{KeyIvInit, StreamCipher};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::breach::Breach;
+use super::parts::KeyStream;
 use super::secrets::Secrets;
 
 /// The size, big-endian.
@@ -13,10 +17,14 @@ pub(super) const HEAD_BYTES: usize = 4;
 
 pub(super) const TAG_BYTES: usize = 16;
 
+/// GCM numbers its blocks of key stream from one, and the first is for the tag.
+const FIRST_DATA_BLOCK: u32 = 2;
+
 /// One direction of a connection.
 #[derive(Clone)]
 pub(super) struct Gcm {
     key: LessSafeKey,
+    key_bytes: B128,
     frames: u64,
 }
 
@@ -24,8 +32,9 @@ impl Gcm {
     /// `nonce` is the receiver's, from the handshake.
     pub(super) fn new(secrets: Secrets, nonce: B256) -> Self {
         let key = keccak256([b"lark/1", &secrets.aes[..], &nonce[..]].concat());
-        let key = UnboundKey::new(&AES_128_GCM, &key[..16]).expect("the key is 16 bytes");
-        Self { key: LessSafeKey::new(key), frames: 0 }
+        let key_bytes = B128::from_slice(&key[..16]);
+        let key = UnboundKey::new(&AES_128_GCM, &key_bytes[..]).expect("the key is 16 bytes");
+        Self { key: LessSafeKey::new(key), key_bytes, frames: 0 }
     }
 
     /// Turns `out[start..]`, which is room for the head and then the data, into a frame.
@@ -36,6 +45,15 @@ impl Gcm {
         let nonce = self.next_nonce();
         let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(size), data);
         out.extend_from_slice(tag.expect("a frame is far below GCM's limit").as_ref());
+    }
+
+    /// What the next frame's data is encrypted with.
+    pub(super) fn next_key_stream(&self) -> KeyStream {
+        let mut counter = [0; 16];
+        counter[..NONCE_LEN].copy_from_slice(self.clone().next_nonce().as_ref());
+        counter[NONCE_LEN..].copy_from_slice(&FIRST_DATA_BLOCK.to_be_bytes());
+        let mut stream = Ctr32BE::<Aes128>::new(&self.key_bytes.0.into(), &counter.into());
+        Box::new(move |bytes| stream.apply_keystream(bytes))
     }
 
     /// The size of the data that follows `head`.

@@ -10,6 +10,7 @@ use ctr::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use sha3::{Digest, Keccak256};
 
 use super::breach::Breach;
+use super::parts::KeyStream;
 use super::secrets::Secrets;
 
 /// The size of an AES block, of a frame's header and of a MAC.
@@ -73,6 +74,13 @@ impl KeccakMac {
         self.stream.apply_keystream(data);
         let mac = self.data_mac(data);
         out.extend(mac);
+    }
+
+    /// What the next frame's data is encrypted with. It follows the header's.
+    pub(super) fn next_key_stream(&self) -> KeyStream {
+        let mut stream = self.clone().stream;
+        stream.apply_keystream(&mut [0; BLOCK]);
+        Box::new(move |bytes| stream.apply_keystream(bytes))
     }
 
     /// The size of the data that follows `head`.

@@ -14,6 +14,7 @@ mod handshake;
 mod keccak_mac;
 mod message;
 mod p2p;
+mod parts;
 mod secrets;
 mod snappy;
 
@@ -22,3 +23,4 @@ pub use frame::{Opener, Sealer};
 pub use handshake::{Accepted, Initiator, PREFIX_BYTES, accept, packet, packet_bytes};
 pub use message::{DISCONNECT, Frame, Framing, HELLO, PING, PONG, RECORDS, Unsealed};
 pub use p2p::{Capability, DisconnectReason, Hello, Layout, MissingEth};
+pub(crate) use parts::FrameInParts;

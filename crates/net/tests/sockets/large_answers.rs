@@ -70,6 +70,22 @@ fn an_answer_that_cannot_be_made_again_ends_its_connection_and_nothing_else_is_s
 }
 
 #[test]
+fn a_code_is_made_once_for_each_reader_although_the_memory_holds_only_two_copies() {
+    let node = Node::start(Config { memory_bytes: 40 * MIB, max_peers: 100, ..config() });
+    let code = large_code();
+    let readers = Vec::from_iter((0..12).map(|nth| {
+        let (client, (peer, _)) = (Client::in_subnet(1 + nth, &node), node.connected());
+        // The ids differ in length. A connection that needs its answer again ends.
+        let sent = answer(&node, peer, 1 << (5 * nth), code.clone(), drop);
+        client.stream.peek(&mut [0]).unwrap();
+        (client, sent)
+    }));
+    for (mut client, sent) in readers {
+        assert!(client.raw() == sent);
+    }
+}
+
+#[test]
 fn a_peer_whose_ping_waits_behind_an_answer_is_dropped_only_if_it_does_not_read() {
     let node = Node::start(Config { memory_bytes: 4 * MIB, ..config() });
     let connect = || {
