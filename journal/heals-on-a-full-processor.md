@@ -19,7 +19,8 @@ In the first four runs each pass went on from about where the last had ended. Th
 With a deadline of 8 s for every request, so that next to none is sent twice, the second took 70 s, and healed as many bytes. So these heals take as long as the spare time allows.
 
 In the last run the heals ended too, after 290 s. But they ended 26 roots behind, and the nodes then applied blocks no faster than those were made. The blocks expired, and the next heal began.
-**Such a node is not called stuck**, since its passes do gain. Nothing notes that one heal after another ends without making it synced.
+That node was not called stuck. [The later rule](bugs/operating/futile-heals-not-called-stuck.md) counts catching up too, and a second heal gets no further than the first did.
+`a_node_whose_heals_end_without_making_it_synced_is_stuck` plays those statuses, and passed with no change. The real run was not repeated.
 
 ## The simulated network
 

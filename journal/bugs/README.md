@@ -34,9 +34,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
-| [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md) | `known_issue_a_node_whose_passes_get_further_in_an_earlier_tree_is_not_stuck` |
-| [Headers behind a large reply are taken for a halted chain](operating/long-reply-taken-for-a-halt.md) | `known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain` |
-| [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md) | None yet. |
 | [A node that is far behind drops its saved chunks](sync/saved-chunks-dropped.md) | None yet. |
 | [A longer chain of drafts is confirmed against a peer's block](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
@@ -560,6 +557,7 @@ Commands, backups, RPC and `/status`.
 - [A client that shuts its sending side gets no answer](operating/half-closed-client.md)
 - [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md)
 - [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md)
+- [Dozens of peers were blamed for a full link](operating/many-peers-blamed-for-a-full-link.md)
 
 ## Tests
 

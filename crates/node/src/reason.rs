@@ -166,7 +166,10 @@ impl Reason {
                 "Check this machine's clock: timedatectl set-ntp true. If that is right, this \
                  machine, its link or its peers are overloaded."
             }
-            Self::ClockAhead(_) => "Set this machine's clock: timedatectl set-ntp true.",
+            Self::ClockAhead(_) => {
+                "Set this machine's clock: timedatectl set-ntp true. If that is right, the clocks of \
+                 its peers or its root source are behind: tell whoever runs them."
+            }
             Self::ClockBehind(_) => {
                 "Set this machine's clock: timedatectl set-ntp true. If that is right, the roots are \
                  dated ahead: tell whoever runs the network."

@@ -68,6 +68,9 @@ pub struct Status {
     /// Whether a long reply with state is arriving, which no counter shows until it ends.
     #[serde(skip)]
     pub is_state_arriving: bool,
+    /// Whether a large block is.
+    #[serde(skip)]
+    pub is_block_arriving: bool,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.

@@ -198,12 +198,13 @@ impl Engine {
         let now = self.clock.now();
         let syncer = self.syncer.as_ref();
         let backlog = syncer.map(|syncer| syncer.backlog().plus(self.requests.verifying_bytes()));
+        let senders = || self.peers.iter().filter(|(_, peer)| peer.arrival().is_advancing(now));
         Report {
             head: self.head().cloned(),
             unknown_validators: self.chain.claims(),
-            is_state_arriving: self.peers.iter().any(|(id, peer)| {
-                peer.arrival().is_advancing(now) && self.requests.awaits_state_from(id)
-            }),
+            is_state_arriving: senders().any(|(id, _)| self.requests.awaits_state_from(id)),
+            is_block_arriving: self.recorder.are_chunks_coming(now)
+                || senders().any(|(id, _)| !self.requests.awaits_state_from(id)),
             undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
             ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
         }

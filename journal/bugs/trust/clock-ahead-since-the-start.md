@@ -28,6 +28,7 @@ and it is the first advice for late roots too. Nothing but the reason depends on
 ## Cost
 
 If roots are all late, and the source's clock or most peers' are that far behind, a node with a right clock says that it is ahead of the network's.
+That is true as it stands, and no rule can say which side is wrong: to move all clocks by the same amount changes nothing that a node sees. So the advice names both.
 
 ## Test
 

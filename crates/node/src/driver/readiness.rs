@@ -61,7 +61,10 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     }
     if let Some(head) = stale {
         let age = Duration::from_millis(Now::unix_ms().saturating_sub(head.timestamp_ms));
-        return Reason::NoFreshRoot { age: Some(age) };
+        // Only signed headers come from peers. If this one was fresh when their replies began, they may have the next.
+        if !head.is_signed() || age.saturating_sub(report.headers_held_up) >= shared.freshness.0 {
+            return Reason::NoFreshRoot { age: Some(age) };
+        }
     }
     match report.progress.phase {
         Phase::Follow if shared.store.waits_for_check() => {

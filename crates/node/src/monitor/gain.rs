@@ -3,8 +3,9 @@
 //! Work is counted in *rounds*, and a node is stuck after four in a row that gained nothing. Each heal pass is a round.
 //! So is each freshness period in which the stage under way has not advanced. A download or a pass advances with any
 //! state that arrives, since it has an end. Catching up has none, and advances only if the node's root gets younger.
+//! One block counts as one round at most while it keeps arriving, since the ground that it costs may soon be made up.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use alloy_primitives::B256;
 
@@ -19,6 +20,9 @@ const MIN_ROUND_SECONDS: f64 = 5.0;
 
 /// Passes that add less than this share of the stored bytes, or of a tree's keys, only keep up with the chain.
 const LEAST_GAIN: f64 = 0.01;
+
+/// Passes end in few trees, unless they end anywhere.
+const MAX_TREES: usize = 256;
 
 /// What has been seen of a node since it was last synced. Nothing here reads a clock.
 #[derive(Debug, Default)]
@@ -46,26 +50,49 @@ struct FurthestPass {
     /// The furthest that passes have got since the store grew: in the accounts, and in their storage.
     heal_share: f64,
     heal_storage: Option<(B256, f64)>,
+    /// The furthest that a pass has ended in each tree. A block can send a heal back to an earlier one.
+    ends: BTreeMap<B256, f64>,
 }
 
 impl FurthestPass {
     fn of(progress: &Progress) -> Option<Self> {
         let Progress { heal_passes, stored_bytes, heal_share, heal_storage, .. } = *progress;
-        Some(Self { heal_passes, stored_bytes: stored_bytes?, heal_share, heal_storage })
+        let stored_bytes = stored_bytes?;
+        Some(Self { heal_passes, stored_bytes, heal_share, heal_storage, ends: BTreeMap::new() })
     }
 
-    fn observe(&mut self, now: Self) {
-        let Self { heal_passes, stored_bytes, heal_share, heal_storage } = now;
-        if stored_bytes as f64 > self.stored_bytes as f64 * (1.0 + LEAST_GAIN) {
+    fn observe(&mut self, before: &Progress, now: Self) {
+        if now.stored_bytes as f64 > self.stored_bytes as f64 * (1.0 + LEAST_GAIN) {
             *self = now;
+            return;
         }
-        if heal_share > self.heal_share + LEAST_GAIN {
-            *self = Self { heal_passes, stored_bytes, heal_share, ..*self };
+        let end = before.heal_storage.filter(|_| now.heal_passes > before.heal_passes);
+        let mut has_gained = end.is_some_and(|(account, share)| self.on_end(account, share));
+        if now.heal_share > self.heal_share + LEAST_GAIN {
+            (self.heal_share, has_gained) = (now.heal_share, true);
         }
         // Storage trees are healed in the order of their accounts.
-        if heal_storage > self.heal_storage.map(|(account, share)| (account, share + LEAST_GAIN)) {
-            *self = Self { heal_passes, stored_bytes, heal_storage, ..*self };
+        if now.heal_storage
+            > self.heal_storage.map(|(account, share)| (account, share + LEAST_GAIN))
+        {
+            (self.heal_storage, has_gained) = (now.heal_storage, true);
         }
+        if has_gained {
+            (self.heal_passes, self.stored_bytes) = (now.heal_passes, now.stored_bytes);
+        }
+    }
+
+    /// Notes where a pass has ended. Returns whether others have ended in that tree, and all before this `share`.
+    fn on_end(&mut self, account: B256, share: f64) -> bool {
+        if self.ends.len() > MAX_TREES {
+            self.ends.pop_last();
+        }
+        let furthest = self.ends.entry(account).or_insert(share);
+        let has_gained = share > *furthest + LEAST_GAIN;
+        if has_gained {
+            *furthest = share;
+        }
+        has_gained
     }
 }
 
@@ -74,11 +101,13 @@ impl Gain {
     pub(super) fn observe(&mut self, before: &Status, now: &Status, seconds: f64) {
         let Some(pass) = FurthestPass::of(&now.progress) else { return };
         if now.synced() {
-            *self = Self { furthest: pass, ..Self::default() };
+            let root =
+                now.root_age_seconds.map(|age_seconds| Reached { at_seconds: 0.0, age_seconds });
+            *self = Self { furthest: pass, reached: root.into_iter().collect(), ..Self::default() };
             return;
         }
-        self.furthest.observe(pass);
-        if now.reason.is_fetching() {
+        self.furthest.observe(&before.progress, pass);
+        if now.reason.is_fetching() && !self.is_in_long_block(now) {
             // A longer gap is a pause of the whole process.
             self.worked_seconds += seconds.min(2.0 * SAMPLE_INTERVAL.as_secs_f64());
         }
@@ -86,6 +115,14 @@ impl Gain {
         if is_younger || now.is_state_arriving || now.fetched_bytes() > before.fetched_bytes() {
             self.advanced_at_seconds = self.worked_seconds;
         }
+    }
+
+    /// Whether the wait for the next root has had its round, and a block is still arriving.
+    fn is_in_long_block(&self, now: &Status) -> bool {
+        let since = self.reached.back().map_or(0.0, |it| it.at_seconds);
+        now.progress.phase == Phase::Follow
+            && now.is_block_arriving
+            && self.worked_seconds - since >= round_seconds(now)
     }
 
     /// Returns whether the node has reached a root that is younger than its last few were when it reached them. Those
@@ -130,7 +167,11 @@ impl Gain {
 
 /// For how long a stage may fail to advance.
 fn patience_seconds(status: &Status) -> f64 {
-    status.root_max_age_seconds.max(MIN_ROUND_SECONDS) * FUTILE_ROUNDS as f64
+    round_seconds(status) * FUTILE_ROUNDS as f64
+}
+
+fn round_seconds(status: &Status) -> f64 {
+    status.root_max_age_seconds.max(MIN_ROUND_SECONDS)
 }
 
 #[cfg(test)]
@@ -214,10 +255,10 @@ mod tests {
     fn is_stuck_after(places: impl Iterator<Item = (u8, f64)>) -> bool {
         let mut node = Watched::new(Reason::Healing, Phase::Heal);
         for (account, share) in places {
-            node.status.progress.heal_passes += 1;
             let end = Some((B256::repeat_byte(account), share));
             for (heal_share, heal_storage) in [(0.0, None), (0.3, None), (0.1, end)] {
                 node.step(1.0, |status| {
+                    status.progress.heal_passes += u64::from(heal_share == 0.0);
                     status.progress.heal_bytes += 1000;
                     status.progress.heal_share = heal_share;
                     status.progress.heal_storage = heal_storage;
@@ -227,13 +268,57 @@ mod tests {
         node.step(1.0, |_| {})
     }
 
-    /// It is called stuck until a pass gets beyond where the first had been.
     #[test]
-    fn known_issue_a_node_whose_passes_get_further_in_an_earlier_tree_is_not_stuck() {
-        let places =
-            || [(9, 0.5)].into_iter().chain((0..9).map(|pass| (1, f64::from(pass) / 10.0)));
-        assert!(is_stuck_after(places()));
-        assert!(!is_stuck_after(places().chain([(9, 0.6)])));
+    fn passes_that_get_further_in_an_earlier_tree_gain_but_only_the_first_time() {
+        let through = |account| (0..9).map(move |pass| (account, f64::from(pass) / 10.0));
+        assert!(!is_stuck_after([9, 1].into_iter().flat_map(through)));
+        assert!(is_stuck_after([9, 1, 9].into_iter().flat_map(through)));
+        assert!(is_stuck_after([9, 1, 9, 1].into_iter().flat_map(through)));
+    }
+
+    /// On a full processor each heal ends far behind, and the blocks expire before they have made that up.
+    #[test]
+    fn a_node_whose_heals_end_without_making_it_synced_is_stuck() {
+        let mut node = Watched::new(Reason::Healing, Phase::Heal);
+        let mut heal_and_follow = || {
+            (node.status.reason, node.status.progress.phase) = (Reason::Healing, Phase::Heal);
+            let healing = node.stuck_seconds(|second, status| {
+                status.progress.heal_passes += u64::from(second.is_multiple_of(30));
+                status.progress.heal_bytes += 1000;
+                status.progress.heal_share = second as f64 / 299.0;
+            });
+            (node.status.reason, node.status.progress.phase) = (Reason::CatchingUp, Phase::Follow);
+            node.status.root_age_seconds = Some(52.0);
+            (healing, node.catch_up(100, 1))
+        };
+        assert!(matches!(heal_and_follow(), (0, 200..)));
+        assert!(matches!(heal_and_follow(), (150.., 200..)));
+        assert!(matches!(heal_and_follow(), (300, 200..)));
+    }
+
+    #[test]
+    fn one_large_block_leaves_a_node_stuck_only_if_it_stops_arriving() {
+        let mut node = Watched::new(Reason::CatchingUp, Phase::Follow);
+        assert_eq!(node.stuck_seconds(|_, status| status.is_block_arriving = true), 0);
+        assert!(node.stuck_seconds(|_, status| status.is_block_arriving = false) > 250);
+
+        let mut joiner = Watched::new(Reason::Downloading, Phase::Download);
+        assert!(joiner.stuck_seconds(|_, status| status.is_block_arriving = true) > 250);
+    }
+
+    #[test]
+    fn with_uneven_blocks_a_node_is_stuck_exactly_if_it_loses_ground() {
+        // One block in 15 is large, and the others take the last two of these `seconds`.
+        let stuck = |seconds: u64| {
+            Watched::new(Reason::CatchingUp, Phase::Follow).stuck_seconds(|second, status| {
+                let blocks = [7, 7, 1].get((seconds - 1 - second % seconds) as usize).unwrap_or(&0);
+                status.is_block_arriving = true;
+                status.number = status.number.map(|number| number + blocks);
+                status.root_age_seconds = status.root_age_seconds.map(|age| age - *blocks as f64);
+            })
+        };
+        assert!([16, 24, 30].map(stuck).iter().all(|seconds| *seconds > 150));
+        assert_eq!([5, 10, 14].map(stuck), [0; 3]);
     }
 
     #[test]

@@ -92,6 +92,10 @@ pub(crate) struct Gauge {
     rates: HashMap<B256, f64>,
     /// For each of the last changes in those rates, the share that showed in their sum.
     swings: VecDeque<f64>,
+    /// The last few sums of those rates.
+    totals: VecDeque<f64>,
+    /// The highest sum that has been kept up for a whole window.
+    best_total: f64,
 }
 
 impl Gauge {
@@ -108,6 +112,12 @@ impl Gauge {
             let before = mem::replace(&mut self.rates, peer_rates(last, &sample));
             if let Some(share) = shown_in_sum(before, &self.rates) {
                 self.swings.push_back(share);
+            }
+            self.totals.push_back(self.rates.values().sum());
+            if self.totals.len() > WINDOW {
+                self.totals.pop_front();
+                let least = self.totals.iter().copied().fold(f64::INFINITY, f64::min);
+                self.best_total = self.best_total.max(least);
             }
         }
         self.samples.push_back(sample);
@@ -134,8 +144,13 @@ impl Gauge {
     pub(crate) fn limit(&self) -> Option<Limit> {
         let senders = self.rates.values().filter(|rate| **rate > 0.0).count().max(FEW_PEERS);
         let beyond_chance = SHOWS_THROUGH * FEW_PEERS as f64 / senders as f64;
-        self.likely_limit()
-            .filter(|limit| *limit != Limit::Link || self.swings_under(beyond_chance))
+        let has_room = self.totals.iter().all(|total| *total < self.best_total * SATURATED);
+        self.likely_limit().filter(|limit| match limit {
+            Limit::Link => self.swings_under(beyond_chance),
+            // Among many peers the sum can waver as much on a full link.
+            Limit::Peers => senders == FEW_PEERS || has_room,
+            Limit::Cap | Limit::Disk | Limit::Cpu => true,
+        })
     }
 
     fn swings_under(&self, share: f64) -> bool {
@@ -257,6 +272,17 @@ mod tests {
         }
         assert_eq!(gauge(None, bytes::<23>, |_| {}).limit(), None);
         assert_eq!(gauge(None, bytes::<20>, |_| {}).limit(), Some(Limit::Link));
+    }
+
+    #[test]
+    fn dozens_of_peers_are_named_only_if_the_link_has_been_seen_to_carry_more() {
+        // Their sum wavers by a tenth, as that on a full link can.
+        fn wavering(second: u64) -> u64 {
+            second * 100 + second / 2 * 10
+        }
+        assert_eq!(gauge(None, |s| [wavering(s); 40], |_| {}).limit(), None);
+        let slowed = gauge(None, |s| [wavering(s) + s.min(8) * 100; 40], |_| {});
+        assert_eq!(slowed.limit(), Some(Limit::Peers));
     }
 
     #[test]

@@ -73,11 +73,13 @@ impl Report {
     /// How fast a join is going and what limits it, in words, once that is known.
     pub fn pace(&self) -> Option<String> {
         let mut parts = Vec::new();
+        // The rate does not count blocks.
+        if (self.limit.is_some() || self.rate > 0.0)
+            && self.reason_code != Reason::CatchingUp.code()
+        {
+            parts.push(format!("{}/s from {}", units::size(self.rate as u64), self.peers()));
+        }
         if let Some(limit) = self.limit {
-            // The rate does not count blocks.
-            if self.reason_code != Reason::CatchingUp.code() {
-                parts.push(format!("{}/s from {}", units::size(self.rate as u64), self.peers()));
-            }
             parts.push(format!("limited by {limit}"));
         }
         match self.heal_gaining {

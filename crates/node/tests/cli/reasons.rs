@@ -308,9 +308,8 @@ fn changing_contract(code: Bytes, slots: Leaves) -> Block {
     Block { accounts: vec![change], codes: vec![code] }
 }
 
-/// The reason is false while the code arrives, and the download goes on all the same.
 #[test]
-fn known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain() {
+fn headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_chain() {
     let mut chain = FastChain::new();
     let code = (0..250_000u32).flat_map(|at| keccak256(at.to_be_bytes()).0).collect();
     chain.extend(&changing_contract(code, Leaves::default()));
@@ -329,11 +328,28 @@ fn known_issue_headers_that_wait_behind_a_large_code_are_not_taken_for_a_halted_
             _ => break,
         }
     }
-    assert!(reasons.contains(&json!("no_fresh_root")), "{reasons:?}");
-    let expected = reasons.iter().filter(|it| *it == "no_fresh_root" || *it == "downloading");
-    assert!(2 * expected.count() > reasons.len(), "{reasons:?}");
+    let downloading = reasons.iter().filter(|reason| *reason == "downloading").count();
+    assert!(2 * downloading > reasons.len(), "{reasons:?}");
     // Now the chain has halted.
     joiner.wait_for("no_fresh_root");
+}
+
+#[test]
+fn a_halt_is_not_hidden_by_replies_that_follow_each_other() {
+    let mut chain = FastChain::new();
+    let mut keys = Vec::from_iter((0..60_000u32).map(|at| keccak256(at.to_be_bytes())));
+    keys.sort();
+    let slots = keys.iter().map(|key| (*key, [&[1], &keccak256(key)[1..]].concat()));
+    chain.extend(&changing_contract(common::CODE.into(), slots.collect()));
+    (0..8).for_each(|_| chain.extend(&Block::default()));
+    let joiner = chain.start_node("--download-rate 200kbit");
+    let deadline = Instant::now() + PATIENCE;
+    while joiner.status()["verified_slots"].as_u64() < Some(500) {
+        assert!(Instant::now() < deadline, "{}", joiner.status());
+        chain.extend(&Block::default());
+    }
+    joiner.wait_for("no_fresh_root");
+    assert!(joiner.status()["verified_slots"].as_u64() < Some(60_000));
 }
 
 #[test]

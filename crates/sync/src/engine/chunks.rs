@@ -27,7 +27,7 @@ impl Engine {
         self.blame_for_chunks(liars);
         if let Some(syncer) = self.syncer.as_mut().filter(|_| new_bytes > 0) {
             syncer.on_chunks(number, self.clock.now());
-            self.recorder.on_served(self.clock.now());
+            self.recorder.on_chunks(self.clock.now());
         }
         let Some((header, block)) = block else { return };
         if let Some(syncer) = &mut self.syncer {

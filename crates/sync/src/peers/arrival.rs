@@ -10,6 +10,8 @@ use crate::config::{MAX_REPLY_DELAY, REPLY_TIMEOUT};
 #[derive(Debug, Default)]
 pub(crate) struct Arrival {
     bytes: usize,
+    /// When its first bytes were seen.
+    began_at: Duration,
     advanced_at: Option<Duration>,
     /// When we ourselves were last seen not to be reading it.
     paused_at: Duration,
@@ -20,6 +22,9 @@ impl Arrival {
     pub(crate) fn on_bytes(&mut self, bytes: usize, now: Duration) -> (usize, bool) {
         let before = if bytes < self.bytes { 0 } else { self.bytes };
         self.bytes = bytes;
+        if before == 0 {
+            self.began_at = now;
+        }
         let has_advanced = bytes / MIN_BYTES as usize > before / MIN_BYTES as usize;
         if has_advanced {
             self.advanced_at = Some(now);
@@ -38,6 +43,11 @@ impl Arrival {
 
     pub(crate) fn is_advancing(&self, now: Duration) -> bool {
         self.advanced_at.is_some_and(|at| now < at + PATIENCE)
+    }
+
+    /// For how long this very message has been arriving, if it still is.
+    pub(crate) fn lasted(&self, now: Duration) -> Duration {
+        if self.bytes > 0 && self.is_advancing(now) { now - self.began_at } else { Duration::ZERO }
     }
 
     /// Whether a request to this peer that became late at `late_at` has timed out. To ask again while its reply, or one

@@ -7,7 +7,7 @@ use larkspur_store::Packed;
 use larkspur_trie::{Path, Span};
 
 use super::types::{Cell, Giant, PeerReport, Phase, Progress, Report};
-use crate::peers::Peers;
+use crate::peers::{PATIENCE, Peers};
 use crate::requests::Reply;
 use crate::snap::SnapSync;
 use crate::task::{Pivot, Task};
@@ -39,6 +39,8 @@ pub(crate) struct Recorder {
     rejected_header: Option<Untrusted>,
     /// When a peer last sent something that verified, or a fair part of a long reply.
     served_at: Duration,
+    /// When new chunks of a block last came.
+    chunks_at: Option<Duration>,
     /// Whether requests are now held back by our own processor or disk, and for how long in all.
     is_held_back: bool,
     held_back: Duration,
@@ -116,6 +118,15 @@ impl Recorder {
         self.served_at = now;
     }
 
+    pub(crate) fn on_chunks(&mut self, now: Duration) {
+        self.on_served(now);
+        self.chunks_at = Some(now);
+    }
+
+    pub(crate) fn are_chunks_coming(&self, now: Duration) -> bool {
+        self.chunks_at.is_some_and(|at| now < at + PATIENCE)
+    }
+
     pub(crate) fn on_served_by_joiner(&mut self, bytes: usize) {
         self.progress.from_joiners_bytes += bytes as u64;
     }
@@ -162,6 +173,8 @@ impl Recorder {
         let state_bytes = peers.state_bytes();
         let joining = peers.all().filter(|peer| peer.holdings().roots().is_none()).count();
         let joining_share = joining as f64 / peers.all().count().max(1) as f64;
+        let servers = peers.all().filter(|peer| peer.holdings().roots().is_some());
+        let headers_held_up = servers.map(|peer| peer.arrival().lasted(now)).min();
         let peers = peers.iter().map(|(id, peer)| PeerReport {
             id,
             reputation: peer.reputation(),
@@ -177,6 +190,7 @@ impl Recorder {
                 None => self.progress.clone(),
             },
             served_ago: now - self.served_at,
+            headers_held_up: headers_held_up.unwrap_or_default(),
             checkpoints: self.checkpoints,
             held_back: self.held_back,
             lies: self.lies,

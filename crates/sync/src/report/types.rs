@@ -22,6 +22,10 @@ pub struct Report {
     pub served_ago: Duration,
     /// Whether a long reply with state is arriving, which no counter shows until it ends.
     pub is_state_arriving: bool,
+    /// Whether a large block is, whole or in chunks.
+    pub is_block_arriving: bool,
+    /// For how long every peer that holds roots has been in the middle of one reply, behind which its headers wait.
+    pub headers_held_up: Duration,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
