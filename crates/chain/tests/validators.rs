@@ -380,6 +380,28 @@ fn a_history_from_a_wrong_file_counts_under_no_other_and_its_headers_are_contrad
 }
 
 #[test]
+fn a_history_counts_under_any_file_of_its_own_past_and_under_no_lookalike() {
+    let mut known = history(network(), &[]);
+    let (mut last, mut files) = (Header::default(), Vec::new());
+    for signer in 1..9 {
+        let now_ms = 60 * u64::from(signer);
+        let handover = header(last, now_ms, signer, Some(signer + 1));
+        take(&mut known, &handover, now_ms);
+        last = handover.header;
+        files.push(known.current_network());
+    }
+    assert!(known.handovers_from(1).len() < 7);
+    for file in files {
+        assert_eq!(restored(&known, file.clone()).newest_epoch(), 8);
+        let lookalike = Network { validators: vec![address_of(&key(20))], ..file.clone() };
+        assert_eq!(
+            restored(&known, lookalike).current_network().validators,
+            [address_of(&key(20))]
+        );
+    }
+}
+
+#[test]
 fn wrong_files_cost_no_handover_once_the_right_one_is_put_back() {
     let mut known = history(network(), &chain());
     for number in 1..20 {

@@ -11,6 +11,9 @@ use crate::{Equivocation, Network, TrustedHeader, validators_hash};
 /// The most network files that a history remembers having been used under.
 const MAX_FILES: usize = 64;
 
+/// The most sets that it remembers from before its oldest. That is a daily handover for over ten years.
+const MAX_FOREBEARS: usize = 4096;
+
 /// By how many root intervals clocks are taken to differ, unless the node has allowed more. It is as long
 /// as a root stays fresh by default.
 const SKEW_INTERVALS: u32 = 8;
@@ -44,6 +47,8 @@ pub(super) struct Known {
     pub equivocation: Option<Equivocation>,
     /// The latest two headers that contradict each other and were both fresh.
     pub conflict: Option<Equivocation>,
+    /// The [fingerprint] of each set whose handover has been forgotten, oldest first.
+    forebears: Option<Arc<Vec<B256>>>,
 }
 
 impl Known {
@@ -65,6 +70,7 @@ impl Known {
             latest: None,
             equivocation: None,
             conflict: None,
+            forebears: None,
         }
     }
 
@@ -73,14 +79,15 @@ impl Known {
     pub(super) fn follows_from(&self, network: &Network) -> bool {
         let file = network.epoch();
         let trusts = File::of(network).trusts;
-        let has_used_it = self.files.iter().any(|used| used.trusts == trusts);
+        let has_trusted_it = self.files.iter().any(|used| used.trusts == trusts)
+            || self.forebears.iter().any(|sets| sets.contains(&trusts));
         let (descends, retired_ms) = match self.validators(file.number) {
             Some((handover, validators)) => {
                 let is_same =
                     handover == file.handover && sorted(validators) == sorted(&network.validators);
                 (is_same, self.retired_by_ms(file.number))
             }
-            None => (has_used_it, Some(self.began_by_ms())),
+            None => (has_trusted_it, Some(self.began_by_ms())),
         };
         let is_overruled = retired_ms.is_some_and(|retired_ms| retired_ms < file.timestamp_ms);
         // Only a file from a later epoch ends a proof. One from the same epoch may be from the false
@@ -120,6 +127,26 @@ impl Known {
         };
         self.equivocation.take_if(is_before_file);
         self.conflict.take_if(is_before_file);
+    }
+
+    /// Drops the oldest `count` handovers, and keeps only enough to know a network file of their signers.
+    pub(super) fn forget(&mut self, count: usize) {
+        for last in Arc::make_mut(&mut self.handovers).drain(..count) {
+            let forebears = Arc::make_mut(self.forebears.get_or_insert_default());
+            forebears.push(fingerprint(
+                self.first_epoch,
+                self.first_handover,
+                &self.first_validators,
+            ));
+            forebears.drain(..forebears.len().saturating_sub(MAX_FOREBEARS));
+            self.first_epoch += 1;
+            self.first_handover = last.hash();
+            self.first_validators = Arc::new(last.signed().next_validators.clone());
+            self.began_with_restart = false;
+        }
+        if let Some(since_ms) = Arc::make_mut(&mut self.retired_ms).drain(..count).next_back() {
+            self.first_since_ms = since_ms;
+        }
     }
 
     pub(super) fn newest_epoch(&self) -> u64 {
@@ -170,7 +197,7 @@ impl Known {
 /// What tells one network file from another.
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 struct File {
-    /// The hash of its epoch's number and handover, and of its validators.
+    /// The [fingerprint] of its validators.
     trusts: B256,
     timestamp_ms: u64,
 }
@@ -178,10 +205,15 @@ struct File {
 impl File {
     fn of(network: &Network) -> Self {
         let epoch = network.epoch();
-        let validators = validators_hash(&sorted(&network.validators));
-        let bytes = [&epoch.number.to_be_bytes()[..], &epoch.handover[..], &validators[..]];
-        Self { trusts: keccak256(bytes.concat()), timestamp_ms: epoch.timestamp_ms }
+        let trusts = fingerprint(epoch.number, epoch.handover, &network.validators);
+        Self { trusts, timestamp_ms: epoch.timestamp_ms }
     }
+}
+
+/// The hash of a set's epoch, of the handover that appointed it, and of its members.
+fn fingerprint(epoch: u64, handover: B256, validators: &[Address]) -> B256 {
+    let validators = validators_hash(&sorted(validators));
+    keccak256([&epoch.to_be_bytes()[..], &handover[..], &validators[..]].concat())
 }
 
 /// The order in which a file lists its validators means nothing.

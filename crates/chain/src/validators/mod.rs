@@ -308,15 +308,7 @@ impl ValidatorHistory {
     fn forget_expired(&mut self, now_ms: u64) {
         // Our clock may be ahead, so the validators' must agree.
         let count = self.expired_handovers(now_ms.min(self.seen_ms()));
-        let known = &mut self.known;
-        if let Some(last) = Arc::make_mut(&mut known.handovers).drain(..count).next_back() {
-            known.first_epoch += count as u64;
-            known.first_handover = last.hash();
-            known.first_since_ms = known.retired_ms[count - 1];
-            known.began_with_restart = false;
-            Arc::make_mut(&mut known.retired_ms).drain(..count);
-            known.first_validators = Arc::new(last.signed().next_validators.clone());
-        }
+        self.known.forget(count);
     }
 }
 
