@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is stuck. `larkspur status` says why, and what to do."
 
+      - alert: LarkspurNotStarting
+        expr: larkspur_reason{reason="starting"} == 1
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has not opened its store. Check its disk: see the kernel's log."
+
       - alert: LarkspurValidatorsEquivocated
         expr: larkspur_equivocations_total > 0
         labels: { severity: critical }

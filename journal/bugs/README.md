@@ -36,6 +36,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [A node that is far behind drops its saved chunks](sync/saved-chunks-dropped.md) | None yet. |
 | [A longer chain of drafts is confirmed against a peer's block](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers` |
+| [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
@@ -137,6 +138,8 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [`finalized` went back to an ancestor that was dated ahead](trust/misdated-ancestor-takes-finalized-back.md)
 - [A retired key's block was confirmed on top of its heirs' chain](trust/retired-key-confirmed.md)
 - [Just after a restart, a second header for a number was ignored](trust/second-header-ignored-after-a-restart.md)
+- [An old file of its own chain ended a sound node's trust](trust/expired-file-ends-trust.md)
+- [A network file that was put back was never taken](trust/file-put-back-is-never-taken.md)
 
 ## Sync
 
@@ -558,6 +561,7 @@ Commands, backups, RPC and `/status`.
 - [A heal that gains in an earlier storage tree is called stuck](operating/gain-in-an-earlier-tree.md)
 - [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md)
 - [Dozens of peers were blamed for a full link](operating/many-peers-blamed-for-a-full-link.md)
+- [A start or a reload on a stalled disk raised no alert](operating/start-on-a-stalled-disk.md)
 
 ## Tests
 

@@ -8,9 +8,9 @@ use axum::response::{IntoResponse, Response};
 use prometheus::{Counter, Gauge, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
 
 use super::rpc::RpcMetrics;
-use crate::{Report, Reputation, State};
+use crate::{Reason, Report, Reputation, State};
 
-/// Without a report, only the process and its calls are described.
+/// Without a report the node is starting, and little else is known of it.
 pub(super) fn respond(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Response {
     match encode(commit, report, rpc) {
         Ok(text) => ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
@@ -29,9 +29,8 @@ fn encode(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Result<Str
     registry.register(Box::new(build))?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
-    for (opts, value) in
-        report.into_iter().flat_map(|report| [gauges(report), labelled(report)].concat())
-    {
+    let known = report.into_iter().flat_map(|report| [gauges(report), labelled(report)].concat());
+    for (opts, value) in state(report).into_iter().chain(known) {
         if let Some(value) = value {
             let gauge = Gauge::with_opts(opts)?;
             gauge.set(value);
@@ -50,6 +49,16 @@ fn named(name: &str, help: &str) -> Opts {
     Opts::new(name, help).namespace("larkspur")
 }
 
+fn state(report: Option<&Report>) -> [(Opts, Option<f64>); 2] {
+    let is_synced = report.is_some_and(|report| report.state == State::Synced);
+    let code = report.map_or(Reason::Starting.code(), |report| &report.reason_code);
+    let reason = named("reason", "1 for what the node is doing or waiting for.");
+    [
+        (named("synced", "1 if the node answers reads."), Some(f64::from(is_synced))),
+        (reason.const_label("reason", code), Some(1.0)),
+    ]
+}
+
 fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
     let status = &report.status;
     let progress = &report.status.progress;
@@ -57,7 +66,6 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
     let count = |count: u64| Some(count as f64);
     let room_bytes = report.disk_room_bytes.map(|bytes| bytes as f64);
     [
-        ("synced", "1 if the node answers reads.", flag(report.state == State::Synced)),
         ("stuck", "1 if the node cannot go on. /status says why.", flag(report.advice.is_some())),
         ("reachable", "1 if other nodes can connect to it.", status.reachable.and_then(flag)),
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
@@ -103,8 +111,7 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
 }
 
 fn labelled(report: &Report) -> Vec<(Opts, Option<f64>)> {
-    let reason = named("reason", "1 for what the node is doing or waiting for.");
-    let mut gauges = vec![(reason.const_label("reason", &report.reason_code), Some(1.0))];
+    let mut gauges = Vec::new();
     if let Some(limit) = report.limit {
         let opts = named("limit", "1 for what holds the join back.");
         gauges.push((opts.const_label("limit", limit.to_string()), Some(1.0)));

@@ -79,6 +79,20 @@ fn a_node_that_is_stuck_while_it_starts_ends_on_a_signal() {
 }
 
 #[test]
+fn known_issue_a_reload_on_a_stalled_disk_names_the_disk() {
+    let place = Place::new();
+    let node = place.start(RUN);
+    let key = place.path("data/node.key");
+    fs::remove_file(&key).unwrap();
+    rustix::fs::mkfifoat(CWD, &key, Mode::RUSR | Mode::WUSR).unwrap();
+    begin_reload(&place, &node);
+    let _is_being_read = File::options().write(true).open(key).unwrap();
+    // A running node names a stall in half of this time.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    assert_eq!(node.status()["reason_code"], "starting");
+}
+
+#[test]
 fn a_node_starts_under_an_export_which_still_writes_the_state_that_it_began_with() {
     let (place, header, block) = seeded();
     let whole = place.output("export --datadir data");

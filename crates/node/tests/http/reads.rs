@@ -132,6 +132,8 @@ fn probes_are_answered_while_the_store_is_still_being_opened() {
         ("/health", "200", "ok"),
         ("/ready", "503", "syncing"),
         ("/metrics", "200", r#"commit="abc""#),
+        ("/metrics", "200", "\nlarkspur_synced 0"),
+        ("/metrics", "200", r#"larkspur_reason{reason="starting"} 1"#),
     ] {
         let mut socket = TcpStream::connect(server.addr()).unwrap();
         write!(socket, "GET {path} HTTP/1.0\r\nhost: any.name\r\n\r\n").unwrap();

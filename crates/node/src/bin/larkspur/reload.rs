@@ -50,6 +50,7 @@ impl NetworkFile {
 
     /// The new network, if the file has changed, for an operator who has asked for it.
     pub(crate) fn on_request(&mut self, running: &Network) -> Option<Network> {
+        self.last = None;
         let network = self.read()?;
         if network == *running {
             info!("the network file has not changed");
@@ -71,5 +72,31 @@ impl NetworkFile {
             return None;
         }
         Some(network)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_put_back_after_a_reload_is_taken() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("network.toml");
+        let write = |id: u8| {
+            fs::write(&path, format!("id = {id}\nroot_interval = '1s'\nretained_roots = 8"))
+                .unwrap();
+            crate::network::read(&path).unwrap()
+        };
+        let polled = |file: &mut NetworkFile, running: &Network| {
+            (0..3).find_map(|_| file.poll(&Reason::NoTrustPeriod, running))
+        };
+        let mut file = NetworkFile::new(path.clone(), Settings::default());
+        let first = write(1);
+        assert_eq!(polled(&mut file, &first), None);
+        let second = write(2);
+        assert_eq!(file.on_request(&first).as_ref(), Some(&second));
+        write(1);
+        assert_eq!(polled(&mut file, &second), Some(first));
     }
 }
