@@ -18,7 +18,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/held-headers-pass-memory.md) | `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting` |
 | [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction`, `known_issue_a_probe_misses_a_change_within_a_split_batch_and_a_fork_that_has_our_block` |
-| [Old blocks that peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_peers_have_only_on_disk` |
+| [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
@@ -34,7 +34,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
-| [A node that is far behind drops its saved chunks](sync/saved-chunks-dropped.md) | None yet. |
 | [A longer chain of drafts is confirmed against a peer's block](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers` |
 | [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
@@ -189,7 +188,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A flipped bit in the store's own copy of a debt was never doubted](sync/wrong-debt-never-doubted.md)
 - [A stop can cost a block that had already been fetched](sync/stop-costs-a-block-in-two-seeds.md)
 - [A stop cost blocks that waited for an earlier one](sync/stop-costs-a-waiting-block.md)
-- [A node that is over 32 roots behind drops its saved chunks at a start](sync/saved-chunks-dropped.md)
+- [A node that was over 32 roots behind dropped its saved chunks at a start](sync/saved-chunks-dropped.md)
 
 ## Following
 

@@ -1,6 +1,6 @@
 # Old large blocks crossed a thin link two or three times
 
-Fixed for blocks that the peers have in memory. A tester of joins found it in 0.2.0.
+Fixed, but for blocks that peers of 0.2.0 have only on disk. A tester of joins found it in 0.2.0.
 
 ## How it showed
 
@@ -20,17 +20,28 @@ Only the newest 32 blocks came in chunks. A whole block that shares a thin link 
 
 Any block of over 64 KiB whose header is held is asked for in chunks, oldest first. Released nodes already answer that. A refusal of an old block is no failure of its peer, and all old blocks are then fetched whole.
 
+That left two ways for a block to come whole, which were closed later:
+
+- A restarted node is told only the newest headers. It asked for each older block with room for the size of the last, so any that was no larger came whole. It now asks for the header first if it expects over 64 KiB.
+- Peers served chunks only from memory. They now read the block from their disk, in the lane for state.
+
+That follower then took 1.1 and 1.2 copies. With eleven of the twelve peers restarted it took 1.2, against 1.7 without this.
+
 ## Cost
+
+An old large block takes one more round trip. A server reads the whole block for each request for chunks, since the checksum covers all of it: up to 256 times what it sends.
+A request for the header alone has always cost as much. A cache of one block was not added, since two askers would evict each other.
 
 Peers keep no signed list for an old block. So a forged chunk shows only at its end, which costs one more copy and its sender a ban.
 
 ## What is left
 
-Peers that have restarted, or whose memory for blocks is full, have old blocks only on disk. Those still come whole, and some of them twice. To serve a chunk from there would take a read of the whole block.
+Peers of 0.2.0 that have restarted, or whose memory for blocks is full, refuse the chunks of old blocks. Those then come whole, and some of them twice.
 
-With eleven of the twelve peers restarted, two runs took 1.7 and 2.2 copies, and two without the fix 1.5 and 1.7. So this case may have become a little worse, though runs vary by as much.
+With eleven of twelve such peers restarted, two runs took 1.7 and 2.2 copies, and two without the fix 1.5 and 1.7. So this case may have become a little worse, though runs vary by as much.
 Giving up a block's chunks at the first refusal, even if some had come, did not help: 1.7 to 2.2 in four runs.
 
 ## Tests
 
-In `crates/sync/tests/traps/slow_replies.rs`, `old_large_blocks_cross_a_thin_link_about_once` fails without the fix. `known_issue_so_do_those_that_peers_have_only_on_disk` bounds what is left.
+In `crates/sync/tests/traps/slow_replies.rs`, `old_large_blocks_cross_a_thin_link_about_once` and `old_large_blocks_come_in_chunks_though_their_headers_were_never_announced` fail without their fixes.
+So does `chunks_of_a_block_that_is_only_on_disk_are_served_and_hold_up_no_new_block`, in `live_chain/catching_up.rs`. `known_issue_so_do_those_that_released_peers_have_only_on_disk` bounds what is left.

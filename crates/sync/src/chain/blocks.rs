@@ -24,6 +24,8 @@ pub(crate) struct Blocks {
     usable: ByNumber,
     /// Those whose headers will be trusted [only later](super::early). They are neither applied nor served.
     early: ByNumber,
+    /// The headers that have come in place of wanted blocks. They are kept even from before the window.
+    awaited: Arc<RwLock<BTreeMap<u64, TrustedHeader>>>,
     old: Arc<RwLock<OldBlocks>>,
     /// Access lists from before the window, by block hash, oldest first. They are only served.
     old_lists: Arc<RwLock<VecDeque<(B256, Bytes)>>>,
@@ -48,6 +50,12 @@ impl Blocks {
         }
         let old = self.old.read().clone();
         old.read(number, &header).map(|saved| (saved.signed, saved.block))
+    }
+
+    /// The same without its header, if it has this hash.
+    pub(super) fn served_with_hash(&self, number: u64, block_hash: B256) -> Option<Bytes> {
+        let (signed, block) = self.served(number)?;
+        (signed.header.block_hash == block_hash).then_some(block)
     }
 
     /// Whether any of `count` blocks from `first` on is missing in memory, and a later one is not.
@@ -142,6 +150,16 @@ impl Blocks {
         self.contains(number) || self.early.read().contains_key(&number)
     }
 
+    /// Notes that `header` has come in place of its block, which was too large for the request.
+    pub(super) fn insert_awaited(&self, header: TrustedHeader) {
+        self.awaited.write().insert(header.number, header);
+    }
+
+    /// The last header that has come so for block `number`.
+    pub(super) fn awaited(&self, number: u64) -> Option<TrustedHeader> {
+        self.awaited.read().get(&number).cloned()
+    }
+
     pub(super) fn insert_early(&self, header: TrustedHeader, block: Bytes) {
         self.early.write().insert(header.number, (header, block));
     }
@@ -204,6 +222,7 @@ impl Blocks {
     /// all. Blocks from `needed` on are always kept, and so is the one before, whose ancestors can then be served.
     /// Old access lists get the room that is left.
     pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) {
+        self.awaited.write().retain(|number, _| *number >= needed);
         let mut blocks = self.usable.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
         while let Some(first) = blocks.first_entry()

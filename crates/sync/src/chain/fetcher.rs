@@ -1,7 +1,7 @@
 //! Which blocks and handovers are to be fetched, and which of them have been asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_chain::MAX_BLOCK_BYTES;
@@ -46,8 +46,8 @@ pub(crate) struct Fetcher {
     /// The most that the wanted blocks may take. They are only in memory until they are applied.
     lookahead_bytes: usize,
     root_interval: Duration,
-    /// The numbers for which the chain keeps a header without its block. The last is the newest header's.
-    window: RangeInclusive<u64>,
+    /// The number of the newest header.
+    newest: u64,
     wanted: Range<u64>,
     /// Those of them that have not come. A node that is behind has most, and looks here for every peer
     /// at every step.
@@ -71,7 +71,7 @@ impl Fetcher {
             max_bytes: config.block_cache_bytes,
             lookahead_bytes: config.block_lookahead_bytes(),
             root_interval: config.network.root_interval,
-            window: 0..=0,
+            newest: 0,
             wanted: 0..0,
             lacking: Vec::new(),
             asked: BTreeSet::new(),
@@ -105,7 +105,7 @@ impl Fetcher {
         self.wanted = next..next;
         self.lacking.clear();
         let Some(newest) = chain.headers().newest() else { return };
-        self.window = oldest..=newest.number;
+        self.newest = newest.number;
         if !chain.can_check_block(next) {
             return;
         }
@@ -173,13 +173,14 @@ impl Fetcher {
     }
 
     /// Whether block `number` would likely come in chunks if its header were known. A request for a large block
-    /// that leaves no room for it is answered with the header alone, which is kept only within the window.
+    /// that leaves no room for it is answered with the header alone.
     fn needs_header_first(&self, number: u64) -> bool {
-        let newest = *self.window.end();
+        let newest = self.newest;
+        let is_recent = newest.saturating_sub(number) < MAX_CHUNKED_BLOCKS as u64;
         !self.chain.has_header(number)
-            && self.window.contains(&number)
-            && newest - number < MAX_CHUNKED_BLOCKS as u64
-            && self.size(newest) > LARGE_ITEM_BYTES
+            && (self.size(number) > LARGE_ITEM_BYTES
+                || (is_recent && self.size(newest) > LARGE_ITEM_BYTES)
+                || self.chain.saved_chunks().contains(number))
     }
 
     fn take_blocks(&mut self, peer: &Capacity) -> Option<Assignment> {

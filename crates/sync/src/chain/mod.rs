@@ -303,9 +303,8 @@ impl Chain {
     pub(crate) fn insert_block(&mut self, header: TrustedHeader, block: Bytes) {
         let is_trusted = self.insert_header(header.clone(), Source::Past);
         if block.is_empty() {
-            return;
-        }
-        if is_trusted {
+            self.blocks.insert_awaited(header);
+        } else if is_trusted {
             self.blocks.insert(header, block);
         } else if self.is_early(&header) {
             self.blocks.insert_early(header, block);

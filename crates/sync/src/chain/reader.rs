@@ -115,9 +115,18 @@ impl ChainReader {
 
     /// Whether the answer to `request` would have blocks from the disk. It must then hold up no new block.
     pub fn asks_for_old_blocks(&self, request: &Raw) -> bool {
-        request.asks_for_blocks()
-            && matches!(Request::decode(request), Ok((_, _, Request::GetBlocks { first, count, .. }))
-                if self.blocks.reads_disk(first, count))
+        if !request.asks_for_blocks() {
+            return false;
+        }
+        match Request::decode(request) {
+            Ok((.., Request::GetBlocks { first, count, .. })) => {
+                self.blocks.reads_disk(first, count)
+            }
+            Ok((.., Request::GetChunks { wanted, .. })) => {
+                self.chunks.reads_disk(&wanted, &self.blocks)
+            }
+            _ => false,
+        }
     }
 
     /// The number of the newest trusted header, for a node that is `synced` at a header or at none.
@@ -182,13 +191,15 @@ impl ChainReader {
     }
 
     pub(super) fn has_header(&self, number: u64) -> bool {
-        self.snapshot.read().headers.get(number).is_some()
+        self.snapshot.read().headers.get(number).is_some() || self.blocks.awaited(number).is_some()
     }
 
     /// The size of block `number`, if its header is known. That of an access list is known only once it is here.
     pub(super) fn block_bytes(&self, number: u64) -> Option<usize> {
         let snapshot = self.snapshot.read();
-        let header = snapshot.headers.get(number)?;
+        let Some(header) = snapshot.headers.get(number) else {
+            return self.blocks.awaited(number).map(|header| header.block_bytes as usize);
+        };
         if header.has_access_list() {
             return self.blocks.bytes(number);
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use larkspur_sync::{Event, PeerId, REPLY_TIMEOUT};
-use larkspur_wire::{Request, Response};
+use larkspur_wire::{ChunkSet, Request, Response, WantedChunks};
 
 use crate::chain::{Chain, GIANT, LONG_VALUE, hashed};
 use crate::joiner::{Exchange, Joiner, TURN};
@@ -131,13 +131,19 @@ fn a_third_of_the_peers_cannot_hold_blocks_up_by_sending_them_slowly() {
     assert!(node.answered.iter().all(|it| it.peer >= 4), "it has waited for the slow ones");
 }
 
-/// A restarted node that lacks four large blocks, and so many `small` ones after them.
-fn restarted_behind(small: u64, seed: u64) -> (Chain, Joiner) {
+/// A restarted node that lacks four large blocks, and so many `small` ones after them. It knows only the newest header.
+fn restarted_without_headers(small: u64, seed: u64) -> (Chain, Joiner) {
     let (mut chain, mut node) = behind(12, 4);
     (0..small).for_each(|_| chain.change(|state| state.get_mut(&hashed(0)).unwrap().code = None));
     chain.window = 0..=4 + small;
     node.config.seed = seed;
     node.stop_and_start();
+    (chain, node)
+}
+
+/// The same, with all headers.
+fn restarted_behind(small: u64, seed: u64) -> (Chain, Joiner) {
+    let (chain, mut node) = restarted_without_headers(small, seed);
     for headers in chain.headers.chunks(larkspur_wire::MAX_HEADERS) {
         let headers = headers.iter().map(|header| header.signed().clone()).collect();
         node.gossip(0, &larkspur_wire::Gossip::Headers(headers));
@@ -162,7 +168,7 @@ fn a_few_blocks_that_fill_a_thin_link_are_not_all_asked_for_twice() {
 }
 
 /// The same in tenths of a block, with so many small ones that the large are old, from peers that send chunks.
-/// Peers that have those blocks only `on_disk` refuse their chunks.
+/// Released peers that have those blocks only `on_disk` refuse their chunks.
 fn tenths_of_old_blocks_received(on_disk: bool, seed: u64) -> usize {
     let (chain, mut node) = restarted_behind(36, seed);
     (0..12).for_each(|peer| node.gossip(peer, &larkspur_wire::Gossip::NO_CHUNKS));
@@ -187,8 +193,61 @@ fn old_large_blocks_cross_a_thin_link_about_once() {
 }
 
 #[test]
-fn known_issue_so_do_those_that_peers_have_only_on_disk() {
+fn known_issue_so_do_those_that_released_peers_have_only_on_disk() {
     let tenths = [0, 1, 2].map(|seed| tenths_of_old_blocks_received(true, seed));
     assert!(tenths.iter().all(|tenths| *tenths < 70), "it has become worse: {tenths:?}");
     assert!(tenths.iter().any(|tenths| *tenths >= 46), "it is fixed: {tenths:?}");
+}
+
+/// How many small blocks put the large ones before the newest 32, and before the window.
+const OLD_AND_OLDER: [u64; 2] = [36, 140];
+
+/// Has that node catch up through a thin link, from peers that send chunks.
+fn catch_up_by_chunks(node: &mut Joiner, chain: &Chain) {
+    (0..12).for_each(|peer| node.gossip(peer, &larkspur_wire::Gossip::NO_CHUNKS));
+    let mut link = Link::new(250_000.0);
+    while node.store().head().as_ref() != Some(chain.head()) {
+        link.turn(node, chain, |_| false);
+    }
+    assert!(!node.answered.iter().any(Exchange::is_nodes), "it has healed");
+}
+
+#[test]
+fn old_large_blocks_come_in_chunks_though_their_headers_were_never_announced() {
+    for small in OLD_AND_OLDER {
+        let (chain, mut node) = restarted_without_headers(small, 0);
+        catch_up_by_chunks(&mut node, &chain);
+        let largest = node.answered.iter().map(|it| it.response.bytes()).max();
+        assert!(largest < Some(600_000), "one came whole, {small} roots behind");
+        assert!(node.received() < 46 * 60_000, "{} bytes", node.received());
+    }
+}
+
+#[test]
+fn saved_chunks_are_not_fetched_again_however_far_behind_a_node_restarts() {
+    for small in OLD_AND_OLDER {
+        let (chain, mut node) = restarted_without_headers(small, 0);
+        let saved: ChunkSet = (0..100).collect();
+        let block_hash = chain.headers[3].block_hash;
+        let wanted = WantedChunks { number: 3, block_hash, indices: saved, with_list: true };
+        let request = Request::GetChunks { wanted, bytes: u64::MAX };
+        let Response::Chunks(chunks) = chain.answer(&request, larkspur_wire::Encoding::Packed)
+        else {
+            unreachable!()
+        };
+        node.engine.chain().restore_chunks(chunks);
+        catch_up_by_chunks(&mut node, &chain);
+
+        let mut fetched = ChunkSet::NONE;
+        for exchange in &node.answered {
+            if let Response::Chunks(reply) = &exchange.response
+                && reply.number == 3
+            {
+                fetched = fetched | reply.indices;
+            }
+        }
+        assert!(!fetched.is_empty(), "it came whole, {small} roots behind");
+        assert!((fetched & saved).is_empty(), "they came again, {small} roots behind");
+        assert!(!node.engine.chain().has_restored_chunks(3));
+    }
 }

@@ -14,7 +14,7 @@
 //!    not from a crowd. If no further peer has got that block for two root intervals, it gives way to nobody, and asks
 //!    for as much as is not late.
 //! 7. **Old large blocks come in chunks too, oldest first,** so that a late reply costs no second copy of a block. But a
-//!    peer may have them only on its disk, and then rightly refuses. They are then asked for whole.
+//!    released peer refuses those that it has only on its disk. They are then asked for whole.
 //! 8. **Nodes that trade a block's chunks draw between it and the next,** by how many each lacks. Otherwise all would
 //!    ask its first holder for the same last few, and leave that no time for the next block.
 
@@ -255,7 +255,7 @@ impl ChunkFetcher {
             !wanted.contains(number)
                 || blocks.has_come(*number)
                 || (*number < self.whole_before && assembly.progress() == 0.0)
-                || !headers.contains(&assembly.header)
+                || (*number >= headers.oldest_number() && !headers.contains(&assembly.header))
         };
         let mut liars = BTreeSet::new();
         for (number, assembly) in self.assemblies.extract_if(.., is_over) {
@@ -267,20 +267,24 @@ impl ChunkFetcher {
         }
         liars.iter().for_each(|liar| self.on_lie(*liar));
         if !self.suppliers.is_empty() {
-            let is_worth_chunks = |it: &&TrustedHeader| {
+            let is_worth_chunks = |it: &TrustedHeader| {
                 Chunking::of(it).is_used()
                     && (it.number >= self.first_recent
                         || it.block_bytes as usize > LARGE_ITEM_BYTES)
             };
             let numbers = wanted.start.max(self.whole_before)..wanted.end;
-            let lacking = numbers.filter(|number| !blocks.has_come(*number));
-            for header in lacking.filter_map(|number| headers.get(number)).filter(is_worth_chunks) {
-                let begin = || {
-                    let lot =
-                        if header.number < self.first_recent { 0.0 } else { self.rng.random() };
-                    Assembly::new(header.clone(), lot, now)
+            for number in numbers {
+                if self.assemblies.contains_key(&number) || blocks.has_come(number) {
+                    continue;
+                }
+                let header = match number < headers.oldest_number() {
+                    true => blocks.awaited(number),
+                    false => headers.get(number).cloned(),
                 };
-                self.assemblies.entry(header.number).or_insert_with(begin);
+                if let Some(header) = header.filter(is_worth_chunks) {
+                    let lot = if number < self.first_recent { 0.0 } else { self.rng.random() };
+                    self.assemblies.insert(number, Assembly::new(header, lot, now));
+                }
             }
         }
         liars

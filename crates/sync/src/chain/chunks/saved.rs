@@ -25,12 +25,13 @@ impl SavedChunks {
         self.0.lock().remove(&number)
     }
 
-    /// Drops those of blocks that have come, or that will not be fetched in chunks.
+    /// Drops those of blocks that have come, that the store has passed, or that are far ahead of the chain.
     pub(super) fn review(&self, chain: &Chain) {
         let Some(head) = chain.heard_head() else { return };
-        self.0.lock().retain(|number, _| {
-            let is_near = number.abs_diff(head.number) <= MAX_CHUNKED_BLOCKS as u64;
-            (is_near || chain.headers().get(*number).is_some()) && !chain.blocks().has_come(*number)
-        });
+        let first = chain.base().map_or(0, |base| base.number.saturating_add(1));
+        let needed = first..=head.number.saturating_add(MAX_CHUNKED_BLOCKS as u64);
+        self.0
+            .lock()
+            .retain(|number, _| needed.contains(number) && !chain.blocks().has_come(*number));
     }
 }

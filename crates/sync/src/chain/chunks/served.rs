@@ -23,8 +23,17 @@ struct Listed {
 }
 
 impl ServedChunks {
-    /// The answer in about `bytes`, from the whole block if `blocks` has that.
+    /// The answer in about `bytes`, from the whole block if `blocks` has that, in memory or on disk.
     pub(crate) fn answer(&self, wanted: &WantedChunks, bytes: u64, blocks: &Blocks) -> Response {
+        if self.reads_disk(wanted, blocks) {
+            let block = blocks.served_with_hash(wanted.number, wanted.block_hash);
+            let mut answer = wanted.answer_from(bytes, &block.unwrap_or_default(), || None);
+            // An answer that waits for the uplink must not keep the whole block in memory.
+            if let Response::Chunks(Chunks { chunks, .. }) = &mut answer {
+                chunks.iter_mut().for_each(|chunk| *chunk = Bytes::copy_from_slice(chunk));
+            }
+            return answer;
+        }
         // A block enters `blocks` before its chunks leave here, so under this lock it is in one or the other.
         let all = self.0.read();
         let listed = all.get(&wanted.number).filter(|it| it.block_hash == wanted.block_hash);
@@ -33,6 +42,12 @@ impl ServedChunks {
             Some(block) => wanted.answer_from(bytes, &block, list),
             None => wanted.answer(bytes, |index| listed?.chunks.get(&index).cloned(), list),
         }
+    }
+
+    /// Whether the `wanted` chunks can only be on disk. The whole block is then read, since its checksum covers all of it.
+    pub(crate) fn reads_disk(&self, wanted: &WantedChunks, blocks: &Blocks) -> bool {
+        let is_arriving = self.0.read().get(&wanted.number).is_some_and(|it| !it.chunks.is_empty());
+        !is_arriving && blocks.reads_disk(wanted.number, 1)
     }
 
     /// Keeps the `list` of the block that `header` names, in the place of the oldest if need be.

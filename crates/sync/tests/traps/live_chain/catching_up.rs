@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_wire::{Encoding, Gossip, Request, Response};
+use larkspur_wire::{Encoding, Gossip, Request, Response, WantedChunks};
 
 use super::{
     Live, SECOND, WINDOW, back_after, bury, honest, is_synced, last, stopped_download, touch_small,
@@ -64,6 +64,29 @@ fn a_node_that_was_away_for_several_windows_catches_up_by_blocks_and_has_them_fo
         };
         assert_eq!([first, first + 290].map(is_old), [true, false]);
     }
+}
+
+#[test]
+fn chunks_of_a_block_that_is_only_on_disk_are_served_and_hold_up_no_new_block() {
+    let mut live = back_after(300, 100);
+    let first = live.joiner.store().base().unwrap().number + 1;
+    live.connect(1, Box::new(|head| (last(WINDOW, head), Some(0..=head))));
+    live.connect(2, Box::new(|head| (last(WINDOW, head), Some(0..=head))));
+    live.run(30, is_synced).unwrap();
+
+    let served = live.joiner.engine.chain();
+    let request = |number: u64, hash_of: u64| {
+        let block_hash = live.chain.headers[hash_of as usize].block_hash;
+        let indices = [0].into_iter().collect();
+        let wanted = WantedChunks { number, block_hash, indices, with_list: false };
+        Request::GetChunks { wanted, bytes: 1 << 20 }
+    };
+    for (number, is_on_disk) in [(first, true), (first + 290, false)] {
+        let request = request(number, number);
+        assert_eq!(served.answer(&request), Some(live.chain.answer(&request, Encoding::Packed)));
+        assert_eq!(served.asks_for_old_blocks(&request.encode(0, Encoding::Packed)), is_on_disk);
+    }
+    assert!(served.answer(&request(first, first + 1)).unwrap().is_refusal());
 }
 
 #[test]
