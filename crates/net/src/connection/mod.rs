@@ -178,7 +178,6 @@ async fn read(
             return Err(Breach::Oversized.into());
         }
         handle.budget.charge_message(kind, bytes);
-        let has_headers = raw.as_ref().is_some_and(Raw::announces_headers);
         hub.note(|manager, now| {
             if kind == MessageKind::Request {
                 manager.on_request(now, peer);
@@ -186,7 +185,7 @@ async fn read(
             let message = (kind, raw.as_ref(), bytes);
             match unasked.charge(message, handle.traffic.sent(), manager.has_synced()) {
                 0 => Ok(()),
-                bytes if has_headers => {
+                bytes if unasked.may_owe_for_headers() => {
                     manager.charge_unasked(now, peer, bytes);
                     Ok(())
                 }
@@ -206,7 +205,7 @@ async fn read(
             }
             (None, None) => drop(memory),
         }
-        if has_headers {
+        if unasked.may_owe_for_headers() {
             handle.traffic.pause_for(judge_headers(hub, peer)).await?;
         }
         // The request has gone ahead, and it is the next message that waits.
@@ -223,7 +222,7 @@ async fn read(
 }
 
 /// Headers pay for themselves only once the network's owner has checked them. So a peer that has overdrawn its allowance
-/// with some is not read for a while, and is dropped only if that has not made up for it.
+/// with some, or just after them, is not read for a while, and is dropped only if that has not made up for it.
 async fn judge_headers(hub: &Hub, peer: PeerId) -> Result<(), ConnectionError> {
     for _ in 0..HEADER_POLLS {
         if !hub.note(|manager, now| manager.is_overdrawn(now, peer)) {

@@ -8,10 +8,12 @@ use super::MessageKind;
 /// and for requests that are refused.
 const TRADE_DIVISOR: usize = 8;
 
-/// What one connection's requests have been paid for with.
+/// What one connection's requests have been paid for with, and what its headers have cost.
 #[derive(Debug, Default)]
 pub struct Unasked {
     covered_bytes: u64,
+    /// The charge for its last headers, less all charges since.
+    header_bytes: usize,
 }
 
 impl Unasked {
@@ -20,6 +22,25 @@ impl Unasked {
     /// A node that `has_synced` is there to be asked. A joiner needs its downlink, so it takes as many bytes of
     /// requests that it can answer as it sends.
     pub fn charge(
+        &mut self,
+        message @ (_, raw, _): (MessageKind, Option<&Raw>, usize),
+        sent_bytes: u64,
+        has_synced: bool,
+    ) -> usize {
+        let bytes = self.unasked_bytes(message, sent_bytes, has_synced);
+        self.header_bytes = match raw.is_some_and(Raw::announces_headers) {
+            true => bytes,
+            false => self.header_bytes.saturating_sub(bytes),
+        };
+        bytes
+    }
+
+    /// Whether an overdraft may be due to headers, which pay for themselves once they have been checked.
+    pub fn may_owe_for_headers(&self) -> bool {
+        self.header_bytes > 0
+    }
+
+    fn unasked_bytes(
         &mut self,
         (kind, raw, bytes): (MessageKind, Option<&Raw>, usize),
         sent_bytes: u64,

@@ -264,16 +264,35 @@ fn before_its_status(subnet: u8, node: &Node) -> Client {
     client
 }
 
-#[test]
-fn headers_that_have_piled_up_cost_a_peer_its_slot_only_if_they_do_not_advance_the_head() {
-    let (node, _useful) = node_with_allowance(config());
-    let mut client = before_its_status(2, &node);
+/// A new peer of `node`, and a message that is as large as a header of 256 validators.
+fn peer_with_a_header(node: &Node) -> (Client, Raw) {
+    let mut client = before_its_status(2, node);
     client.send_raw(&Gossip::Status { network: 1 }.encode());
     node.connected();
     let header = Raw {
         payload: alloy_rlp::encode(vec![0u32; 17_000]).into(),
         ..Gossip::Headers(Vec::new()).encode()
     };
+    (client, header)
+}
+
+#[test]
+fn a_message_that_comes_after_unchecked_headers_does_not_cost_a_peer_its_slot_at_once() {
+    let (node, _useful) = node_with_allowance(config());
+    let (mut client, header) = peer_with_a_header(&node);
+    client.send_raw(&header);
+    client.send(UNUSED_ID, &[0; 16_900]).unwrap();
+    client.send_raw(&header);
+    node.message();
+    thread::sleep(Duration::from_millis(200));
+    (1..4).for_each(|number| node.network.report_head(number, 17_000));
+    node.message();
+}
+
+#[test]
+fn headers_that_have_piled_up_cost_a_peer_its_slot_only_if_they_do_not_advance_the_head() {
+    let (node, _useful) = node_with_allowance(config());
+    let (mut client, header) = peer_with_a_header(&node);
     let sender = thread::spawn(move || {
         while client.send(client.layout.id(&header).unwrap(), &header.payload).is_ok() {}
     });
