@@ -1,5 +1,7 @@
 # Catching up before voting
 
+Extended by [asking before voting](asking-before-voting.md).
+
 ## The problem
 
 A validator's node came back on an old disk, and the tutorial's `block | submit` signed and confirmed a second block 2. Confirmed blocks 2 to 4 then left every node

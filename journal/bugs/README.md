@@ -11,7 +11,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 |---|---|
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [`sign` follows a proposer that has no record](blocks/last-number-signed-again.md) | `known_issue_sign_does_not_follow_a_proposer_that_has_lost_its_record` |
-| [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing`, `known_issue_a_draft_that_was_applied_before_a_peer_showed_its_handover_halts_nothing` |
+| [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [A released peer that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
 | A fast newcomer beside slow readers starts slowly | `known_issue_that_newcomer_has_70_percent_in_its_first_half_minute` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
@@ -34,7 +34,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
-| [A longer chain of drafts is confirmed against a peer's block](blocks/gaps-in-the-guards-of-voting.md) | `known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers` |
 | [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
 | [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
@@ -86,6 +85,8 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A handover of over 32 KiB from `block --key` was refused](blocks/large-handover-refused.md)
 - [A node that was shown the winner and its child confirmed the loser's child](blocks/losers-child-confirmed.md)
 - [A node that had not caught up signed and confirmed a number again](blocks/old-disk-votes.md)
+- [A node confirmed blocks until it noticed a cut](blocks/stale-word.md)
+- [A second block was refused, and confirmed when it was sent again](blocks/refused-rival-vouches-for-itself.md)
 - [The upgrade made a stray unchecked block final](blocks/upgrade-makes-a-stray-block-final.md)
 - [A node that was upgraded in a large heal refused the blocks that it asked for](blocks/upgraded-heal-refuses-its-blocks.md)
 - [Wrong blocks that had to be written unchecked stayed until a peer healed them](blocks/wrong-unchecked-blocks-stay.md)

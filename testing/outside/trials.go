@@ -96,19 +96,26 @@ func (n *node) extendUnheard(grow func(*chain)) {
 	n.until("kept", "it has the chain's last block", func(s status) bool { return number(s) == last && s.Code != "starting" })
 	sleep(2) // a block that is dated no later than the node's start would pass for one of the chain's own
 	grow(c)
+	n.refusesUnheard(c.head())
+}
+
+// refusesUnheard gives such a node the block after its own.
+func (n *node) refusesUnheard(b block) {
 	var got reply
 	n.until("trust", "it lacks only word from a peer to take the next block", func(status) bool {
-		got = n.offerWith(patient, c, c.head())
+		got = n.offerWith(patient, n.chain, b)
 		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "--go-on-from")
 	})
 	n.expect("votes", got.Error != nil && got.Error.Code == -32020, "it confirms no new block before it has heard from a peer: %v", got.Error)
 }
 
 // goOnAlone ends a node that has refused that block, and starts it with its operator's word to go on.
-func (n *node) goOnAlone(end func()) {
+func (n *node) goOnAlone(end func()) { n.goOnFrom(n.chain.head().Number-1, end) }
+
+func (n *node) goOnFrom(number uint64, end func()) {
 	end()
 	flags := n.flags
-	n.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(n.chain.head().Number-1))
+	n.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(number))
 	n.start()
 	n.flags = flags
 }

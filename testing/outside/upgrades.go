@@ -185,7 +185,7 @@ func upgradesAlone() (stories []story) {
 	return append(stories, upgradeInHeal("upgrade-healing", false), upgradeInHeal("upgrade-heard", true))
 }
 
-// upgradeInHeal leaves a heal unfinished, and its only peer down. To confirm a new block, the node needs that peer back,
+// upgradeInHeal leaves a heal unfinished, and its only peer down. To take any block, the node needs that peer back,
 // or else its operator's word.
 func upgradeInHeal(name string, peerReturns bool) story {
 	return story{name, func() {
@@ -193,16 +193,15 @@ func upgradeInHeal(name string, peerReturns bool) story {
 		last := t.chain.head()
 		t.leaveHealing()
 		t.upgradeAt(last)
-		for _, b := range t.chain.all()[last.Number+1:] {
-			t.takesUnconfirmed(b, "votes", "word from a peer")
-			t.until("recovers", "it has applied a block whose parent it has", func(s status) bool { return s.Root != nil && *s.Root == b.Root })
-		}
-		t.extendUnheard((*chain).grow)
+		t.refusesUnheard(t.chain.all()[last.Number+1])
+		t.until("votes", "it has written no block without word from a peer", func(s status) bool { return s.Root != nil && *s.Root == last.Root })
 		if peerReturns {
 			t.relay.isDown.Store(false)
 		} else {
-			t.goOnAlone(t.crashAtRandom)
+			t.goOnFrom(last.Number, t.crashAtRandom)
 		}
+		t.hand(t.chain, last.Number+1)
+		t.chain.grow()
 		t.confirmsHead()
 		t.keepsHead()
 	}}

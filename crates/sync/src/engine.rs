@@ -139,6 +139,7 @@ impl Engine {
         self.review_fellows();
         self.rebuild_nodes();
         self.advance_store();
+        self.ask_witnesses();
         self.finish_submissions();
         self.review_readiness();
         self.prefer_nearest();

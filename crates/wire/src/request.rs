@@ -167,6 +167,12 @@ impl Request {
         Self::GetAccessLists { hashes, bytes: MAX_SOFT_BYTES }
     }
 
+    /// A request for the header with this `number`. Released versions send it only if they have its block, and a small
+    /// block with it.
+    pub fn header(number: u64) -> Self {
+        Self::GetBlocks { first: number, count: 1, bytes: 0 }
+    }
+
     /// The state that it reads, if it names one.
     pub fn root(&self) -> Option<B256> {
         match self {

@@ -1,6 +1,6 @@
 # A node that had heard from no peer confirmed any block from before its start
 
-Fixed for a node that has not heard. Open for one that knows itself to be behind. A tester of the tools found it.
+The fix below is overturned: a node that has not heard [no longer applies the block](../../asking-before-voting.md), and one that is behind asks its peers for the header. Open if no peer has that. A tester of the tools found it.
 
 ## How it showed
 

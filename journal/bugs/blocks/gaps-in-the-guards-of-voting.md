@@ -9,7 +9,7 @@ Now `block --key` refuses whichever command gave the first signature. So a valid
 
 **An unlinked block is confirmed against the peer.** A node that has heard nobody applies an old draft of block 4, and answers -32020. Its peer then shows another block 4, which it has confirmed. A retry of the draft now succeeds,
 and the chain goes on from it. `may_confirm` asks only whether anybody has been heard.
-To refuse the retry would not be enough, since `block` still builds on the draft. [The node now counts as behind.](unconfirmed-base-stays.md)
+To refuse the retry would not be enough, since `block` still builds on the draft. [To count the node as behind](unconfirmed-base-stays.md) left a longer chain of drafts, and two nodes on different drafts. [Now no draft is written.](../../asking-before-voting.md)
 
 **A refused handover halts the network once its date has come.** A handover that is dated 12 s ahead is refused, and its number is signed again. A retry of the first, 12 s later, counts as a second history.
 `fault_of_handover` went by the present clock. Now [no submitted rival of that kind is taken in](../trust/refused-handover-halts.md).

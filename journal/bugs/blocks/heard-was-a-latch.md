@@ -24,7 +24,7 @@ A file beside the store notes that `--go-on-from` is spent, and each backup has 
 
 ## What only the keys' records catch
 
-The 10 to 30 s before a cut shows. A witness that is as far behind, such as a joiner that has copied this node and connected again. A disk at block 0 beside an empty peer.
+A witness that is as far behind, such as a joiner that has copied this node and connected again. A disk at block 0 beside an empty peer.
 A whole folder that is rolled back to before `--go-on-from` was given, with the flag left.
 
 ## What its tester found

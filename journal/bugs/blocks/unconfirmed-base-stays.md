@@ -1,6 +1,6 @@
 # A block that was never confirmed did not give way to the network's
 
-Fixed. A tester of the guards of voting found the first case, and a review the second.
+The first fix is overturned: [a node no longer writes such a block](../../asking-before-voting.md). The second stands. A tester of the guards of voting found the first case, and a review the second.
 
 ## How it showed
 
@@ -29,5 +29,5 @@ A node on a draft waits until the next block is made elsewhere. If validators ha
 
 ## Test
 
-`blocks_from_before_a_peer_was_heard_give_way_to_that_peers_once_its_chain_goes_on` and the two after it in `crates/sync/tests/traps/votes.rs`.
+`a_draft_from_before_a_peer_was_heard_does_not_keep_the_node_from_that_peers_chain` and the three after it in `crates/sync/tests/traps/votes.rs`.
 `the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` in `crates/sync/tests/traps/blocks/during_heals.rs`.

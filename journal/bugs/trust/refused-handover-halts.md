@@ -24,7 +24,7 @@ Not chosen: to ignore *every* rival handover until its heirs sign. The proof tha
 
 A handover that is sent again is now refused as a second header, and not for its first fault. That node counts it for the alert.
 
-A peer's stray handover still halts a node if its date looks right, if its parent is no longer in memory, or if it comes before the real block. So does a draft that a node has applied before it heard a peer, if that draft or the real block is a handover.
+A peer's stray handover still halts a node if its date looks right, if its parent is no longer in memory, or if it comes before the real block.
 
 ## Test
 

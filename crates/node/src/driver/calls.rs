@@ -214,9 +214,9 @@ impl Backend for Node {
             {
                 Err(SubmitError::Undecided(open.to_string()))
             }
-            Err(
-                open @ (Rejection::Unchecked(_) | Rejection::Unlinked(_) | Rejection::Passed(_)),
-            ) => Err(SubmitError::Unchecked(open.to_string())),
+            Err(open @ (Rejection::Unchecked(_) | Rejection::Passed(_))) => {
+                Err(SubmitError::Unchecked(open.to_string()))
+            }
             Err(rejection) => {
                 if matches!(rejection, Rejection::Equivocation(_) | Rejection::OutOfOffice) {
                     // The thread that saves the validators reports a failure, and tries again.

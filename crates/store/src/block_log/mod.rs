@@ -29,7 +29,7 @@ pub(crate) use self::contents::Floor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
-pub use self::notes::{Abandoned, ChainNotes, Highest, Skip, SourceNotes, Tagged, Unlinked};
+pub use self::notes::{Abandoned, ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use crate::files::{Folder, Header, Log, Records, record_bytes};
 use crate::{Error, Options, Result};
 

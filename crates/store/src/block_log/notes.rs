@@ -14,35 +14,6 @@ pub struct ChainNotes {
     pub highest: Option<Highest>,
     /// The head for which a root source has left the store's branch, until the store has got that far.
     pub new_branch: Option<TrustedHeader>,
-    /// The last submitted blocks, if nothing showed them to be the network's.
-    pub unlinked: Option<Unlinked>,
-}
-
-/// Consecutive blocks that were applied and not confirmed. It is saved before the last is written, and means nothing
-/// once the store has gone on in another way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
-pub struct Unlinked {
-    first: u64,
-    last_hash: B256,
-    last_parent: B256,
-}
-
-impl Unlinked {
-    /// The block of `header`, and those of the `earlier` ones that it follows.
-    pub fn up_to(header: &TrustedHeader, earlier: Option<Self>) -> Self {
-        let earlier = earlier.filter(|it| it.reaches(header.parent));
-        let first = earlier.map_or(header.number, |it| it.first);
-        Self { first, last_hash: header.hash(), last_parent: header.parent }
-    }
-
-    /// Whether block `number` of the chain of `base` is one of them.
-    pub fn includes(&self, number: u64, base: &TrustedHeader) -> bool {
-        self.reaches(base.hash()) && (self.first..=base.number).contains(&number)
-    }
-
-    fn reaches(&self, hash: B256) -> bool {
-        hash == self.last_hash || hash == self.last_parent
-    }
 }
 
 /// What a root source has said that no late backend may take back. It is saved beside the floor too.
@@ -102,9 +73,21 @@ pub struct Highest {
     /// Whether it was only submitted, and refused. Its validators may then sign another for its number, so it
     /// shows only that its parent is in the chain.
     pub is_refused: bool,
+    /// The highest number that is known from anything but such a refused header.
+    pub heard_number: u64,
 }
 
 impl Highest {
+    /// That of a `header` which some node has taken.
+    pub fn heard(header: &Header) -> Self {
+        Self { header: *header, is_refused: false, heard_number: header.number }
+    }
+
+    /// That of a submitted `header` whose parent is missing.
+    pub fn refused(header: &Header) -> Self {
+        Self { header: *header, is_refused: true, heard_number: 0 }
+    }
+
     /// The number of the last block that it shows to be in the chain.
     pub fn number(&self) -> u64 {
         self.header.number.saturating_sub(self.is_refused.into())

@@ -143,7 +143,7 @@ fn blocks_that_wait_and_fill_the_log_outlast_any_number_of_notes() {
     let waiting = chain.blocks(2..=10);
     store.reader().save_blocks(&waiting).unwrap();
     for number in 11..2_000 {
-        let highest = Highest { header: Header { number, ..Header::default() }, is_refused: false };
+        let highest = Highest::heard(&Header { number, ..Header::default() });
         let notes = ChainNotes { highest: Some(highest), ..ChainNotes::default() };
         store.reader().save_chain_notes(notes).unwrap();
         assert!(disk.block_log_files().len() <= 2);

@@ -40,7 +40,7 @@ impl Blocks {
     }
 
     /// Block `number` as a peer is sent it. One that is not in memory is read from the disk, under no lock.
-    fn served(&self, number: u64) -> Option<(SignedHeader, Bytes)> {
+    pub(super) fn served(&self, number: u64) -> Option<(SignedHeader, Bytes)> {
         let (header, block) = self.usable.read().range(number..).next()?.1.clone();
         if header.has_access_list() {
             return None;

@@ -9,12 +9,12 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{Header, SignedHeader, TrustedHeader, Untrusted};
 use larkspur_store::Highest;
-use larkspur_wire::PeerId;
+use larkspur_wire::{PeerId, Raw};
 
-use super::Chain;
 use super::witnesses::{Base, Word};
+use super::{Chain, Question};
 use crate::config::{Config, LATE_ROOTS, LISTENING, REPLY_TIMEOUT};
 
 /// How a node stands to the validators.
@@ -64,10 +64,7 @@ impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
         let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
-        if self.base().is_none_or(|base| base.number < reached)
-            || self.has_left_base()
-            || self.is_base_contested()
-        {
+        if self.base().is_none_or(|base| base.number < reached) || self.has_left_base() {
             return CatchUp::Behind(reached);
         }
         match self.witnesses.word() {
@@ -81,20 +78,65 @@ impl Chain {
         self.headers().contains(header) || self.shown_hash(header.number) == Some(header.hash())
     }
 
-    /// Whether the block of `header`, which is the next or one of the store's own, may be confirmed.
-    pub(crate) fn may_confirm(&self, header: &TrustedHeader) -> bool {
-        match self.catch_up() {
-            CatchUp::CaughtUp => true,
-            // A peer that shows it may have got it from us.
-            _ if self.is_unlinked(header.number) => false,
-            CatchUp::Behind(_) => true,
-            CatchUp::NotHeard => self.headers().contains(header) && !self.known.is_unheard(header),
+    /// Whether the node has no word from its peers, and knows only from a submitted block that the validators have got
+    /// as far as `header`. That may be of a second chain.
+    pub(crate) fn has_only_submitters_word(&self, header: &Header) -> bool {
+        let is_only_refused =
+            |it: Highest| it.is_refused && it.heard_number.max(self.floor()) < header.number;
+        self.witnesses.word() != Word::Current && self.highest().is_some_and(is_only_refused)
+    }
+
+    /// Whether `header` has the number and parent of one that the node has yet to reach, and no later one names it. Were it
+    /// kept for being fresher, it would show its own block to be in the chain.
+    pub(super) fn is_rival_of_awaited(&self, header: &TrustedHeader) -> bool {
+        let Some((base, highest)) = self.base().zip(self.highest()) else { return false };
+        let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
+        (base.number + 1..=highest.number()).contains(&header.number)
+            && self.headers().get(header.number).is_some_and(|first| first.parent == header.parent)
+            && !self.is_shown(header)
+            && child.is_none_or(|child| child.parent != header.hash())
+    }
+
+    /// The requests that put `question` to the witnesses.
+    pub(crate) fn ask(&mut self, question: Question) -> Vec<(PeerId, Raw)> {
+        let ask = |peer| Some((peer, self.questions.ask(peer, question)?));
+        self.witnesses.ids().filter_map(ask).collect()
+    }
+
+    /// The question that a reply of `peer` with this `id` answers, if any.
+    pub(crate) fn question_with_id(&self, peer: PeerId, id: u64) -> Option<Question> {
+        self.questions.with_id(peer, id)
+    }
+
+    /// Takes in the answer of `peer`: its `header` of that number, if it has one. An error means that it lied.
+    pub(crate) fn on_answer(
+        &mut self,
+        peer: PeerId,
+        header: Option<SignedHeader>,
+    ) -> Result<(), Untrusted> {
+        if let Some(header) = header {
+            self.on_announced(peer, header)?;
         }
+        self.questions.on_answer(peer);
+        Ok(())
+    }
+
+    /// Whether the node relies on witnesses, and none of them has answered `question`.
+    pub(crate) fn lacks_an_answer(&self, question: Question) -> bool {
+        self.witnesses.are_needed()
+            && self.witnesses.ids().next().is_some()
+            && !self.witnesses.ids().any(|peer| self.questions.has_answered(peer, question))
+    }
+
+    /// Whether some witness may yet answer `question`.
+    pub(crate) fn expects_an_answer(&self, question: Question) -> bool {
+        self.witnesses.ids().any(|peer| self.questions.may_yet_answer(peer, question))
     }
 
     /// For how long the store has been open without a word from a peer, if one is needed.
     pub(crate) fn unheard_for(&self) -> Option<Duration> {
-        let opened_ms = self.hearing.opened_ms.filter(|_| self.catch_up() == CatchUp::NotHeard)?;
+        let opened_ms =
+            self.hearing.opened_ms.filter(|_| self.witnesses.word() == Word::Awaited)?;
         Some(Duration::from_millis(self.known.unix_ms.saturating_sub(opened_ms)))
     }
 
@@ -145,9 +187,13 @@ impl Chain {
 
     fn raise_highest(&mut self, new: Highest) {
         let order = |it: &Highest| (it.number(), it.header.number);
-        if self.counts(&new) && self.highest().is_none_or(|old| order(&old) <= order(&new)) {
-            self.hearing.highest = Some(new);
+        if !self.counts(&new) {
+            return;
         }
+        let old = self.highest().unwrap_or(new);
+        let higher = if order(&old) <= order(&new) { new } else { old };
+        let heard_number = old.heard_number.max(new.heard_number);
+        self.hearing.highest = Some(Highest { heard_number, ..higher });
     }
 
     /// Takes in what an opened store has `saved`. An operator who restarts the network from its base, or names that
@@ -160,7 +206,6 @@ impl Chain {
         let is_restart = self.known.validators.epoch().restarted_from == Some(base.hash());
         if is_named || is_restart {
             self.witnesses.on_operators_word();
-            self.known.standing.unlinked = None;
         }
         if !is_named {
             self.hearing.highest = saved;
@@ -180,11 +225,13 @@ impl Chain {
     /// Takes in the headers of this step. The first peer may have just restarted too, so unless its head is on time
     /// the node listens for others. It waits longer for the handovers that a peer's header needs.
     pub(crate) fn review_hearing(&mut self) {
-        let heard = |header: &TrustedHeader| Highest { header: **header, is_refused: false };
         let after_base =
             |header: &&TrustedHeader| self.base().is_some_and(|it| it.number < header.number);
         let later = self.headers().window().rev().take_while(after_base);
-        let highest = later.filter(|it| it.is_signed()).map(heard).find(|it| self.counts(it));
+        let highest = later
+            .filter(|it| it.is_signed())
+            .map(|it| Highest::heard(it))
+            .find(|it| self.counts(it));
         if let Some(highest) = highest {
             self.raise_highest(highest);
         }
@@ -209,7 +256,9 @@ impl Chain {
 
     /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.
     pub(crate) fn on_barred(&mut self, header: &TrustedHeader) {
-        self.hearing.barred = Some(header.hash());
+        if !self.may_be_replayed(header) {
+            self.hearing.barred = Some(header.hash());
+        }
     }
 
     /// Notes a submitted `header` whose parent is missing. It has not been checked, and so is not announced.
@@ -219,7 +268,7 @@ impl Chain {
         } else {
             // The validators themselves have gone on, so what they send next is what this node has missed.
             self.hearing.barred = None;
-            self.raise_highest(Highest { header: **header, is_refused: true });
+            self.raise_highest(Highest::refused(header));
         }
     }
 
@@ -227,7 +276,7 @@ impl Chain {
     /// parent, they have gone on from it, and the base has lost.
     pub(crate) fn on_other_parent(&mut self, header: &TrustedHeader) {
         if self.known.equivocations.has_parent_of(header) {
-            self.raise_highest(Highest { header: **header, is_refused: false });
+            self.raise_highest(Highest::heard(header));
         }
     }
 

@@ -16,9 +16,10 @@ mod notes;
 mod old_news;
 mod own;
 mod proofs;
+mod questions;
 mod reader;
 mod standing;
-mod unlinked;
+mod twins;
 mod witnesses;
 
 use std::time::Duration;
@@ -43,6 +44,8 @@ pub(crate) use self::gossip::{Announcer, Offer, proof_message};
 pub(crate) use self::headers::Headers;
 use self::notes::SavedNotes;
 pub use self::old_news::OldNews;
+pub(crate) use self::questions::Question;
+use self::questions::Questions;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
 use self::standing::Standing;
@@ -79,6 +82,7 @@ pub(crate) struct Chain {
     claims: Claims,
     hearing: Hearing,
     witnesses: Witnesses,
+    questions: Questions,
     saved_notes: SavedNotes,
     /// The newest block that the node has confirmed to a validator.
     confirmed: Option<(TrustedHeader, Bytes)>,
@@ -112,6 +116,7 @@ impl Chain {
             claims: Claims::default(),
             hearing: Hearing::new(config),
             witnesses: Witnesses::new(named_peers),
+            questions: Questions::default(),
             saved_notes: SavedNotes::default(),
             confirmed: None,
             resumed_blocks: Vec::new(),
@@ -205,10 +210,8 @@ impl Chain {
     }
 
     fn has_time_after(&self, header: &Header, base: &Header) -> bool {
-        // A draft may have been made after the chain's last block.
-        let since_ms = if self.is_unlinked(base.number) { 0 } else { base.timestamp_ms };
         self.freshness.admits(header, self.known.unix_ms)
-            || (since_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
+            || (base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
     }
 
     /// Whether the signers of `header` are those who were to sign after `parent`.
@@ -260,6 +263,7 @@ impl Chain {
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
         self.claims.remove(peer);
         self.witnesses.remove(peer);
+        self.questions.remove(peer);
     }
 
     pub(crate) fn witnesses_mut(&mut self) -> &mut Witnesses {
@@ -331,7 +335,7 @@ impl Chain {
                 self.blocks.retire_list_before(oldest);
             }
             self.blocks.retain(|header| self.headers().contains(header));
-        } else if is_sound {
+        } else if is_sound && (source == Source::Past || !self.is_rival_of_awaited(&header)) {
             if source == Source::News {
                 self.known.headers.drop_impossible(&header, unix_ms);
             }

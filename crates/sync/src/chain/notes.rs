@@ -48,13 +48,11 @@ impl Chain {
         let mut unsaved = self.known.skips.iter().filter(|it| !saved.notes.skips.contains(it));
         let has_new_skip = unsaved.any(|it| self.known.stored.before(base).start > it.from + 1);
         let new_branch = saved.new_branch.clone();
-        let unlinked = self.known.standing.unlinked;
-        let has_changed = new_branch != saved.notes.new_branch || unlinked != saved.notes.unlinked;
+        let has_changed = new_branch != saved.notes.new_branch;
         (is_highest_due || has_new_skip || has_changed).then(|| ChainNotes {
             skips: self.known.skips.clone(),
             highest,
             new_branch,
-            unlinked,
         })
     }
 

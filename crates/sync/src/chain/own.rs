@@ -41,7 +41,6 @@ impl Chain {
         let mut own = resume.lost.iter().chain(resume.submitted.as_ref().map(|it| &it.header));
         let given_up = own.find(|it| self.known.validators.verdict(it) == Verdict::Contradicted);
         self.known.standing.given_up = given_up.map(TrustedHeader::hash);
-        self.known.standing.unlinked = resume.notes.unlinked;
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
@@ -62,10 +61,6 @@ impl Chain {
             && (block.is_empty() || header.names_block(&block))
         {
             self.on_confirmed(header, block);
-        }
-        // A peer may have spoken first.
-        if let Some(head) = self.heard_head().cloned() {
-            self.on_peers_head(&head);
         }
         self.reader.publish(self.known.clone());
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_store::{OldBlocks, Skip};
 use larkspur_wire::{Chunks, Raw, Request, Response};
@@ -97,6 +97,10 @@ impl ChainReader {
     /// The answer to a request for blocks, chunks, access lists or handovers. Other requests are the store's to answer.
     pub fn answer(&self, request: &Request) -> Option<Response> {
         match *request {
+            Request::GetBlocks { first, .. } if *request == Request::header(first) => {
+                let header = self.header_to_show(first);
+                Some(Response::Blocks(Vec::from_iter(header.map(|it| (it, Bytes::new())))))
+            }
             Request::GetBlocks { first, count, bytes } => {
                 Some(self.blocks.answer(first, count, bytes))
             }
@@ -111,6 +115,19 @@ impl ChainReader {
             }
             _ => None,
         }
+    }
+
+    /// The signed header that this node takes for the chain's at `number`, whether or not it has the block.
+    fn header_to_show(&self, number: u64) -> Option<SignedHeader> {
+        if let Some((header, _)) = self.blocks.served(number) {
+            return Some(header);
+        }
+        let known = self.snapshot.read();
+        let base = known.standing.base.as_ref().map(|(base, _)| base);
+        let header = base.filter(|base| base.number == number).or(known.headers.get(number))?;
+        let child = number.checked_add(1).and_then(|next| known.headers.get(next));
+        let has_lost = child.is_some_and(|child| child.parent != header.hash());
+        (header.is_signed() && !has_lost).then(|| header.signed().clone())
     }
 
     /// Whether the answer to `request` would have blocks from the disk. It must then hold up no new block.

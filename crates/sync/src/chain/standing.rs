@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{TrustedHeader, Verdict};
-use larkspur_store::Unlinked;
 
 use super::reader::Snapshot;
 
@@ -26,9 +25,7 @@ pub(super) struct Standing {
     pub given_up: Option<B256>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
-    /// See [`unlinked`](super::unlinked).
-    pub unlinked: Option<Unlinked>,
-    pub contested: Option<B256>,
+    /// See [`twins`](super::twins).
     pub left: Option<Left>,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,

@@ -70,6 +70,15 @@ impl Witnesses {
         self.word
     }
 
+    /// Whether the node names any peer. If not, it goes on whatever its visitors do.
+    pub(super) fn are_needed(&self) -> bool {
+        self.named_peers > 0
+    }
+
+    pub(super) fn ids(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.iter().filter(|(_, peer)| peer.witness_since.is_some()).map(|(id, _)| *id)
+    }
+
     /// Notes that the operator has said where the network is.
     pub(super) fn on_operators_word(&mut self) {
         self.word = Word::Current;

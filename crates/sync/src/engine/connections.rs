@@ -63,7 +63,9 @@ impl Engine {
                 }
             }
             (Ok(Class::Response { id }), Some(peer)) => {
-                if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
+                if let Some(question) = self.chain.question_with_id(from, id) {
+                    self.on_answer(from, question, &raw);
+                } else if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
                     self.on_lie(from, &lie);
                 }
             }

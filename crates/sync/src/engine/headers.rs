@@ -1,10 +1,10 @@
 //! The headers that the engine hears of, and what it announces in turn.
 
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_wire::PeerId;
+use larkspur_wire::{PeerId, Raw, Response};
 
 use super::Engine;
-use crate::chain::Offer;
+use crate::chain::{Offer, Question};
 use crate::event::Action;
 use crate::phase::Syncer;
 
@@ -30,24 +30,36 @@ impl Engine {
         // A handover must be taken in before the headers that its validators sign.
         headers.sort_by_key(|signed| signed.header.number);
         let newest = headers.last().map(|signed| signed.header.number);
-        // Either header of a proof may be one that the peer has only refused.
-        let is_proof = match &headers[..] {
-            [SignedHeader { header: one, .. }, SignedHeader { header: other, .. }] => {
-                other.number - one.number <= 1 && other.parent != one.hash()
-            }
-            _ => false,
-        };
-        let head = headers.last().filter(|_| !is_proof).map(|signed| signed.header);
         let taken =
             headers.into_iter().try_for_each(|signed| self.chain.on_announced(from, signed));
         if let Err(untrusted) = taken {
             self.recorder.on_rejected_header(untrusted);
             self.on_lie(from, &untrusted);
         }
-        if let Some(head) = head {
-            self.chain.on_peers_head(&head);
-        }
         self.announcer.on_header(from, newest, self.chain.headers());
+        self.on_offers_changed();
+    }
+
+    /// Asks the witnesses about the submitted block that waits for them, if one does.
+    pub(super) fn ask_witnesses(&mut self) {
+        if let Some(question) = self.submissions().take_question() {
+            let requests = self.chain.ask(question);
+            self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
+        }
+    }
+
+    pub(super) fn on_answer(&mut self, from: PeerId, question: Question, raw: &Raw) {
+        let header = match Response::decode(raw) {
+            Ok(Response::Blocks(blocks)) => blocks.into_iter().next().map(|(header, _)| header),
+            _ => return self.on_lie(from, &"a malformed answer to a request for a header"),
+        };
+        if header.as_ref().is_some_and(|signed| signed.header.number != question.number) {
+            return self.on_lie(from, &"another header than was asked for");
+        }
+        if let Err(untrusted) = self.chain.on_answer(from, header) {
+            self.recorder.on_rejected_header(untrusted);
+            self.on_lie(from, &untrusted);
+        }
         self.on_offers_changed();
     }
 

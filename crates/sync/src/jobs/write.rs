@@ -4,7 +4,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
     Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Reader, Result, SavedBlock, Sender,
-    Store, Submitted, Unlinked, Written, decode_block,
+    Store, Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -58,8 +58,6 @@ pub(crate) enum Role {
     Newest,
     /// One before that. Damage has set the store back.
     Earlier,
-    /// One that it cannot confirm yet.
-    Unlinked,
 }
 
 impl Change {
@@ -235,11 +233,6 @@ fn follow(mut blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Ap
 
 /// Applies a validator's block, and keeps it for peers if it is right.
 fn submit(block: Bytes, header: TrustedHeader, role: Role, store: &mut Store) -> Result<Applied> {
-    if role == Role::Unlinked {
-        let mut notes = store.reader().chain_notes();
-        notes.unlinked = Some(Unlinked::up_to(&header, notes.unlinked));
-        store.reader().save_chain_notes(notes)?;
-    }
     let blocks = [(header.clone(), block.clone())];
     let applied = store.apply(&blocks, Sender::Validator)?;
     match applied {

@@ -3,6 +3,7 @@
 //! A submitted block succeeds only once the store is complete, durable and declared at its root, and
 //! only then is it passed on to peers. So a block with a wrong root goes no further than the node that
 //! it was given to. A node that has not applied a block to its parent's state neither confirms nor blames it.
+//! A block that the node may not vote for is not written.
 
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedChunkList, TrustedHeader};
 use larkspur_store::CheckedBlocks;
 
-use crate::chain::{CatchUp, Chain, ChainReader};
+use crate::chain::{CatchUp, Chain, ChainReader, Question};
 use crate::held::Held;
 use crate::jobs::{Change, Role};
 
@@ -40,13 +41,6 @@ pub enum Rejection {
          whose parent's state it has had whole, so it needs block {0} next"
     )]
     Unchecked(u64),
-    /// The node has not heard from a peer, and nothing shows that the block is the network's. It is applied durably, and
-    /// the one with this number is needed next.
-    #[error(
-        "this node is still syncing: it has applied the block, but has heard from no peer, and cannot tell \
-         whether the network has another of that number, so it needs block {0} next"
-    )]
-    Unlinked(u64),
     /// The store is at this number, and the block is not the next.
     #[error("its parent is missing: this node is at block {0}, and needs the next one first")]
     MissingParent(u64),
@@ -111,8 +105,8 @@ pub struct Submission {
     chunk_list: Option<TrustedChunkList>,
     /// The saved header that has its number, if that is another.
     own_header: Option<TrustedHeader>,
-    /// Whether its block has been handed to the store, which did not have it before.
-    is_new: bool,
+    /// How many came before it.
+    serial: u64,
     answer: SyncSender<Result<(), Rejection>>,
 }
 
@@ -131,7 +125,7 @@ impl Submission {
         }
         let (answer, receiver) = sync_channel(1);
         Ok((
-            Self { header, block, chunk_list: None, own_header: None, is_new: false, answer },
+            Self { header, block, chunk_list: None, own_header: None, serial: 0, answer },
             receiver,
         ))
     }
@@ -150,6 +144,41 @@ impl Submission {
         &self.header
     }
 
+    fn question(&self) -> Question {
+        Question { number: self.header.number, serial: self.serial }
+    }
+
+    /// Whether its block, which is the next, may be written. Unless it `may_wait`, the answer is final.
+    /// `is_coming` says whether a peer has a block of that number.
+    fn vote(&self, target: &Target<'_>, chain: &Chain, may_wait: bool, is_coming: bool) -> Vote {
+        let question = self.question();
+        let base = target.base.number;
+        let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
+        match chain.catch_up() {
+            _ if target.has_base && chain.has_only_submitters_word(&self.header) => unheard,
+            _ if chain.is_shown(&self.header) => Vote::Write,
+            CatchUp::CaughtUp if !chain.lacks_an_answer(question) => Vote::Write,
+            // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
+            CatchUp::NotHeard if !target.has_base && chain.may_be_replayed(&self.header) => {
+                Vote::Write
+            }
+            CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
+            CatchUp::Behind(number) => {
+                // A peer's header of that number settles it better than a date does.
+                let may_hear_soon = is_coming
+                    || chain.expects_an_answer(question)
+                    || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
+                if may_wait && may_hear_soon {
+                    Vote::Ask
+                } else if chain.may_be_replayed(&self.header) {
+                    Vote::Write
+                } else {
+                    Vote::Refuse(Rejection::Behind(number))
+                }
+            }
+        }
+    }
+
     /// Gives the chain the block if it was applied, or the header if it is an equivocation, and then answers.
     pub(crate) fn finish(self, outcome: Result<(), Rejection>, chain: &mut Chain) {
         match outcome {
@@ -160,12 +189,6 @@ impl Submission {
                 chain.insert(self.header.clone());
                 chain.insert_block(self.header.clone(), self.block.clone());
                 chain.on_confirmed(self.header, self.block);
-            }
-            Err(Rejection::Unlinked(_)) => {
-                if self.is_new {
-                    chain.on_unlinked(&self.header);
-                }
-                chain.insert_own(self.header, self.block);
             }
             // Validators sign the number of a refused block again, and may still be sending the first. One block that
             // no node need have applied is no second history, and must not halt the network.
@@ -226,6 +249,14 @@ impl Submission {
     }
 }
 
+/// What becomes of the next block.
+enum Vote {
+    Write,
+    /// It waits, and the witnesses are asked about it.
+    Ask,
+    Refuse(Rejection),
+}
+
 /// What a submitted block can be applied to.
 pub(super) struct Target<'a> {
     /// The last header that the store was complete at, and whether it still has all of that state.
@@ -278,25 +309,6 @@ impl<'a> Target<'a> {
         })
     }
 
-    /// Why to take the next block, that of `header`, would be a vote that the node may not cast yet.
-    fn bars_vote(&self, header: &TrustedHeader, chain: &Chain) -> Option<Rejection> {
-        match chain.catch_up() {
-            CatchUp::CaughtUp => None,
-            _ if chain.is_shown(header) => None,
-            CatchUp::Behind(number) => Some(Rejection::Behind(number)),
-            CatchUp::NotHeard => Some(Rejection::NotHeard(self.base.number)),
-        }
-    }
-
-    /// The answer to the block of `header`, once that is known to give its root. That it was made before this
-    /// node started is enough to apply it, but not to confirm it.
-    fn vote(&self, header: &TrustedHeader, chain: &Chain) -> Result<(), Rejection> {
-        if chain.may_confirm(header) {
-            return Ok(());
-        }
-        Err(Rejection::Unlinked(header.number.max(self.base.number).saturating_add(1)))
-    }
-
     /// The answer to a later block that follows neither the base nor the tip. One that may have been taken is not refused.
     fn lacks_parent(&self, header: &TrustedHeader) -> Rejection {
         if self.waiting.contains(&header.hash()) {
@@ -317,20 +329,29 @@ impl<'a> Target<'a> {
 pub(crate) struct Submissions {
     /// Each with the time at which it came.
     waiting: Vec<(Submission, Duration)>,
-    /// With the answer that it gets if its root is right.
-    writing: Option<(Submission, Result<(), Rejection>)>,
+    writing: Option<Submission>,
+    /// How many have come.
+    count: u64,
+    /// What the witnesses are to be asked in this step.
+    question: Option<Question>,
     /// The hash of the last header whose block did not fit.
     without_room: Option<B256>,
     finished: Vec<(Submission, Result<(), Rejection>)>,
 }
 
 impl Submissions {
-    pub(crate) fn push(&mut self, submission: Submission, now: Duration) {
+    pub(crate) fn push(&mut self, mut submission: Submission, now: Duration) {
+        submission.serial = self.count;
+        self.count += 1;
         if self.waiting.len() < MAX_WAITING {
             self.waiting.push((submission, now));
         } else {
             self.finished.push((submission, Err(Rejection::Busy)));
         }
+    }
+
+    pub(crate) fn take_question(&mut self) -> Option<Question> {
+        self.question.take()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -365,24 +386,15 @@ impl Submissions {
                 continue;
             };
             let is_next = target.parent_of(&submission.header).is_some();
-            let may_wait = || now < came + PARENT_WAIT && next_is_coming();
+            let may_wait = now < came + PARENT_WAIT;
             let is_saved = chain.has_confirmed_after(&submission.header)
                 || chain.is_last_confirmed(&submission.header);
-            let vote = target.vote(&submission.header, chain);
-            let may_hear_soon = now < came + PARENT_WAIT
-                && chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
             match submission.settle(target, chain) {
-                None | Some(Ok(())) if !is_saved && vote.is_err() && may_hear_soon => {
-                    self.waiting.push((submission, came))
-                }
-                Some(Ok(())) if !is_saved && vote.is_err() => {
-                    self.finished.push((submission, vote))
-                }
                 // No block is confirmed that only the log knows of, since the end of that can be lost.
                 Some(Ok(())) if !is_saved => {
                     if self.writing.is_none() {
                         is_applied = true;
-                        self.writing = Some((submission, vote));
+                        self.writing = Some(submission);
                     } else {
                         self.waiting.push((submission, came));
                     }
@@ -392,20 +404,17 @@ impl Submissions {
                     self.finished.push((submission, Err(Rejection::NoRoom)));
                 }
                 None if self.writing.is_none() && is_next => {
-                    match target.bars_vote(&submission.header, chain) {
-                        None => self.writing = Some((submission, vote)),
-                        // A peer's block of that number settles it better than a date does.
-                        Some(_) if may_wait() => self.waiting.push((submission, came)),
-                        Some(_) if chain.may_be_replayed(&submission.header) => {
-                            self.writing = Some((submission, vote))
+                    match submission.vote(target, chain, may_wait, next_is_coming()) {
+                        Vote::Write => self.writing = Some(submission),
+                        Vote::Ask => {
+                            // The answer for the last to come will do for the others.
+                            self.question = Some(submission.question());
+                            self.waiting.push((submission, came));
                         }
-                        Some(Rejection::NotHeard(_)) if now < came + PARENT_WAIT => {
-                            self.waiting.push((submission, came))
-                        }
-                        Some(rejection) => self.finished.push((submission, Err(rejection))),
+                        Vote::Refuse(rejection) => self.finished.push((submission, Err(rejection))),
                     }
                 }
-                None if self.writing.is_some() || may_wait() => {
+                None if self.writing.is_some() || (may_wait && next_is_coming()) => {
                     self.waiting.push((submission, came))
                 }
                 None => {
@@ -414,16 +423,11 @@ impl Submissions {
                 }
             }
         }
-        let (Submission { block, header, is_new, .. }, vote) = self.writing.as_mut()?;
-        *is_new = !is_applied;
+        let Submission { block, header, .. } = self.writing.as_ref()?;
         let change = if is_applied {
             Change::Confirmed(block.clone(), header.clone())
         } else {
-            let role = match vote {
-                Err(_) => Role::Unlinked,
-                Ok(()) if chain.has_confirmed_after(header) => Role::Earlier,
-                Ok(()) => Role::Newest,
-            };
+            let role = if chain.has_confirmed_after(header) { Role::Earlier } else { Role::Newest };
             Change::Submitted { block: block.clone(), header: header.clone(), role }
         };
         Some((change, header.clone()))
@@ -431,17 +435,17 @@ impl Submissions {
 
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
     pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
-        let Some((submission, vote)) = self.writing.take() else { return false };
+        let Some(submission) = self.writing.take() else { return false };
         if outcome == Err(Rejection::NoRoom) {
             self.without_room = Some(submission.header.hash());
         }
-        self.finished.push((submission, outcome.and(vote)));
+        self.finished.push((submission, outcome));
         true
     }
 
     /// Has the block that was being written wait until the store has been opened again.
     pub(super) fn try_again(&mut self, now: Duration) {
-        if let Some((submission, _)) = self.writing.take() {
+        if let Some(submission) = self.writing.take() {
             self.waiting.push((submission, now));
         }
     }

@@ -60,6 +60,15 @@ impl Exchange {
         true
     }
 
+    /// Answers only a request for a header, as a peer that has these `headers`.
+    pub(crate) fn show_header(&mut self, headers: &[TrustedHeader]) -> bool {
+        let Request::GetBlocks { first, bytes: 0, .. } = self.request else { return false };
+        let known = headers.iter().filter(|it| it.number == first);
+        self.response =
+            Response::Blocks(known.map(|it| (it.signed().clone(), Default::default())).collect());
+        true
+    }
+
     /// The places of the trie nodes or diffs that it asks for.
     pub(crate) fn nodes_asked(&self) -> Vec<(Tree, larkspur_trie::Path)> {
         match &self.request {
@@ -362,6 +371,12 @@ impl Joiner {
     pub(crate) fn has_all_leaves(&self, chain: &Chain) -> bool {
         self.store().root() == chain.head().root
             && self.store().debts().all(|(_, debt)| !debt.owes_storage())
+    }
+
+    /// Whether it has done so in the last turn.
+    pub(crate) fn has_asked_for_a_header(&self) -> bool {
+        let mut requests = self.asked.iter().map(|(_, raw)| Request::decode(raw).unwrap().2);
+        requests.any(|request| matches!(request, Request::GetBlocks { bytes: 0, .. }))
     }
 
     pub(crate) fn has_judged(&self, reputation: Reputation) -> bool {

@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Engine, Event, Parting, Rejection, Submission};
 use larkspur_wire::{Gossip, Request, Response};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::date;
-use crate::joiner::Joiner;
+use crate::joiner::{Exchange, Joiner};
 
 /// Longer than a node listens, or keeps a block waiting.
-const A_WHILE: Duration = Duration::from_secs(6);
+pub(crate) const A_WHILE: Duration = Duration::from_secs(6);
 
 /// Another header for block `number`, which is made at the node's present time.
-fn signed_again(joiner: &Joiner, chain: &Chain, number: usize) -> TrustedHeader {
+pub(crate) fn signed_again(joiner: &Joiner, chain: &Chain, number: usize) -> TrustedHeader {
     chain.sign(Header { timestamp_ms: joiner.unix_ms, ..*chain.headers[number] })
 }
 
@@ -25,19 +25,30 @@ pub(crate) fn submit_and_wait(
     chain: &Chain,
     header: &TrustedHeader,
 ) -> Result<(), Rejection> {
+    submit_among(joiner, chain, header, |_| false)
+}
+
+/// Submits the block of `header` among peers that answer as `send` says.
+pub(crate) fn submit_among(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    header: &TrustedHeader,
+    send: impl FnMut(&mut Exchange) -> bool,
+) -> Result<(), Rejection> {
     let block = chain.blocks[header.number as usize].clone();
     let (submission, answer) = Submission::new(header.clone(), block)?;
     joiner.handle(Event::Submitted(submission));
-    joiner.run_for(chain, A_WHILE, |_| false);
+    joiner.run_for(chain, A_WHILE, send);
     answer.try_recv().unwrap()
 }
 
 /// What a peer says that has no store, and one that has restarted with a complete root and does not serve it yet.
 const EMPTY: Gossip = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
-const COMPLETE: Gossip = Gossip::Holding { roots: None, blocks: None, state_bytes: Some(1) };
+pub(crate) const COMPLETE: Gossip =
+    Gossip::Holding { roots: None, blocks: None, state_bytes: Some(1) };
 
 /// Has peer 5, which is complete and serves nothing, show `header`.
-fn meet(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
+pub(crate) fn meet(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![header.signed().clone()]));
     joiner.gossip(5, &COMPLETE);
@@ -50,7 +61,7 @@ fn part(joiner: &mut Joiner, parting: Parting) {
 }
 
 /// Has that peer show `header`, and stop.
-fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
+pub(crate) fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
     meet(joiner, chain, header);
     part(joiner, Parting::Goodbye);
 }
@@ -61,7 +72,7 @@ fn verdict_in_a_while(joiner: &mut Joiner, chain: &Chain) -> CatchUp {
 }
 
 /// A node that has confirmed block 1, and has come back with so many named peers.
-fn back_at_block_1(named_peers: usize) -> (Joiner, Chain) {
+pub(crate) fn back_at_block_1(named_peers: usize) -> (Joiner, Chain) {
     let (mut joiner, chain) = left_behind();
     submit_real(&mut joiner, &chain, 1).unwrap();
     joiner.config.named_peers = named_peers;
@@ -70,7 +81,7 @@ fn back_at_block_1(named_peers: usize) -> (Joiner, Chain) {
 }
 
 /// Restarts it a minute later, and lets another pass.
-fn come_back(joiner: &mut Joiner, chain: &Chain) {
+pub(crate) fn come_back(joiner: &mut Joiner, chain: &Chain) {
     joiner.unix_ms += 60_000;
     joiner.crash();
     joiner.turn(chain, |_| false);
@@ -108,14 +119,14 @@ fn a_block_that_is_sent_again_does_not_pass_for_an_old_one_when_the_head_has_mov
 fn a_node_that_was_given_peers_votes_once_it_has_heard_from_one_or_from_its_operator() {
     for is_told_by_operator in [false, true] {
         let (mut joiner, chain) = left_behind();
+        submit_real(&mut joiner, &chain, 1).unwrap();
         joiner.config.named_peers = 1;
-        joiner.config.go_on_from = Some(1);
+        joiner.config.go_on_from = Some(0);
         come_back(&mut joiner, &chain);
-        let applied = Err(Rejection::Unlinked(2));
-        assert_eq!(submit_real(&mut joiner, &chain, 1), applied, "it is from before the start");
         let new = signed_again(&joiner, &chain, 2);
         assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
         if is_told_by_operator {
+            joiner.config.go_on_from = Some(1);
             come_back(&mut joiner, &chain);
         } else {
             hear_of(&mut joiner, &chain, &chain.headers[1]);
@@ -138,8 +149,11 @@ fn a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_
         }
         for number in 1..=3 {
             assert_eq!(joiner.synced_at(), None);
-            let expected =
-                if was_given_peers { Err(Rejection::Unlinked(number as u64 + 1)) } else { Ok(()) };
+            let expected = match number {
+                _ if !was_given_peers => Ok(()),
+                1 => Err(Rejection::NotHeard(0)),
+                _ => Err(Rejection::MissingParent(0)),
+            };
             let answer = if was_given_peers {
                 submit_and_wait(&mut joiner, &chain, &chain.headers[number])
             } else {
@@ -229,14 +243,15 @@ fn a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_
     for _ in 0..2 {
         come_back(&mut joiner, &chain);
         for _ in 0..2 {
-            assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unlinked(2)));
+            let answer = submit_and_wait(&mut joiner, &chain, &chain.headers[1]);
+            assert_eq!(answer, Err(Rejection::NotHeard(0)));
         }
     }
     hear_of(&mut joiner, &chain, &chain.headers[1]);
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
 }
 
-/// Nothing tells it from the real one, which a node without peers must be able to take. A later date is refused.
+/// With no peer to ask, nothing tells it from the real one, which the node must be able to take. A later date is refused.
 #[test]
 fn known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head() {
     let (mut joiner, mut chain) = left_behind();
@@ -323,7 +338,8 @@ fn after_a_pause_a_node_votes_only_if_a_peer_stays_or_comes_back() {
             assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
             meet(&mut joiner, &chain, &chain.headers[1]);
         }
-        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Ok(()));
+        let answer = submit_among(&mut joiner, &chain, &new, |it| it.show_header(&[]));
+        assert_eq!(answer, Ok(()));
     }
 }
 
@@ -500,62 +516,55 @@ fn known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_n
 }
 
 #[test]
-fn known_issue_a_draft_that_was_applied_before_a_peer_showed_its_handover_halts_nothing() {
-    let (mut joiner, chain) = with_a_trust_period();
-    joiner.config.named_peers = 1;
-    come_back(&mut joiner, &chain);
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Unlinked(3)));
-    hear_of(&mut joiner, &chain, &handover_at(900_000, &chain));
-    assert!(joiner.engine.chain().validators().equivocation().is_some());
-    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
+fn a_draft_that_came_before_a_peer_was_heard_halts_nothing_though_it_or_the_real_block_is_a_handover()
+ {
+    for draft_is_handover in [false, true] {
+        let (mut joiner, chain) = with_a_trust_period();
+        joiner.config.named_peers = 1;
+        come_back(&mut joiner, &chain);
+        let mut pair = [chain.headers[2].clone(), handover_at(900_000, &chain)];
+        if draft_is_handover {
+            pair.reverse();
+        }
+        let [draft, real] = pair;
+        assert!(submit_and_wait(&mut joiner, &chain, &draft).is_err());
+        hear_of(&mut joiner, &chain, &real);
+        assert!(submit_and_wait(&mut joiner, &chain, &draft).is_err());
+        assert!(joiner.engine.chain().validators().equivocation().is_none());
+        assert_eq!(submit(&mut joiner, &chain, real), Ok(()));
+    }
 }
 
-/// A node that has applied so many drafts after block 0 before it heard from a peer, and the first of them.
-fn on_drafts(count: u64) -> (Joiner, Chain, TrustedHeader) {
+/// A node that was sent a draft of block 1 before it heard from a peer, and that draft.
+fn after_a_draft() -> (Joiner, Chain, TrustedHeader) {
     let (mut joiner, chain) = left_behind();
     joiner.config.named_peers = 1;
     come_back(&mut joiner, &chain);
-    let mut drafts = vec![chain.headers[0].clone()];
-    for number in 1..=count {
-        let last = drafts.last().unwrap();
-        let draft = chain.sign(last.child(number, last.root, &Block::default().encode()));
-        assert_eq!(submit_draft(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(number + 1)));
-        drafts.push(draft);
-    }
-    (joiner, chain, drafts[1].clone())
-}
-
-fn submit_draft(
-    joiner: &mut Joiner,
-    chain: &Chain,
-    draft: &TrustedHeader,
-) -> Result<(), Rejection> {
-    let (submission, answer) = Submission::new(draft.clone(), Block::default().encode())?;
-    joiner.handle(Event::Submitted(submission));
-    joiner.run_for(chain, A_WHILE, |_| false);
-    answer.try_recv().unwrap()
+    let genesis = &chain.headers[0];
+    let draft = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::NotHeard(0)));
+    assert_eq!(joiner.store().head().as_ref(), Some(genesis));
+    (joiner, chain, draft)
 }
 
 #[test]
-fn blocks_from_before_a_peer_was_heard_give_way_to_that_peers_once_its_chain_goes_on() {
+fn a_draft_from_before_a_peer_was_heard_does_not_keep_the_node_from_that_peers_chain() {
     for peer_at in [1, 2, 4] {
         for crashes in [false, true] {
-            let (mut joiner, mut chain, draft) = on_drafts(1);
+            let (mut joiner, mut chain, draft) = after_a_draft();
             if crashes {
                 come_back(&mut joiner, &chain);
             }
             hear_of(&mut joiner, &chain, &chain.headers[peer_at]);
-            assert!(submit_draft(&mut joiner, &chain, &draft).is_err());
+            assert!(submit_and_wait(&mut joiner, &chain, &draft).is_err());
             assert!(matches!(joiner.engine.catch_up(), Some(CatchUp::Behind(_))));
-            assert_eq!(joiner.store().head().as_ref(), Some(&draft));
 
-            let last = peer_at.max(2);
-            chain.headers.truncate(last + 1);
-            chain.window = 0..=last as u64;
+            chain.headers.truncate(peer_at + 1);
+            chain.window = 0..=peer_at as u64;
             joiner.connect(0);
             joiner.run(&chain, |_| true, |it| it.store().head().as_ref() == Some(chain.head()));
             assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
-            assert!(submit_draft(&mut joiner, &chain, &draft).is_err());
+            assert!(submit_and_wait(&mut joiner, &chain, &draft).is_err());
             come_back(&mut joiner, &chain);
             assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
             assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
@@ -564,38 +573,43 @@ fn blocks_from_before_a_peer_was_heard_give_way_to_that_peers_once_its_chain_goe
 }
 
 #[test]
-fn such_a_block_is_not_confirmed_for_an_echo_and_is_kept_once_it_has_been_confirmed() {
-    let (mut joiner, chain, draft) = on_drafts(1);
+fn such_a_block_is_shown_to_no_peer_and_is_kept_once_it_has_been_confirmed() {
+    let (mut joiner, chain, draft) = after_a_draft();
     joiner.connect_quietly(6);
     joiner.gossip(6, &EMPTY);
-    joiner.gossip(6, &Gossip::Headers(vec![draft.signed().clone()]));
-    assert_eq!(submit_draft(&mut joiner, &chain, &draft), Err(Rejection::Unlinked(2)));
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::NotHeard(0)));
+    assert!(joiner.announced.iter().all(|(_, header)| *header != *draft));
     hear_of(&mut joiner, &chain, &draft);
-    assert_eq!(submit_draft(&mut joiner, &chain, &draft), Ok(()));
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
     come_back(&mut joiner, &chain);
     hear_of(&mut joiner, &chain, &chain.headers[1]);
-    assert_eq!(submit_draft(&mut joiner, &chain, &draft), Ok(()));
-}
-
-/// A peer shows that there are two headers of block 1, and the node confirms its own `draft` all the same.
-fn assert_confirms_beside_a_proof(joiner: &mut Joiner, chain: &Chain, draft: &TrustedHeader) {
-    let proof = [draft, &chain.headers[1]].map(|it| it.signed().clone());
-    joiner.gossip(5, &Gossip::Headers(proof.into()));
-    assert_eq!(verdict_in_a_while(joiner, chain), CatchUp::CaughtUp);
-    assert_eq!(submit_draft(joiner, chain, draft), Ok(()));
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
 }
 
 #[test]
 fn such_a_block_is_not_held_up_by_a_header_that_a_peer_has_refused() {
-    let (mut joiner, chain, first) = on_drafts(1);
-    meet(&mut joiner, &chain, &first);
-    assert_confirms_beside_a_proof(&mut joiner, &chain, &first);
+    let (mut joiner, chain, draft) = after_a_draft();
+    meet(&mut joiner, &chain, &draft);
+    let proof = [&draft, &chain.headers[1]].map(|it| it.signed().clone());
+    joiner.gossip(5, &Gossip::Headers(proof.into()));
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
 
-/// The validators have signed two chains, and the longer one wins, though the peer may have confirmed its own.
 #[test]
-fn known_issue_a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers() {
-    let (mut joiner, chain, first) = on_drafts(3);
+fn a_longer_chain_of_such_blocks_is_not_confirmed_against_a_peers() {
+    let (mut joiner, chain, first) = after_a_draft();
+    let child = |last: &TrustedHeader| {
+        Some(chain.sign(Header { parent: last.hash(), ..*chain.headers[last.number as usize + 1] }))
+    };
+    let drafts = Vec::from_iter(std::iter::successors(Some(first), child).take(3));
+    let send_all_twice = |joiner: &mut Joiner| {
+        for draft in drafts.iter().chain(&drafts) {
+            assert!(submit_and_wait(joiner, &chain, draft).is_err(), "{}", draft.number);
+        }
+    };
+    send_all_twice(&mut joiner);
     meet(&mut joiner, &chain, &chain.headers[1]);
-    assert_confirms_beside_a_proof(&mut joiner, &chain, &first);
+    send_all_twice(&mut joiner);
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[0]));
 }

@@ -200,9 +200,7 @@ impl Joiner {
             Rejection::MissingParent(last) if last + 1 != block.header.number => {
                 self.submit_missing(last + 1, env)
             }
-            Rejection::Unchecked(next) | Rejection::Unlinked(next)
-                if next != block.header.number =>
-            {
+            Rejection::Unchecked(next) if next != block.header.number => {
                 self.submit_missing(next, env)
             }
             _ => Ok(()),

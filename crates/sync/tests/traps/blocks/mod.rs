@@ -29,6 +29,9 @@ fn submit_block(
     let (submission, answer) = Submission::new(header, block)?;
     joiner.handle(Event::Submitted(submission));
     joiner.turn(chain, |_| false);
+    if joiner.has_asked_for_a_header() {
+        joiner.turn(chain, |exchange| exchange.show_header(&[]));
+    }
     answer.try_recv().expect("it is answered once the disk has done its work")
 }
 
