@@ -112,8 +112,17 @@ impl Record {
         (self.shown_ago.is_none(), self.shown_ago.unwrap_or(PROBE_PAUSE).mul_f64(self.last.share))
     }
 
+    /// How early it may be probed. A newcomer need not wait, and the pause after its probe is that much longer.
+    fn probe_advance(&self) -> Duration {
+        if self.shown_ago.is_none() { PROBE_PAUSE } else { Duration::ZERO }
+    }
+
     fn is_full(&self) -> bool {
         self.blocked_for >= SETTLING_TIME
+    }
+
+    fn outruns(&self, other: &Self) -> bool {
+        self.rate() >= SLOW_DIVISOR * other.rate()
     }
 
     fn rate(&self) -> f64 {
@@ -133,7 +142,8 @@ struct Throttle {
     buffered_bytes: f64,
     unneeded_for: Duration,
     probe: Option<Probe>,
-    unprobed_for: Duration,
+    /// What is left of the pauses for the probes so far.
+    pause_left: Duration,
 }
 
 /// A member of the group that is not paced for a moment.
@@ -208,7 +218,8 @@ impl Throttler {
         }
         let (favoured, group) = self.find_favoured(&records);
         if !favoured.is_empty() {
-            self.throttle.get_or_insert_default().group = group;
+            let new = || Throttle { pause_left: PROBE_PAUSE, ..Throttle::default() };
+            self.throttle.get_or_insert_with(new).group = group;
         }
         if let Some(throttle) = &mut self.throttle {
             throttle.steer(&records, &favoured, self.total.rate, time);
@@ -247,9 +258,13 @@ impl Throttler {
                 && last.average.rate < STARVED_SHARE * last.share * self.total.rate;
             let competitors = lesser.clone().filter(|it| {
                 let is_greedy = (is_short && it.is_full()) || self.is_in_group(it.last.peer);
-                is_greedy && it.rate() < SLOW_DIVISOR * last.average.rate
+                is_greedy && !it.outruns(record)
             });
-            if competitors.count() >= MIN_GROUP {
+            // While nobody is paced, TCP gives no connection more of a full link than all those together.
+            let held_up_rate = record.rate() + competitors.clone().map(Record::rate).sum::<f64>();
+            let are_slow_readers = self.throttle.is_none()
+                && lesser.clone().any(|it| it.outruns(record) && it.rate() > held_up_rate);
+            if competitors.count() >= MIN_GROUP && !are_slow_readers {
                 favoured.push(*record);
                 group.extend(lesser.map(|it| it.last.peer));
             }
@@ -265,13 +280,13 @@ impl Throttle {
         if let Some(probe) = &mut self.probe {
             return probe.total.add(rate, time, PROBE_TIME);
         }
-        self.unprobed_for += time;
+        self.pause_left = self.pause_left.saturating_sub(time);
         let held = records.values_mut().filter(|it| it.last.is_held);
-        if self.unprobed_for >= PROBE_PAUSE
-            && let Some(record) = held.rev().max_by_key(|it| it.probe_rank())
+        if let Some(record) = held.rev().max_by_key(|it| it.probe_rank())
+            && self.pause_left <= record.probe_advance()
         {
             record.shown_ago = Some(Duration::ZERO);
-            self.unprobed_for = Duration::ZERO;
+            self.pause_left += PROBE_PAUSE;
             let peer = record.last.peer;
             self.probe = Some(Probe { peer, capacity: self.capacity, total: Average::default() });
         }

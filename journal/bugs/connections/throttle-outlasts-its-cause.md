@@ -26,19 +26,27 @@ For one second in eight, one connection that waits for the throttle is not paced
 
 ## Cost
 
-During a probe, a favoured connection shares the link with one more. A fast newcomer is still held for up to 8 s, which is much of the short join above, and 8 s more for each slow newcomer that is probed before it.
+During a probe, a favoured connection shares the link with one more.
 
 Blocks behind a proxy may be slower. With `scripts/uplink` at 15 Mbit/s and `--relay`, a block's median was 818 ms beside nine downloads, and 936 ms with eight of them slow.
 The throttle's own entry has 675 and 798. These are single runs on a busy machine, and the old code was not run beside them.
 
-## What is left
+## The newcomer was still slow
 
-Beside seven readers of 40 kB/s, the newcomer has all that they leave, 86%, in its fourth second. But it stays in the paced group, falls to about half in every third second, and so averages 69%.
+**How it showed.** The joiner above got half of its link, and under load a third. In the queue's model, beside seven readers of 40 kB/s that leave 86%, it got 13% in its first three seconds and 69% later.
 
-Letting a connection out of the group once it is faster than all its competitors together was built. The newcomer then got 83%, and the queue's other tests passed. It was not kept: by reading, that connection would
-stay unpaced for good, and hold the rest of the group to their bare due, whoever it belongs to.
+**Causes.** It waited for up to 8 s for its probe. That ended the throttle, but 2 s later a new one began: the slow readers' sockets were still full, and the slow follower still had less than its due.
+
+**Fix.** A newcomer may have the next probe early, and the pause after it is that much longer. And no throttle begins while one lesser connection is faster than all the full ones and the favoured one together.
+TCP would not share a full link so unevenly, so those are slow readers. The model now gives 84% and 86%. The real joiner got 90.5 Mbit/s in each of three runs at once on three cores, against 42 to 53 before.
+
+**Not kept.** Letting such a connection out of the group of a running throttle gave 83%. By reading, it would stay unpaced for good, and hold the rest to their bare due.
+
+**Cost.** With a new leech every second, blocks get 62% of the model's link, against 63%. Only one newcomer in 8 s is probed at once, so a fast one that comes just after a slow one still waits.
 
 ## Test
 
 In `crates/queue/tests/sending/proxy.rs`: `slow_readers_do_not_hold_a_fast_newcomer_to_their_rate` and `a_throttled_group_gets_the_link_soon_after_that_has_become_faster`.
 The first asks for 70% of the link over two minutes, where 1% was seen before. As first written it measured 30 s, and got 69% with the fix.
+`that_newcomer_has_70_percent_in_its_first_half_minute` and `that_newcomer_has_half_of_the_link_in_its_first_three_seconds` fail without the second fix.
+`blocks_keep_most_of_the_link_beside_leeches_that_are_ever_new` guards against its going too far.

@@ -64,6 +64,11 @@ impl Proxy {
 
     /// Returns the percent of the link that the last peer got, and that all got.
     fn run(&mut self, seconds: usize) -> (usize, usize) {
+        self.run_watching(self.sockets.len() - 1, seconds)
+    }
+
+    /// The same for the `nth` peer.
+    fn run_watching(&mut self, nth: usize, seconds: usize) -> (usize, usize) {
         let mut carried = vec![0; self.sockets.len()];
         for _ in 0..seconds * 1000 {
             self.now += Duration::from_millis(1);
@@ -71,8 +76,8 @@ impl Proxy {
             while self.write() {}
             self.transmit(&mut carried);
         }
-        let percent = |bytes| 100 * bytes / (self.rate * seconds);
-        (percent(carried[carried.len() - 1]), percent(carried.iter().sum()))
+        let percent = |bytes| 100 * bytes / (self.rate * seconds).max(1);
+        (percent(carried[nth]), percent(carried.iter().sum()))
     }
 
     /// Returns whether anything was granted.
@@ -169,26 +174,46 @@ fn a_slow_peer_with_the_largest_share_costs_the_others_about_a_tenth_at_most() {
 
 #[test]
 fn slow_readers_do_not_hold_a_fast_newcomer_to_their_rate() {
-    let shares = shares_of_a_newcomer(120);
+    let shares = shares_of_a_newcomer(10, 120);
     assert!(shares.iter().all(|share| *share >= 70), "{shares:?}");
 }
 
 #[test]
-fn known_issue_that_newcomer_has_70_percent_in_its_first_half_minute() {
-    assert_eq!(shares_of_a_newcomer(30).into_iter().min(), Some(69));
+fn that_newcomer_has_70_percent_in_its_first_half_minute() {
+    let shares = shares_of_a_newcomer(10, 30);
+    assert!(shares.iter().all(|share| *share >= 70), "{shares:?}");
+}
+
+#[test]
+fn that_newcomer_has_half_of_the_link_in_its_first_three_seconds() {
+    let shares = shares_of_a_newcomer(0, 3);
+    assert!(shares.iter().all(|share| *share >= 50), "{shares:?}");
 }
 
 /// Its percentage of the link over so many `seconds`, beside each of two groups of slow readers.
-fn shares_of_a_newcomer(seconds: usize) -> [usize; 2] {
+fn shares_of_a_newcomer(from_second: usize, seconds: usize) -> [usize; 2] {
     [(40_000, 6), (6000, 1)].map(|(read_rate, subnets)| {
         let slow = (0..6).map(|n| Peer { read_rate, ..peer(1 + n % subnets) });
         let follower = Peer { class: Class::Block, read_rate, ..peer(1) };
         let mut proxy = Proxy::new(slow.chain([follower]));
         proxy.run(60);
         proxy.add(peer(0));
-        proxy.run(10);
+        proxy.run(from_second);
         proxy.run(seconds).0
     })
+}
+
+#[test]
+fn blocks_keep_most_of_the_link_beside_leeches_that_are_ever_new() {
+    let mut proxy =
+        Proxy::new([Peer { class: Class::Block, ..peer(0) }].into_iter().chain((1..10).map(peer)));
+    proxy.run(5);
+    let mut percent = 0;
+    for _ in 0..40 {
+        proxy.add(peer(1));
+        percent += proxy.run_watching(0, 1).0;
+    }
+    assert!(percent / 40 >= 60, "{}%", percent / 40);
 }
 
 #[test]
