@@ -37,6 +37,7 @@ mod network;
 mod node_url;
 mod order;
 pub mod peer_manager;
+mod request_floods;
 pub mod rlpx;
 mod uplink;
 mod waking;

@@ -12,7 +12,7 @@ use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
 use larkspur_wire::{Baseline, Encoding, Gossip, Protocol, Raw, Request, Response};
 
-use crate::support::{Client, Node, PATIENCE, config, reply, socket_from, until};
+use crate::support::{Client, Node, PATIENCE, config, pair, reply, socket_from, until};
 
 pub(crate) const MIB: usize = 1 << 20;
 
@@ -348,28 +348,37 @@ fn requests_that_no_answer_has_earned_are_read_slowly_even_without_a_download_ca
     assert!(start.elapsed() > Duration::from_secs(1));
 }
 
-/// These bytes have crossed our link. The limit on requests holds only for what we read.
+/// Those bytes have crossed our link, although we have not read them.
 #[test]
-fn known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host() {
-    let node = Node::start(Config { needs_peers: false, max_peers: 150, ..config() });
+fn a_host_whose_requests_pile_up_in_many_sockets_is_dropped_once_we_need_the_downlink() {
+    let follower =
+        Config { needs_peers: false, max_peers: 150, unasked: Some(Baseline::LEAST), ..config() };
+    let [(_server, _), (node, server)] = pair(config(), follower);
+    node.network.report_peer(server, Reputation::Useful);
+    let neighbour =
+        Client::over(socket_from([127, 0, 1, 2], &node), &node, &random_key(), &[Protocol::Snap]);
+    let neighbour = (neighbour, node.connected().0);
+    let stay = [server, neighbour.1];
     let mut flood =
         Vec::from_iter((0..100).map(|_| (Client::in_subnet(1, &node), node.connected().0)));
+    flood.push(neighbour);
     let hashes = (0..100u8).map(|n| keccak256([n])).collect();
     let request = Request::GetByteCodes { hashes, bytes: 1 }.encode(1, Encoding::Snap);
-    let (start, mut written) = (Instant::now(), 0);
-    for (client, _) in &mut flood {
-        let mut frames = Vec::new();
-        while frames.len() < 64 << 10 {
-            client.sealer.seal(client.layout.id(&request).unwrap(), &request.payload, &mut frames);
+    node.network.send(server, request.clone());
+    node.network.set_needs_peers(true);
+    let (network, start) = (&node.network, Instant::now());
+    // As over a link of 5 Mbit/s.
+    for round in (0..120).take_while(|_| network.peers().len() > stay.len()) {
+        thread::sleep((Duration::from_millis(500) * round).saturating_sub(start.elapsed()));
+        for (client, _) in &mut flood {
+            client.send(client.layout.id(&request).unwrap(), &request.payload).ok();
         }
-        socket2::SockRef::from(&client.stream).set_send_buffer_size(4096).unwrap();
-        client.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
-        written += client.stream.write(&frames).unwrap_or(0) as u64;
+        let read: u64 = flood.iter().map(|(_, peer)| network.received(*peer)).sum();
+        let allowed = 2 * MIB as u64 + 128_000 * (1 + start.elapsed().as_secs());
+        assert!(read <= allowed, "{read} bytes were read");
     }
-    let read: u64 = flood.iter().map(|(_, peer)| node.network.received(*peer)).sum();
-    let allowed = 2 * MIB as u64 + 128_000 * (1 + start.elapsed().as_secs());
-    assert!(read <= allowed, "it has become worse: {read} bytes were read");
-    assert!(written > allowed, "it is fixed: only {written} bytes were taken");
+    assert_eq!(Vec::from_iter(network.peers().iter().map(|(peer, _)| *peer)), stay);
+    assert!(gets_no_handshake(1, &node));
 }
 
 /// As a flood, these requests would take three times our patience.
