@@ -399,6 +399,7 @@ Finding nodes, and a node's own address.
 - [A flood of UDP from forged addresses hid the network from a new node](discovery/forged-flood-hides-the-network.md)
 - [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md)
 - [A gang that had left stayed in a node's samples](discovery/gang-stays-in-samples.md)
+- [`--map-port` failed if a router listed an idle WAN service first](discovery/idle-wan-service.md)
 - [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md)
 - [A machine with only IPv6 could not join by a name that had both families](discovery/name-with-both-families.md)
 - [Nodes of one subnet shut each other out of being dialled back](discovery/neighbours-refused-a-dial-back.md)

@@ -3,6 +3,8 @@
 //! A mapping is leased and asked for again and again. So it comes back after the router restarts, and
 //! goes by itself when the node has stopped.
 
+mod wan_services;
+
 use std::error::Error;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
@@ -124,8 +126,26 @@ async fn find_upnp_router() -> Result<Gateway<Tokio>, Failure> {
     }
 }
 
+/// A router has a service for each line or kind of line, and those that are idle may come first.
 async fn by_upnp(listen: SocketAddr, outside_port: u16) -> Result<Lease, Failure> {
-    let router = find_upnp_router().await?;
+    let first = find_upnp_router().await?;
+    let failure = match by_upnp_service(&first, listen, outside_port).await {
+        Ok(lease) => return Ok(lease),
+        Err(failure) => failure,
+    };
+    for service in wan_services::others(&first).await.unwrap_or_default() {
+        if let Ok(lease) = by_upnp_service(&service, listen, outside_port).await {
+            return Ok(lease);
+        }
+    }
+    Err(failure)
+}
+
+async fn by_upnp_service(
+    router: &Gateway<Tokio>,
+    listen: SocketAddr,
+    outside_port: u16,
+) -> Result<Lease, Failure> {
     let inside: IpAddr = if listen.ip().is_unspecified() {
         source_toward(router.addr.ip()).ok_or("there is no route to the router")?
     } else {

@@ -79,6 +79,13 @@ fn a_router_opens_the_port_by_upnp() {
 }
 
 #[test]
+fn a_router_that_lists_an_idle_line_first_opens_the_port_on_the_other() {
+    assert_is_reached("--map-port", 30303, |router| {
+        serve_upnp_with(router, &hear_searches(EVERYONE), &[("IP", "idle"), ("PPP", "control")]);
+    });
+}
+
+#[test]
 fn upnp_is_tried_if_nat_pmp_gives_no_address() {
     assert_is_reached("--map-port", 30303, |router| {
         let searches = hear_searches(EVERYONE);
@@ -138,12 +145,20 @@ fn reply_to_search(searches: &UdpSocket, ports: &[u16]) {
 }
 
 fn serve_upnp(router: &Machine, searches: &UdpSocket) {
+    serve_upnp_with(router, searches, &[("IP", "/control")]);
+}
+
+/// The router has these `services`, each with its kind and its control URL.
+fn serve_upnp_with(router: &Machine, searches: &UdpSocket, services: &[(&str, &str)]) {
     let web = TcpListener::bind((ROUTER, 5000)).unwrap();
     reply_to_search(searches, &[5000]);
-    // Two descriptions, two mappings and the address.
-    for stream in web.incoming().take(5) {
-        let mut stream = stream.unwrap();
-        let body = answer_upnp(router, &read_request(&stream));
+    // Two mappings and the address.
+    let mut commands = 3;
+    while commands > 0 {
+        let (mut stream, _) = web.accept().unwrap();
+        let request = read_request(&stream);
+        commands -= usize::from(request.starts_with("POST /control"));
+        let body = answer_upnp(router, &request, services);
         write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
     }
 }
@@ -157,18 +172,25 @@ fn read_request(stream: impl Read) -> String {
     request
 }
 
-fn answer_upnp(router: &Machine, request: &str) -> String {
+fn answer_upnp(router: &Machine, request: &str, services: &[(&str, &str)]) -> String {
     let field = |name| request.split(&format!("<{name}>")).nth(1)?.split('<').next();
     if request.starts_with("GET /device") {
-        let service = "<serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>\
-                       <SCPDURL>/actions</SCPDURL><controlURL>/control</controlURL>";
-        nested("root device serviceList service", service)
+        let service = |(kind, url): &(&str, &str)| {
+            let kind = format!("urn:schemas-upnp-org:service:WAN{kind}Connection:1");
+            let fields = [("serviceType", &*kind), ("SCPDURL", "/actions"), ("controlURL", url)];
+            nested("service", &fields.map(|(name, text)| nested(name, text)).concat())
+        };
+        nested("root device serviceList", &String::from_iter(services.iter().map(service)))
     } else if request.starts_with("GET /actions") {
         let names = ["NewExternalPort", "NewProtocol", "NewInternalPort", "NewInternalClient"];
         let argument =
             |name| nested("argument", &(nested("name", name) + &nested("direction", "in")));
         let arguments = nested("argumentList", &names.map(argument).concat());
         nested("scpd actionList action", &(nested("name", "AddPortMapping") + &arguments))
+    } else if request.starts_with("POST /idle") && field("NewProtocol").is_some() {
+        nested("Envelope Body AddPortMappingResponse", "")
+    } else if request.starts_with("POST /idle") {
+        nested("Envelope Body GetExternalIPAddressResponse NewExternalIPAddress", "0.0.0.0")
     } else if let Some(protocol) = field("NewProtocol") {
         assert_eq!(field("NewInternalClient"), Some("192.168.1.2"));
         let port = |name| field(name).unwrap().parse().unwrap();
