@@ -20,4 +20,4 @@ One more call for a block whose header the node does not have.
 
 ## Test
 
-`a_subscriber_gets_the_logs_that_the_source_left_out_at_first` in `crates/node/tests/cli/source_faults/backends.rs`.
+`a_subscriber_gets_the_logs_that_the_source_left_out_at_first` in `crates/node/tests/cli/source_faults/logs.rs`.

@@ -20,4 +20,4 @@ One more pass over the object's text.
 
 ## Test
 
-`a_filters_fields_are_read_in_any_case_of_letters` in `crates/node/tests/cli/source_faults/backends.rs`.
+`a_filters_fields_are_read_in_any_case_of_letters` in `crates/node/tests/cli/source_faults/logs.rs`.

@@ -20,4 +20,4 @@ A node that is behind its source's `safe` block does not give that block. Nor do
 
 ## Test
 
-`each_answer_of_a_node_is_right_or_an_error_whichever_backend_gives_it`, and the same for a pinned backup, in `crates/node/tests/cli/source_faults/backends.rs`. `a_safe_block_above_the_newest_is_not_given` is there too.
+`each_answer_of_a_node_is_right_or_an_error_whichever_backend_gives_it`, and the same for a pinned backup, in `crates/node/tests/cli/source_faults/backends.rs`. `a_safe_block_above_the_newest_is_not_given` is in `tags.rs`.

@@ -20,4 +20,4 @@ All of a block's logs are fetched, and filtered by the node.
 
 ## Test
 
-`the_logs_of_an_abandoned_block_are_refused_though_the_source_has_them` in `crates/node/tests/cli/source_faults/backends.rs`.
+`the_logs_of_an_abandoned_block_are_refused_though_the_source_has_them` in `crates/node/tests/cli/source_faults/logs.rs`.

@@ -20,4 +20,4 @@ A true refusal in unknown words is -32020 too.
 
 ## Test
 
-`a_transaction_is_called_refused_only_if_the_source_surely_did_not_take_it` in `crates/node/tests/cli/source_faults/backends.rs`.
+`a_transaction_is_called_refused_only_if_the_source_surely_did_not_take_it` in `crates/node/tests/cli/source_faults/transactions.rs`.

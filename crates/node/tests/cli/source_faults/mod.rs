@@ -1,14 +1,18 @@
 //! A root source that is slow, refuses, skips blocks or is on another chain.
 
 mod backends;
+mod balancer;
 mod batches;
 mod forks;
 mod forwarding;
 mod heads;
 mod late_heads;
+mod logs;
 mod memory;
 mod pinned;
 mod streams;
+mod tags;
+mod transactions;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
