@@ -49,4 +49,4 @@ Now one JSON-RPC batch asks for our newest block and then the question. A balanc
 | Go without the probe whenever a batch fails | One HTTP 502 would then let a denial through. |
 
 Sources refuse batches with one error, an error for each call, HTTP 4xx or 5xx, or a closed connection. So any three failures in a row count, other than a timeout or a rate limit, if a single call then succeeds.
-A source that has once answered a batch must fail them for a minute, and its calls are errors meanwhile. Nothing shows whether a balancer splits batches, so every check of an answer's content stays.
+A source that has once answered a batch must fail them for a minute, and its calls are errors meanwhile. A balancer may split batches unseen, so every check of an answer's content stays, and [more have been added](bugs/ethereum/late-backend-denies-a-transaction.md).

@@ -16,8 +16,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
 | [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/held-headers-pass-memory.md) | `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting` |
-| [A late backend denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction`, `known_issue_a_probe_misses_a_change_within_a_split_batch_and_a_fork_that_has_our_block` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
+| [A late backend that no poll has met denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |

@@ -108,6 +108,12 @@ pub trait Backend: Send + Sync {
         Forks::default()
     }
 
+    /// By how many blocks a backend of its root source has lately been behind, if that is far and no probe shows
+    /// which answers are that backend's.
+    fn hidden_lag(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether it would be synced, but has yet to link its root source's new head to its own.
     fn is_linking_head(&self) -> bool {
         false

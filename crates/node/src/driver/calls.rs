@@ -167,6 +167,10 @@ impl Backend for Node {
         self.shared.forks.clone()
     }
 
+    fn hidden_lag(&self) -> Option<u64> {
+        self.shared.source_lag.lock().hidden(Instant::now())
+    }
+
     fn is_linking_head(&self) -> bool {
         self.shared.source_limit().is_none()
             && self.shared.source_trouble.lock().is_none()

@@ -18,6 +18,7 @@ use super::inbox::{Inbox, Input};
 use super::offenders::Offenders;
 use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
+use super::root_source::Lag;
 use super::stopwatch::Stopwatch;
 use crate::source_client::Forks;
 use crate::supervisor::Access;
@@ -47,6 +48,7 @@ pub(super) struct Shared {
     pub peer_clocks: Mutex<PeerClocks>,
     pub offenders: Mutex<Offenders>,
     pub forks: Forks,
+    pub source_lag: Mutex<Lag>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
     /// Why no node can be started in place of this one, which has stopped.
@@ -94,6 +96,7 @@ impl Shared {
             lead_over_source: Mutex::default(),
             peer_clocks: Mutex::default(),
             forks: Forks::default(),
+            source_lag: Mutex::default(),
             source_trouble: Mutex::default(),
             start_failure: Mutex::default(),
             awaited_head: Mutex::default(),

@@ -23,7 +23,7 @@ const WALK_TIME: Duration = Duration::from_secs(10);
 
 /// How many blocks a node that has just joined fetches before it believes a denial. A client that waits for
 /// a transaction has sent it lately, and a rate limit would not let a whole window through.
-const FETCHED_FOR_DENIAL: u64 = 16;
+pub(crate) const FETCHED_FOR_DENIAL: u64 = 16;
 
 #[derive(Clone)]
 pub(crate) struct SourceChain {
@@ -73,7 +73,7 @@ impl SourceChain {
         }
     }
 
-    fn ensure_source_has_head(&self) -> Result<(), SourceError> {
+    pub(super) fn ensure_source_has_head(&self) -> Result<(), SourceError> {
         let (method, params) = self.probe();
         // Together they take one round trip.
         thread::scope(|scope| {
@@ -158,9 +158,11 @@ impl SourceChain {
             return self.walk(self.head.number, self.head.hash(), number);
         }
         let params = json!([U64::from(number), false]);
-        self.ask("eth_getBlockByNumber", params, |block: Option<Outline>| {
+        let hash = self.ask("eth_getBlockByNumber", params, |block: Option<Outline>| {
             Ok(block.filter(|it| it.number() == number).ok_or(SourceError::Lacks(number))?.hash)
-        })
+        })?;
+        self.ensure_no_failover()?;
+        Ok(hash)
     }
 
     /// The ancestor with number `to` of block `from`, which has this `hash`.
@@ -173,18 +175,6 @@ impl SourceChain {
             hash = self.source.outline(hash)?.ok_or(SourceError::Lacks(number))?.parent_hash;
         }
         Ok(hash)
-    }
-
-    /// Fails if one of our recent blocks `shows` what the source has denied.
-    pub(crate) fn ensure_none(&self, shows: impl Fn(&Outline) -> bool) -> Result<(), SourceError> {
-        for block in self.blocks_down_from(self.head.number, self.head.hash()) {
-            match block {
-                Ok(block) if shows(&block) => return Err(SourceError::Incomplete(block.number())),
-                Ok(_) | Err(SourceError::Lacks(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
     }
 
     /// One of our blocks and its ancestors, as far as they are near and are at hand or soon fetched. It ends at an error.

@@ -6,28 +6,32 @@
 //! word of what the source sent, nor any part of the URL. Only [`OBJECTIONS`] are told, in our own copy.
 
 mod chain;
+mod denials;
 mod forks;
 mod logs;
 mod outline;
 mod probes;
 mod refusals;
+mod search;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, U64};
+use alloy_primitives::{Address, B256, U64};
 use larkspur_chain::TrustedHeader;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-pub(crate) use self::chain::SourceChain;
+pub(crate) use self::chain::{FETCHED_FOR_DENIAL, SourceChain};
+use self::denials::{Unmined, unmined};
 pub use self::forks::Forks;
 pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
 pub(crate) use self::outline::Outline;
 use self::outline::{Outlines, outlines};
 use self::probes::Batches;
 use self::refusals::refusal;
+pub(crate) use self::search::MAX_SEARCHED_BLOCKS;
 use crate::{CallError, RpcClient};
 
 /// How often a call is made whose answer is a late backend's. A load balancer gives the next to another.
@@ -60,6 +64,12 @@ pub(crate) enum SourceError {
     OtherBranch(u64),
     #[error("leaves out what block {0} is known to have: it is behind, or has pruned that")]
     Incomplete(u64),
+    #[error(
+        "has a backend that is {0} blocks behind, and nothing shows that this answer is another's"
+    )]
+    Unproven(u64),
+    #[error("calls a transaction pending whose nonce is used at block {0}: it is behind")]
+    StalePool(u64),
     #[error("has yet to give all headers that lead to block {0}: ask again")]
     SlowToLink(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]
@@ -86,13 +96,15 @@ impl SourceError {
             Self::Lacks(_)
                 | Self::OtherBranch(_)
                 | Self::Incomplete(_)
+                | Self::Unproven(_)
+                | Self::StalePool(_)
                 | Self::Objects { words: "unknown block" | "block range", .. }
         )
     }
 }
 
-/// The headers that we have without asking the source.
-pub(crate) trait OwnHeaders: Send + Sync {
+/// What we know without asking the source.
+pub(crate) trait OwnChain: Send + Sync {
     fn header(&self, hash: B256) -> Option<TrustedHeader>;
 
     /// The newest header that a running node has heard of.
@@ -104,9 +116,19 @@ pub(crate) trait OwnHeaders: Send + Sync {
     fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
         head.hash_at(number)
     }
+
+    /// See [`Backend::hidden_lag`](crate::Backend::hidden_lag).
+    fn hidden_lag(&self) -> Option<u64> {
+        None
+    }
+
+    /// An account's nonce after `head`, if that state can be read.
+    fn nonce(&self, _address: Address, _head: &TrustedHeader) -> Option<u64> {
+        None
+    }
 }
 
-impl OwnHeaders for Option<TrustedHeader> {
+impl OwnChain for Option<TrustedHeader> {
     fn header(&self, hash: B256) -> Option<TrustedHeader> {
         self.clone().filter(|header| header.hash() == hash)
     }
@@ -118,15 +140,17 @@ pub(crate) struct SourceClient {
     client: RpcClient,
     /// The chain that the source must be on.
     pub chain_id: u64,
-    own: Arc<dyn OwnHeaders>,
+    own: Arc<dyn OwnChain>,
     outlines: Arc<Outlines>,
     batches: Arc<Mutex<Batches>>,
+    unmined: Arc<Unmined>,
 }
 
 impl SourceClient {
-    pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnHeaders + 'static) -> Self {
+    pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnChain + 'static) -> Self {
         let outlines = Arc::new(outlines());
-        Self { client, chain_id, own: Arc::new(own), outlines, batches: Arc::default() }
+        let unmined = Arc::new(unmined());
+        Self { client, chain_id, own: Arc::new(own), outlines, batches: Arc::default(), unmined }
     }
 
     /// Our chain up to `head`, against which the source's answers are then judged.

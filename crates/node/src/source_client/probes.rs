@@ -33,7 +33,7 @@ impl SourceClient {
         probe: (&'static str, Value),
         question: (&'static str, Value),
     ) -> Result<Option<Probed<P, T>>, SourceError> {
-        if matches!(*self.batches.lock(), Batches::Refused(at) if at.elapsed() < REVIEW_TIME) {
+        if self.refuses_batches() {
             return Ok(None);
         }
         let failure = match self.client.call_both(probe, question) {
@@ -64,6 +64,10 @@ impl SourceClient {
             }
         }
         Err(self.explain(failure))
+    }
+
+    pub(super) fn refuses_batches(&self) -> bool {
+        matches!(*self.batches.lock(), Batches::Refused(at) if at.elapsed() < REVIEW_TIME)
     }
 
     /// A batch may have failed for what it asked. This one asks nothing that a source could mind.

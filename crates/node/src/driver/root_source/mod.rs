@@ -10,6 +10,7 @@
 //! knows whether the chain has left our root, and so nothing is read.
 
 mod dispute;
+mod lag;
 mod seen;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use tracing::{info, warn};
 use ureq::http::Uri;
 
 use self::dispute::Dispute;
+pub(super) use self::lag::Lag;
 use self::seen::{Seen, Sort};
 use super::eth_status;
 use super::shared::Shared;
@@ -159,7 +161,7 @@ impl Watcher {
         if self.is_on_other_chain {
             self.source.check_chain()?;
         }
-        let taken = self.latest().and_then(|head| self.take(head));
+        let taken = self.latest_noting_lag().and_then(|head| self.take(head));
         self.is_on_other_chain = matches!(taken, Err(SourceError::OtherChain { .. }));
         taken
     }
@@ -222,6 +224,28 @@ impl Watcher {
 
     fn latest(&self) -> Result<TrustedHeader, SourceError> {
         header(&self.source, "eth_getBlockByNumber", json!("latest"))
+    }
+
+    fn latest_noting_lag(&self) -> Result<TrustedHeader, SourceError> {
+        const METHOD: &str = "eth_getBlockByNumber";
+        let Some(ours) = self.seen.head() else { return self.latest() };
+        let lag = &self.shared.source_lag;
+        let mut probed = None;
+        if lag.lock().wants_probe(Instant::now()) {
+            let probe = (METHOD, json!([U64::from(ours.number), false]));
+            let question = (METHOD, json!(["latest", false]));
+            if let Ok(outcome) = self.source.call_with_probe::<Option<Block>, _>(probe, question) {
+                lag.lock().refuses_batches = outcome.is_none();
+                probed = outcome;
+            }
+        }
+        let (head, probe) = match probed {
+            Some(it) => (header_in(it.answer?, &self.source, METHOD)?, it.probe),
+            None => (self.latest()?, None),
+        };
+        let has_passed = probe.is_some_and(|block| block.hash == ours.hash());
+        lag.lock().note_poll(ours.number.saturating_sub(head.number), has_passed, Instant::now());
+        Ok(head)
     }
 
     /// Makes `head` the engine's head.
@@ -423,7 +447,14 @@ fn header(
     method: &'static str,
     block: Value,
 ) -> Result<TrustedHeader, SourceError> {
-    let json: Value = source.call_unchecked(method, json!([block, false]))?;
+    header_in(source.call_unchecked(method, json!([block, false]))?, source, method)
+}
+
+fn header_in(
+    json: Value,
+    source: &SourceClient,
+    method: &'static str,
+) -> Result<TrustedHeader, SourceError> {
     let block = Block::deserialize(&json).map_err(|_| SourceError::Malformed(method))?;
     let header = Header {
         network: source.chain_id,

@@ -9,6 +9,7 @@ use std::iter;
 use alloy_primitives::{U64, U256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::answer::Answer;
@@ -16,7 +17,7 @@ use super::blocks::header_json;
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
-use crate::source_client::SourceError;
+use crate::source_client::{SourceChain, SourceError};
 
 /// What go-ethereum allows in one `eth_feeHistory`.
 const MAX_BLOCKS: usize = 1_024;
@@ -109,7 +110,22 @@ fn suggest(method: &'static str, source: &dyn StateSource, least: U256) -> Resul
         }
         Ok(json!(fee))
     };
-    Ok(Answer::passed_on(move || chain.ask(method, json!([]), judge)))
+    Ok(ask(chain, method, json!([]), judge))
+}
+
+/// A fork under another chain id may have our block, and pass the probe. Its fees are its own.
+fn ask<T: DeserializeOwned>(
+    chain: SourceChain,
+    method: &'static str,
+    params: Value,
+    judge: impl Fn(T) -> Result<Value, SourceError> + Send + 'static,
+) -> Answer {
+    Answer::passed_on(move || {
+        chain.source.check_chain()?;
+        let fees = chain.ask(method, params, judge)?;
+        chain.ensure_no_failover()?;
+        Ok(fees)
+    })
 }
 
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
@@ -131,10 +147,8 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
         if let Some(root_source) = source.root_source() {
             let chain = root_source.through(&header);
             let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
-            let ask = move || {
-                chain.ask("eth_feeHistory", params, |answer| judge_history(answer, &blocks))
-            };
-            return Ok(Answer::passed_on(ask));
+            let judge = move |answer| judge_history(answer, &blocks);
+            return Ok(ask(chain, "eth_feeHistory", params, judge));
         }
         if header.is_from_root_source() {
             return Err(Error::UnknownFees);

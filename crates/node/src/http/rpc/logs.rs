@@ -11,10 +11,9 @@ use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::http::listener::AnswerSize;
 pub(super) use crate::source_client::{Filter, Log};
-use crate::source_client::{SourceChain, SourceClient, SourceError, UNKNOWN_BLOCK};
-
-/// The widest range of blocks, as at most providers. The source goes on working after we have given up.
-const MAX_BLOCKS: u64 = 10_000;
+use crate::source_client::{
+    MAX_SEARCHED_BLOCKS, SourceChain, SourceClient, SourceError, UNKNOWN_BLOCK,
+};
 
 /// The most addresses and topics of a filter, together.
 const MAX_TERMS: usize = 1_000;
@@ -104,9 +103,9 @@ pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answe
     };
     let first = number(query.from_block)?;
     let last = number(query.to_block)?;
-    if last.checked_sub(first).is_none_or(|more| more >= MAX_BLOCKS) {
+    if last.checked_sub(first).is_none_or(|more| more >= MAX_SEARCHED_BLOCKS) {
         return Err(Error::Params(format!(
-            "invalid block range: it must have 1 to {MAX_BLOCKS} blocks"
+            "invalid block range: it must have 1 to {MAX_SEARCHED_BLOCKS} blocks"
         )));
     }
     match source.root_source() {

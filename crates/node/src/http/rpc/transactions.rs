@@ -6,6 +6,7 @@
 
 use alloy_primitives::{Address, B256, U64};
 use jsonrpsee_types::error::METHOD_NOT_FOUND_CODE;
+use larkspur_evm::Origin;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
@@ -63,11 +64,18 @@ pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answ
     if transaction.is_empty() {
         return Err(Error::Params("the transaction is missing".into()));
     }
+    let head = source.open(BlockId::Latest).ok().map(|(head, _)| head);
     let ask = move || {
         // No check follows, since nothing could take the transaction back.
         root_source.check_chain()?;
         match root_source.call_unchecked::<B256>("eth_sendRawTransaction", json!([transaction])) {
-            Ok(hash) => Ok(to_json(&hash)),
+            Ok(hash) => {
+                // Its sender polls for it next, and a pool may be private.
+                if let Some((head, origin)) = head.zip(Origin::of_signed(&transaction)) {
+                    root_source.through(&head).note_pending(hash, origin).ok();
+                }
+                Ok(to_json(&hash))
+            }
             Err(refusal @ (SourceError::NoMethod(..) | SourceError::Objects { .. })) => {
                 Err(refusal.into())
             }
@@ -209,14 +217,7 @@ fn look_up(
         let chain = root_source.through(&header);
         let last = U64::from(header.number);
         return Ok(Answer::PassedOnSoFar(Question::new(AnswerSize::Small, move || {
-            let is_listed = chain.is_known_to_list(hash);
-            let judge = |found| judge_found(&chain, hash, is_listed, found);
-            // Our own block then shows whether the answer is right, which saves the source a probe.
-            let found = if is_listed {
-                chain.source.ask(method, json!([hash]), judge)?
-            } else {
-                chain.ask(method, json!([hash]), judge)?
-            };
+            let found = find(&chain, method, hash)?;
             let later = U64::deserialize(&found["blockNumber"]).ok().filter(|it| *it > last);
             let found = if later.is_some() { unmined(found) } else { found };
             Ok(SoFar { json: to_json(&found), until: later.map(|it| it.to()) })
@@ -231,6 +232,26 @@ fn look_up(
     Ok(Value::Null.into())
 }
 
+/// The source's answer to `method` about transaction `hash`.
+fn find(chain: &SourceChain, method: &'static str, hash: B256) -> Result<Value, SourceError> {
+    let is_listed = chain.is_known_to_list(hash);
+    let judge = |found| judge_found(chain, hash, is_listed, found);
+    // If our own block shows whether the answer is right, that saves the source a probe.
+    let found = if is_listed || chain.are_probes_blind() {
+        chain.source.ask(method, json!([hash]), judge)
+    } else {
+        chain.ask(method, json!([hash]), judge)
+    };
+    let found = match found {
+        Err(SourceError::Unproven(_)) if chain.ensure_is_pending(hash).is_ok() => Value::Null,
+        found => found?,
+    };
+    if found.is_null() {
+        chain.ensure_no_failover()?;
+    }
+    Ok(found)
+}
+
 /// What the source has `found` of transaction `hash`, if that is in one of our blocks, or none of them lists it.
 fn judge_found(
     chain: &SourceChain,
@@ -242,11 +263,12 @@ fn judge_found(
     match (U64::deserialize(&found["blockNumber"]), B256::deserialize(&found["blockHash"])) {
         (Ok(number), Ok(_)) if !chain.is_near(number.to()) && !is_listed => {}
         (Ok(number), Ok(block)) => chain.ensure_has(number.to(), block)?,
-        (number, _) => {
-            let number = number.ok().map(|it| it.to::<u64>());
-            chain
-                .ensure_none(|it| it.transactions.contains(&hash) && Some(it.number()) != number)?;
+        (Ok(number), Err(_)) => {
+            chain.ensure_no_recent(|it| {
+                it.transactions.contains(&hash) && U64::from(it.number()) != number
+            })?;
         }
+        (Err(_), _) => chain.ensure_is_unmined(hash, Origin::deserialize(&found).ok())?,
     }
     Ok(found)
 }

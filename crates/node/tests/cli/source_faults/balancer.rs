@@ -149,11 +149,18 @@ pub(super) fn balance(
 
 /// A node that has joined at the last of blocks 0x10 to 0x3f. Its source denies all their transactions.
 pub(super) fn after_a_late_join() -> Sourced {
+    after_a_late_join_with_logs_up_to(0x3f)
+}
+
+pub(super) fn after_a_late_join_with_logs_up_to(last: u8) -> Sourced {
     let mut it = Sourced::start();
     it.node.stop();
     let blocks = (0x10..0x40).map(|name| {
         let mut block = header(name, it.root);
         block["number"] = json!(U64::from(name));
+        if name > last {
+            block["logsBloom"] = json!(Bloom::ZERO);
+        }
         block
     });
     *it.source.blocks.lock() = blocks.collect();

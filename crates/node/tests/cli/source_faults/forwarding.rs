@@ -196,17 +196,16 @@ fn nothing_is_passed_on_from_a_source_that_changes_once_during_the_call() {
     }
 }
 
-/// A batch has one probe, before its question, and that goes by the block's hash alone.
 #[test]
-fn known_issue_a_probe_misses_a_change_within_a_split_batch_and_a_fork_that_has_our_block() {
+fn nor_from_one_that_changes_within_a_split_batch_or_is_a_fork_that_has_our_block() {
     let (it, line) = with_fees();
     it.place.output("backup --datadir data --to backup");
     it.node.stop();
     let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
-    for (check, wrong, right_answers, is_noticed) in [
-        ("eth_getBlockByNumber", Value::Null, 0, true),
-        ("eth_getBlockByNumber", Value::Null, 1, false),
-        ("eth_chainId", json!("0x8"), 0, false),
+    for (check, wrong, right_answers) in [
+        ("eth_getBlockByNumber", Value::Null, 0),
+        ("eth_getBlockByNumber", Value::Null, 1),
+        ("eth_chainId", json!("0x8"), 0),
     ] {
         let checks = AtomicUsize::new(0);
         it.source.set_fault(move |method, _| {
@@ -214,10 +213,6 @@ fn known_issue_a_probe_misses_a_change_within_a_split_batch_and_a_fork_that_has_
                 .then(|| json!({ "result": wrong }))
         });
         let answer = pinned.call("eth_getTransactionReceipt", json!([TRANSACTION]));
-        assert_eq!(
-            answer["error"]["code"].as_i64(),
-            is_noticed.then_some(-32603),
-            "{check}: {answer}"
-        );
+        assert_eq!(answer["error"]["code"], -32603, "{check}: {answer}");
     }
 }

@@ -9,7 +9,8 @@ use tungstenite::Message;
 
 use super::Sourced;
 use super::balancer::{
-    ABANDONED, Backend, OURS, after_a_late_join, after_a_reorganisation, balance, hash, header, log,
+    ABANDONED, Backend, OURS, after_a_late_join_with_logs_up_to, after_a_reorganisation, balance,
+    hash, header, log,
 };
 use crate::websockets::{call, connect, next_text};
 
@@ -54,10 +55,7 @@ fn a_filters_fields_are_read_in_any_case_of_letters() {
 
 #[test]
 fn a_range_whose_last_logs_are_before_the_nodes_headers_has_a_witness_too() {
-    let it = after_a_late_join();
-    for block in &mut it.source.blocks.lock()[2..0x2f] {
-        block["logsBloom"] = json!(Bloom::ZERO);
-    }
+    let it = after_a_late_join_with_logs_up_to(0x11);
     let mut only = log(0x11);
     only["blockNumber"] = json!("0x11");
     let (searches, found) = (AtomicUsize::new(0), json!({ "result": [only] }));
@@ -74,11 +72,8 @@ fn a_range_whose_last_logs_are_before_the_nodes_headers_has_a_witness_too() {
 
 #[test]
 fn such_a_witness_needs_none_of_the_headers_between() {
-    let it = after_a_late_join();
+    let it = after_a_late_join_with_logs_up_to(0x11);
     it.source.blocks.lock().remove(2);
-    for block in &mut it.source.blocks.lock()[2..0x2e] {
-        block["logsBloom"] = json!(Bloom::ZERO);
-    }
     let mut only = log(0x11);
     only["blockNumber"] = json!("0x11");
     it.source.set_fault(move |method, params| {

@@ -3,6 +3,7 @@
 mod backends;
 mod balancer;
 mod batches;
+mod far_behind;
 mod forks;
 mod forwarding;
 mod heads;

@@ -67,9 +67,9 @@ fn a_backend_that_is_far_behind_denies_no_transaction_block_or_log_of_any_age() 
     }
 }
 
-/// Null names no block, and here another backend answers the probe.
+/// Null names no block, and here another backend answers the probe and every poll.
 #[test]
-fn known_issue_behind_a_balancer_that_splits_batches_a_late_backend_denies_an_old_transaction() {
+fn known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction() {
     let it = after_a_late_join();
     let is_denied = |name: &u8| receipt_at(&it, *name) == Some(Value::Null);
     assert_eq!((0x10..0x40).rfind(is_denied), Some(0x3f - 16));
