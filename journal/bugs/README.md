@@ -14,7 +14,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [A released peer that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
-| [An orphan that only its own backend has seen is followed](ethereum/unseen-orphan-is-followed.md) | `known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/held-headers-pass-memory.md) | `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [A late backend that no poll has met denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction` |

@@ -1,6 +1,6 @@
 # A late backend led a node to an orphan that it had never seen
 
-Fixed wherever an answer of the source can show it. It was what the fix of [an abandoned head](abandoned-head-followed-again.md), which a tester of root sources had found, left open.
+Fixed. It was what the fix of [an abandoned head](abandoned-head-followed-again.md), which a tester of root sources had found, left open.
 
 ## How it showed
 
@@ -24,11 +24,12 @@ Even the second row proves nothing, since a backend has a block a moment before 
 
 Before it leaves a branch, the node asks for the head three more times. If a backend dissents, neither branch is read. That ends with our branch's next block, with a block of a later second on the other, or after 0.8 root intervals without dissent.
 
-The third row is still followed, until the chain's next block. To doubt it would stop reads for a block after each ordinary reorganisation behind a balancer. The node then gives the newest block that its source has ever called its head.
+A backend dissents if it names our head, whatever else it has. At first the third row was followed, to spare an ordinary reorganisation the wait.
+But the node cannot tell the two apart, so it must either wait in both or be wrong in one. It waits.
 
 ## Cost
 
-Each reorganisation takes three more calls and one more round trip. A disputed one stops reads for up to a block. A dissenter that gets none of the three calls is not heard, and neither is one whose calls fail. Our branch's next block ends a dispute even if it is of the rival's second, and so may be an orphan itself.
+Each reorganisation takes three more calls and one more round trip. One that any backend has not heard of yet stops reads for up to a block. A dissenter that gets none of the three calls is not heard, and neither is one whose calls fail: the source has then said only what a single machine says at a reorganisation. Our branch's next block ends a dispute even if it is of the rival's second, and so may be an orphan itself.
 
 ## Test
 

@@ -1,8 +1,7 @@
 //! A newer head on another branch may be an orphan that the node never saw, from a backend that is late.
 //!
-//! The header cannot show that, but other backends can. One *dissents* if it still names our head though the rival is
-//! of the same second, or though it has the rival. It may be the late one itself, so neither head is read until the chain
-//! has a block of a later second, or the dissent has ended.
+//! No answer tells that from a real reorganisation which some backend has not heard of. So while one *dissents*, by
+//! still naming our head, neither head is read. That ends when the chain has a block of a later second.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -34,28 +33,20 @@ impl Dispute {
         if rival.timestamp_ms > rival_ms {
             return None;
         }
-        if any_dissents(source, ours, rival) {
+        if any_dissents(source, ours) {
             return Some(Self { rival_ms, last_dissent: Instant::now() });
         }
         open.filter(|open| open.last_dissent.elapsed() < patience)
     }
 }
 
-fn any_dissents(source: &SourceClient, ours: &TrustedHeader, rival: &TrustedHeader) -> bool {
-    const BY_NUMBER: &str = "eth_getBlockByNumber";
-    let latest = || json!(["latest", false]);
+fn any_dissents(source: &SourceClient, ours: &TrustedHeader) -> bool {
     let is_ours = |head: Block| head.hash == ours.hash() || head.parent_hash == ours.hash();
-    let names_ours = || source.call_unchecked(BY_NUMBER, latest()).is_ok_and(is_ours);
-    let is_ours_named = thread::scope(|scope| {
+    let names_ours = || {
+        source.call_unchecked("eth_getBlockByNumber", json!(["latest", false])).is_ok_and(is_ours)
+    };
+    thread::scope(|scope| {
         let calls = [(); ATTEMPTS].map(|()| scope.spawn(names_ours));
         calls.into_iter().any(|call| call.join().expect("a call does not panic"))
-    });
-    let has_chosen_ours = |_| {
-        let probe = ("eth_getBlockByHash", json!([rival.hash(), false]));
-        match source.call_with_probe::<Option<Block>, _>(probe, (BY_NUMBER, latest())) {
-            Ok(Some(probed)) => probed.probe.is_some() && probed.answer.is_ok_and(is_ours),
-            _ => false,
-        }
-    };
-    is_ours_named && (rival.timestamp_ms == ours.timestamp_ms || (0..ATTEMPTS).any(has_chosen_ours))
+    })
 }

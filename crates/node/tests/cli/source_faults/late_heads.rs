@@ -241,15 +241,15 @@ fn one_failed_check_of_the_stores_own_head_after_a_restart_does_not_stop_reads()
 
 #[test]
 fn an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents() {
-    // It is of our head's second, or is later and known to the other backend. Either branch may go on.
-    for (later, next, parent) in
-        [(0, 0xa3, 0xa2), (1, 0xa3, 0xa2), (0, 0xb3, 0xb2), (1, 0xb3, 0xb2)]
-    {
+    // It is of our head's second or later, and the other backend may know it. Either branch may go on.
+    let orphans = [(0, false), (1, true), (1, false)];
+    let cases = [(0xa3, 0xa2), (0xb3, 0xb2)].map(|next| orphans.map(|orphan| (orphan, next)));
+    for ((later, is_known), (next, parent)) in cases.concat() {
         let it = Sourced::start();
         let now = Now::unix_ms() / 1_000;
         it.reach_block(dated(&it, 0xa2, 0xa1, now));
         let orphan = dated(&it, 0xb2, 0xa1, now + later);
-        if later > 0 {
+        if is_known {
             it.source.blocks.lock().insert(0, orphan.clone());
         }
         let name_in_turns = |head: &Value| {
@@ -303,21 +303,4 @@ fn a_restart_does_not_make_the_old_side_of_a_dispute_readable() {
     });
     it.reach_block(b2);
     it.restart().node.wait_for_block(2);
-}
-
-/// These very answers also come from a real reorganisation that one backend has not heard of.
-#[test]
-fn known_issue_an_orphan_of_a_later_second_that_no_other_backend_has_is_followed_until_the_next_block()
- {
-    let it = Sourced::start();
-    let now = Now::unix_ms() / 1_000;
-    it.reach_block(dated(&it, 0xa2, 0xa1, now));
-    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
-    let (polls, reply) = (AtomicUsize::new(0), json!({ "result": orphan }));
-    it.source.set_fault(move |_, params| {
-        (params[0] == "latest" && polls.fetch_add(1, SeqCst) % 2 == 0).then(|| reply.clone())
-    });
-    it.node.wait_until("the orphan", |_| it.latest()["result"]["hash"] == orphan["hash"]);
-    it.source.set_fault(|_, _| None);
-    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
 }
