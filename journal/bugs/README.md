@@ -33,7 +33,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_a_flood_has_a_link_of_3_mbit_for_nine_seconds` |
-| [A client that shuts its sending side gets no answer](operating/half-closed-client.md) | `known_issue_a_client_that_shuts_its_sending_side_is_answered` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
 ## Blocks

@@ -156,18 +156,18 @@ fn one_address_whose_calls_wait_for_the_disk_leaves_turns_for_the_others() {
     }
 }
 
-/// It is taken to have hung up. Its connection is closed with nothing sent.
 #[test]
-fn known_issue_a_client_that_shuts_its_sending_side_is_answered() {
+fn a_client_that_shuts_its_sending_side_is_answered() {
     let node = Served::new();
     let body = call("eth_getBalance", json!([USER])).to_string();
     let stalled_disk = node.node.disk.lock();
     let request = format!("{POST}\ncontent-length: {}\n\n{body}", body.len());
     let stream = node.connect_many(1, "127.0.0.2", &request).remove(0);
     stream.shutdown(std::net::Shutdown::Write).unwrap();
-    assert_eq!(std::io::read_to_string(stream).unwrap(), "");
+    assert_eq!(stream.peek(&mut [0]).unwrap(), 1);
     drop(stalled_disk);
-    assert_eq!(node.result("eth_getBalance", json!([USER])), "0x66");
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.starts_with("HTTP/1.") && response.contains("0x66"), "{response}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod socket;
 mod table;
 mod turns;
 
-use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 use tower::ServiceExt;
 use tracing::warn;
 
-use self::socket::{Socket, Tracker};
+use self::socket::{HangUp, Socket, Tracker};
 use self::table::{SharedText, State, Table, max_message_bytes};
 pub(super) use self::turns::{Turn, Turns};
 use super::CALL_TIMEOUT;
@@ -181,15 +181,17 @@ impl Listener {
 
     async fn serve(self: Arc<Self>, client: Host, socket: Socket, closed: oneshot::Receiver<()>) {
         let tracker = socket.tracker();
+        let hang_up = socket.hang_up();
         let service = service_fn(|request| async {
-            let response = self.respond(client, &tracker, request).await;
+            let response = self.respond(client, &tracker, &hang_up, request).await?;
             match response.status() {
                 StatusCode::SWITCHING_PROTOCOLS => tracker.set(State::Upgraded, 0),
                 _ => tracker.set(State::Sending, response.body().size_hint().lower() as usize),
             }
-            Ok::<_, Infallible>(response)
+            io::Result::Ok(response)
         });
         let mut http = http1::Builder::new();
+        http.half_close(true);
         let connection =
             http.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(socket), service);
         tokio::select! {
@@ -204,8 +206,9 @@ impl Listener {
         &self,
         client: Host,
         tracker: &Tracker,
+        hang_up: &HangUp,
         request: Request<Incoming>,
-    ) -> Response {
+    ) -> io::Result<Response> {
         let (mut head, body) = request.into_parts();
         let caller = Caller {
             client,
@@ -219,7 +222,7 @@ impl Listener {
         head.extensions.insert(caller.clone());
         let body = match self.read_body(tracker, body).await {
             Ok(body) => body,
-            Err(refusal) => return refusal,
+            Err(refusal) => return Ok(refusal),
         };
         tracker.set(State::Queued, body.len());
         let is_post = head.method == Method::POST;
@@ -232,14 +235,19 @@ impl Listener {
             // If the client hangs up, its work on the disk goes on, and keeps the turn by a clone of `caller`.
             self.router.clone().oneshot(Request::from_parts(head, Body::from(body))).await
         };
-        let response = match tokio::time::timeout(CALL_TIMEOUT, answer).await {
+        let outcome = tokio::select! {
+            biased;
+            outcome = tokio::time::timeout(CALL_TIMEOUT, answer) => outcome,
+            () = hang_up.wait() => return Err(io::ErrorKind::ConnectionReset.into()),
+        };
+        let response = match outcome {
             Ok(Ok(response)) => response,
             Err(_) => StatusCode::REQUEST_TIMEOUT.into_response(),
         };
         if is_post {
             caller.end_turn();
         }
-        response
+        Ok(response)
     }
 
     /// A validator may have the address of a busy client, so its block waits for no read.

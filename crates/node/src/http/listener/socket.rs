@@ -75,10 +75,49 @@ impl Tracker {
     }
 }
 
+/// Every response begins with this.
+const FIRST_BYTE: &[u8] = b"H";
+
+/// How far the stream is, beside what the HTTP server has written.
+#[derive(Clone, Copy, PartialEq)]
+enum Output {
+    BetweenResponses,
+    InResponse,
+    /// The [`FIRST_BYTE`] of the next response has been sent already.
+    Ahead,
+}
+
+/// Tells a client that has hung up from one that has only shut its sending side, and waits for its answer.
+pub(super) struct HangUp {
+    stream: Arc<TcpStream>,
+    output: Arc<Mutex<Output>>,
+}
+
+impl HangUp {
+    /// Both end their input alike. But if the client has gone, its machine answers any byte with a reset.
+    /// The whole request must have been read.
+    pub(super) async fn wait(&self) {
+        match self.stream.peek(&mut [0]).await {
+            Ok(0) => self.send_first_byte(),
+            Ok(_) => {}
+            Err(_) => return,
+        }
+        self.stream.ready(Interest::ERROR).await.ok();
+    }
+
+    fn send_first_byte(&self) {
+        let mut output = self.output.lock();
+        if *output == Output::BetweenResponses && self.stream.try_write(FIRST_BYTE).is_ok() {
+            *output = Output::Ahead;
+        }
+    }
+}
+
 /// What the HTTP server reads and writes.
 pub(super) struct Socket {
     stream: Arc<TcpStream>,
     tracker: Tracker,
+    output: Arc<Mutex<Output>>,
 }
 
 impl Socket {
@@ -94,7 +133,12 @@ impl Socket {
         let (sender, closed) = oneshot::channel();
         let hold = ShutdownOnDrop { stream: stream.clone(), _closed: sender };
         let id = table.lock().open(Instant::now(), client, hold);
-        (Self { stream, tracker: Tracker { table, id } }, closed)
+        let output = Arc::new(Mutex::new(Output::BetweenResponses));
+        (Self { stream, tracker: Tracker { table, id }, output }, closed)
+    }
+
+    pub(super) fn hang_up(&self) -> HangUp {
+        HangUp { stream: self.stream.clone(), output: self.output.clone() }
     }
 
     pub(super) fn tracker(&self) -> Tracker {
@@ -153,6 +197,9 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         bufs: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        if std::mem::replace(&mut *self.output.lock(), Output::InResponse) == Output::Ahead {
+            return Poll::Ready(Ok(FIRST_BYTE.len()));
+        }
         loop {
             if self.stream.poll_write_ready(cx)?.is_pending() {
                 // The kernel wakes us only when a third of its buffer is free, which takes a slow reader long.
@@ -176,6 +223,10 @@ impl AsyncWrite for Socket {
     /// hyper flushes once it has written all that it holds, and our responses are never streamed.
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         self.tracker.advance(State::Sending, State::Idle);
+        let mut output = self.output.lock();
+        if *output == Output::InResponse {
+            *output = Output::BetweenResponses;
+        }
         Poll::Ready(Ok(()))
     }
 

@@ -11,6 +11,9 @@ use super::{Sourced, TRANSACTION, with_a_transaction, with_fees};
 use crate::RUN;
 use crate::harness::Place;
 use crate::source::block;
+use crate::websockets::call;
+
+const POST: &str = "POST / HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/json";
 
 #[test]
 fn nothing_is_passed_on_from_a_source_on_another_chain_and_reads_go_on() {
@@ -88,10 +91,9 @@ fn calls_that_wait_for_the_source_keep_no_read_waiting() {
     let body = json!({
         "jsonrpc": "2.0", "id": 1, "method": "eth_getTransactionReceipt", "params": [TRANSACTION],
     });
-    let head = "POST / HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/json";
     let send = |_| {
         let mut stream = TcpStream::connect(it.node.http).unwrap();
-        write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.to_string().len())
+        write!(stream, "{POST}\r\ncontent-length: {}\r\n\r\n{body}", body.to_string().len())
             .unwrap();
         stream
     };
@@ -100,6 +102,25 @@ fn calls_that_wait_for_the_source_keep_no_read_waiting() {
     assert_eq!(it.balance_at("latest")["result"], "0x64");
     // The calls give up sixteen at a time. The read has not waited for all that were sent before it.
     assert!(waiting.load(SeqCst) <= 64, "it waited for {waiting:?} calls to the source");
+}
+
+#[test]
+fn the_rest_of_a_batch_is_dropped_when_its_client_hangs_up() {
+    let it = Sourced::start();
+    let (waiting, release) = it.hold("eth_getTransactionReceipt");
+    let body =
+        json!(vec![call("eth_getTransactionReceipt", json!([TRANSACTION])); 100]).to_string();
+    let mut stream = TcpStream::connect(it.node.http).unwrap();
+    write!(stream, "{POST}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    it.node.wait_until("the first call", |_| waiting.load(SeqCst) > 0);
+    // A process that another test is starting may hold a copy of the socket.
+    stream.shutdown(std::net::Shutdown::Both).unwrap();
+    it.reach(0xa2, 0xa1);
+    drop(release);
+    for _ in 0..100 {
+        it.receipt();
+    }
+    assert!(waiting.load(SeqCst) < 120, "{waiting:?} calls");
 }
 
 #[test]
