@@ -16,7 +16,7 @@ use ureq::http::{HeaderMap, StatusCode, Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
 /// A header takes milliseconds to look up, so an endpoint that needs this long is down.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node passes on answers of up to 17 MiB, and the endpoint may write them with more spaces.
 const MAX_REPLY_BYTES: u64 = 20 << 20;

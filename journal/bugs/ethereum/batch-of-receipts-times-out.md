@@ -11,6 +11,6 @@ Fixed, at the second try.
 **Fix.** The calls stay one after another, and each takes one round trip: [its check goes in the same request](../../many-backends.md#a-probe-in-the-same-batch), and a transaction that a known block lists needs none.
 Two calls in each trip can still meet a limit that 0.2.0's one did not. So a batch waits out the source's pause, if it has had an answer since the last one and the pause ends within its 30 s.
 
-**Cost.** A batch still times out if its round trips come to 30 s: 100 calls at 300 ms. A source that takes no batches still needs three for a transaction that no known block lists.
+**Cost.** A batch [still timed out](batch-from-a-far-source.md) if its round trips came to 30 s. A source that takes no batches still needs three for a transaction that no known block lists.
 
 **Test.** `each_receipt_of_a_batch_takes_one_round_trip` and `a_batch_that_runs_into_a_rate_limit_loses_no_answer`, which both fail without the fix.

@@ -70,6 +70,8 @@ pub(crate) enum SourceError {
     Unproven(u64),
     #[error("calls a transaction pending whose nonce is used at block {0}: it is behind")]
     StalePool(u64),
+    #[error("has not answered so many calls in the time of one request: ask again")]
+    OutOfTime,
     #[error("has yet to give all headers that lead to block {0}: ask again")]
     SlowToLink(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]

@@ -57,6 +57,10 @@ pub(super) enum AnswerSize {
     Large,
 }
 
+/// When a request is given up. The router gets it as an extension.
+#[derive(Clone, Copy)]
+pub(super) struct Deadline(pub Instant);
+
 /// What all connections share.
 pub(super) struct Listener {
     router: Router,
@@ -225,6 +229,8 @@ impl Listener {
             Err(refusal) => return Ok(refusal),
         };
         tracker.set(State::Queued, body.len());
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        head.extensions.insert(Deadline(deadline));
         let is_post = head.method == Method::POST;
         let answer = async {
             // Only JSON-RPC can wait for the disk. Health checks must not queue behind it.
@@ -237,7 +243,7 @@ impl Listener {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = tokio::time::timeout(CALL_TIMEOUT, answer) => outcome,
+            outcome = tokio::time::timeout_at(deadline.into(), answer) => outcome,
             () = hang_up.wait() => return Err(io::ErrorKind::ConnectionReset.into()),
         };
         let response = match outcome {

@@ -2,12 +2,13 @@
 //!
 //! Handing a call to another thread costs more than most reads do. So the calls that follow each other and need
 //! the same kind of thread go there together. A call that has to wait for the root source, or for a
-//! block, comes back, and waits without a thread or a turn.
+//! block, comes back, and waits without a thread or a turn. Later reads may be passed on with it: see `pace`.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{join, join_all};
 use jsonrpsee_types::error::{
     OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_big_batch_response,
 };
@@ -16,12 +17,12 @@ use larkspur_evm::Failure;
 
 use super::answer::{Answer, Question, SoFar, pass_on};
 use super::error::Error;
-use super::methods::Waits;
+use super::methods::{Waits, is_read_of_chain, is_send};
+use super::pace::Pace;
 use super::params::{BlockId, Params};
 use super::request::{Call, Request, refusal, write_reply};
 use super::tags::Tags;
 use super::{MAX_REQUEST_BYTES, Rpc};
-use crate::http::CALL_TIMEOUT;
 use crate::http::listener::Caller;
 use crate::source_client::SourceError;
 
@@ -36,9 +37,18 @@ const SLICE: Duration = Duration::from_millis(2);
 /// hear of a 12 s block up to 1.2 s apart.
 const ARRIVAL_TIME: Duration = Duration::from_secs(2);
 
+/// The end of a request's time, which is left for the calls that need no root source.
+const CLOSING_TIME: Duration = Duration::from_secs(1);
+
+/// How many calls of its batch come after a call.
+type Place = usize;
+
+/// The questions of some later calls.
+type Others = Vec<(Place, Question<SoFar>)>;
+
 /// What a call needs before it can be answered.
 enum Need {
-    Source(Question<SoFar>),
+    Source(Question<SoFar>, Others),
     /// The block that the root source has under this name.
     Tag(BlockId),
     /// A block that is about to come.
@@ -54,16 +64,26 @@ pub(super) struct Batch {
     started: Instant,
     tags: Tags,
     arrival_time_left: Duration,
-    /// When the client stops waiting.
+    /// When the root source is given up, so that the client gets the answers that there are.
     deadline: Instant,
     /// Whether the root source has answered one of the calls since its last pause.
     has_source_answered: bool,
+    pace: Pace,
+    /// What the root source has answered to calls that are not yet the first.
+    early_answers: HashMap<Place, String>,
     reply: String,
+    /// What the listener has been told that the answers take.
+    counted_bytes: usize,
 }
 
 impl Batch {
     /// The reply to `request`, if any of its calls wants one.
-    pub(super) async fn answer(rpc: Arc<Rpc>, caller: Caller, request: Request) -> Option<String> {
+    pub(super) async fn answer(
+        rpc: Arc<Rpc>,
+        caller: Caller,
+        request: Request,
+        deadline: Instant,
+    ) -> Option<String> {
         let Request { calls, is_batch } = request;
         if calls.is_empty() {
             return None;
@@ -75,8 +95,11 @@ impl Batch {
             started: Instant::now(),
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
-            deadline: Instant::now() + CALL_TIMEOUT,
+            deadline: deadline - CLOSING_TIME,
             has_source_answered: false,
+            pace: Pace::default(),
+            early_answers: HashMap::new(),
+            counted_bytes: 0,
             reply: if is_batch { "[" } else { "" }.into(),
         });
         while let Some(waits) = batch.next_waits() {
@@ -138,7 +161,10 @@ impl Batch {
     fn run_slice(&mut self, waits: Waits) -> Option<Need> {
         let end = Instant::now() + SLICE;
         loop {
-            if let Some(need) = self.run_next() {
+            if let Some(mut need) = self.run_next() {
+                if let (Need::Source(_, others), Waits::Yes) = (&mut need, waits) {
+                    *others = self.later_questions();
+                }
                 return Some(need);
             }
             let suits = self.next_waits().is_some_and(|next| next == waits || next == Waits::No);
@@ -148,11 +174,25 @@ impl Batch {
         }
     }
 
-    /// Answers the next call, unless that needs something first.
-    fn run_next(&mut self) -> Option<Need> {
-        let call = self.calls.front()?;
-        let source = &self.rpc.source;
-        let answer = match self.rpc.methods.find(call) {
+    /// Those that must go with the first call's, if the batch is to end in time.
+    fn later_questions(&self) -> Others {
+        let calls = self.calls.iter().rev().enumerate().rev();
+        let is_open = |(place, call): &(Place, &Call)| {
+            is_read_of_chain(call) && !self.early_answers.contains_key(place)
+        };
+        let time_left = self.deadline.saturating_duration_since(Instant::now());
+        let width = self.pace.width(calls.clone().filter(is_open).count(), time_left);
+        let before_send = calls.take_while(|(_, call)| !is_send(call));
+        let question = |(place, call)| match self.run(call) {
+            Ok(Answer::PassedOn(question)) => Some((place, question.into())),
+            Ok(Answer::PassedOnSoFar(question)) => Some((place, question)),
+            _ => None,
+        };
+        before_send.skip(1).filter(is_open).take(width - 1).filter_map(question).collect()
+    }
+
+    fn run(&self, call: &Call) -> Result<Answer, Error> {
+        match self.rpc.methods.find(call) {
             _ if !self.caller.is_connected() => Err(Error::Interrupted),
             Some(method) => Params::new(call.params(), self.caller.client)
                 .and_then(|params| (method.run)(&mut params.with_tags(self.tags))),
@@ -160,7 +200,17 @@ impl Batch {
                 Some(name) => Error::NoMethod(name.to_string()),
                 None => Error::Protocol(ErrorCode::InvalidRequest),
             }),
-        };
+        }
+    }
+
+    /// Answers the next call, unless that needs something first.
+    fn run_next(&mut self) -> Option<Need> {
+        if let Some(answer) = self.early_answers.remove(&self.calls.len().checked_sub(1)?) {
+            self.finish_call(Ok(answer));
+            return None;
+        }
+        let source = &self.rpc.source;
+        let answer = self.run(self.calls.front()?);
         if let Ok(Answer::NotYet { block, newest }) | Err(Error::NotHeld { block, newest, .. }) =
             answer
         {
@@ -183,8 +233,15 @@ impl Batch {
             source.read_failed(error);
         }
         match answer {
-            Ok(Answer::PassedOn(question)) => return Some(Need::Source(question.into())),
-            Ok(Answer::PassedOnSoFar(question)) => return Some(Need::Source(question)),
+            Ok(Answer::PassedOn(_) | Answer::PassedOnSoFar(_))
+                if Instant::now() >= self.deadline =>
+            {
+                self.finish_call(Err(SourceError::OutOfTime.into()));
+            }
+            Ok(Answer::PassedOn(question)) => {
+                return Some(Need::Source(question.into(), Vec::new()));
+            }
+            Ok(Answer::PassedOnSoFar(question)) => return Some(Need::Source(question, Vec::new())),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
             Err(error) => self.finish_call(Err(error)),
@@ -194,8 +251,8 @@ impl Batch {
 
     async fn provide(&mut self, need: Need) {
         match need {
-            Need::Source(question) => {
-                let answer = pass_on(question, &self.caller).await;
+            Need::Source(question, others) => {
+                let answer = self.ask_in_time(question, others).await;
                 let pause = answer.as_ref().err().and_then(|error| self.pause_to_wait_out(error));
                 let later = answer.as_ref().ok().and_then(|it| it.until);
                 let later = later.filter(|number| self.may_wait_for(*number));
@@ -218,6 +275,46 @@ impl Batch {
         if !self.calls.is_empty() {
             self.caller.take_turn().await;
         }
+    }
+
+    async fn ask_in_time(
+        &mut self,
+        question: Question<SoFar>,
+        others: Others,
+    ) -> Result<SoFar, Error> {
+        let deadline = self.deadline.into();
+        match tokio::time::timeout_at(deadline, self.ask_together(question, others)).await {
+            Ok(answer) => answer,
+            Err(_) if self.calls.front().is_some_and(is_send) => {
+                Err(Error::MaybeSent(SourceError::OutOfTime))
+            }
+            Err(_) => Err(SourceError::OutOfTime.into()),
+        }
+    }
+
+    /// The answer to `question`. Those to the `others` are kept, but one that has failed, or that a later block will
+    /// change, is asked again.
+    async fn ask_together(
+        &mut self,
+        question: Question<SoFar>,
+        others: Others,
+    ) -> Result<SoFar, Error> {
+        let start = Instant::now();
+        let caller = &self.caller;
+        let others = others.into_iter().map(|(place, question)| async move {
+            (place, pass_on(question, caller).await.inspect(|it| caller.add_unsent(it.json.len())))
+        });
+        let (answer, others) = join(pass_on(question, caller), join_all(others)).await;
+        let is_answered = answer.is_ok() && others.iter().all(|(_, it)| it.is_ok());
+        self.pace.note_round(start.elapsed(), 1 + others.len(), is_answered);
+        for (place, other) in others {
+            let Ok(SoFar { json, until }) = other else { continue };
+            self.counted_bytes += json.len();
+            if until.is_none() {
+                self.early_answers.insert(place, json);
+            }
+        }
+        answer
     }
 
     /// Whether block `number` is about to come, or has come while the source was being asked.
@@ -260,12 +357,13 @@ impl Batch {
             self.rpc.metrics.record(method.name, answer.as_ref().err(), self.started - started);
         }
         let answer = within_limit(answer);
-        let before = self.reply.len();
         write_reply(&mut self.reply, &call.id, answer.as_deref());
         if !self.calls.is_empty() {
             self.reply.push(',');
         }
-        self.caller.add_unsent(self.reply.len() - before);
+        let bytes = self.reply.len() + self.early_answers.values().map(String::len).sum::<usize>();
+        self.caller.add_unsent(bytes.saturating_sub(self.counted_bytes));
+        self.counted_bytes = self.counted_bytes.max(bytes);
     }
 }
 

@@ -66,9 +66,16 @@ const HOT_ANSWER_METHODS: [Method<Hot, Answer>; 2] = [
     ("eth_getTransactionCount", Waits::Yes, reads::nonce),
 ];
 
-/// The methods that may be passed on to the root source.
-const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 14] = [
-    ("eth_sendRawTransaction", Waits::Yes, transactions::send),
+/// It changes what the root source answers to later calls.
+const SEND: Method<dyn StateSource, Answer> =
+    ("eth_sendRawTransaction", Waits::Yes, transactions::send);
+
+pub(super) fn is_send(call: &Call) -> bool {
+    call.method.as_deref() == Some(SEND.0)
+}
+
+/// The reads that may be passed on to the root source.
+const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 13] = [
     ("eth_getLogs", Waits::Yes, logs::get),
     ("eth_getBlockReceipts", Waits::Yes, transactions::block_receipts),
     ("eth_getBlockTransactionCountByHash", Waits::Yes, transactions::count),
@@ -83,6 +90,10 @@ const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 14] = [
     ("eth_getTransactionByHash", Waits::Yes, transactions::by_hash),
     ("eth_getTransactionReceipt", Waits::Yes, transactions::receipt),
 ];
+
+pub(super) fn is_read_of_chain(call: &Call) -> bool {
+    CHAIN_METHODS.iter().any(|(name, ..)| call.method.as_deref() == Some(name))
+}
 
 /// The methods that run the EVM.
 const EVM_METHODS: [Method<Evm>; 3] = [
@@ -131,6 +142,7 @@ impl Methods {
         methods.bind(HOT_ANSWER_METHODS, hot);
         methods.bind(HOT_METHODS, hot);
         methods.bind(CHAIN_METHODS, source);
+        methods.bind([SEND], source);
         methods.bind(EVM_METHODS, &Arc::new(Evm::new(hot.clone())));
         methods.bind(FILTER_METHODS, &Arc::new(Filters::new(heads.clone())));
         let not_a_node = |(name, ..): Method<Site>| -> Method<dyn StateSource> {

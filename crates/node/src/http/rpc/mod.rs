@@ -16,6 +16,7 @@ mod logs;
 mod methods;
 mod metrics;
 mod node;
+mod pace;
 mod params;
 mod ranges;
 mod reads;
@@ -57,7 +58,7 @@ pub(super) use self::source::StateSource;
 use self::subscriptions::News;
 use self::workers::{Kind, Workers};
 use super::latency::ask_for_short_slices;
-use super::listener::Caller;
+use super::listener::{Caller, Deadline};
 use super::site::Site;
 
 /// Room for the largest block in hex, and a mebibyte for its header and the call around them.
@@ -135,11 +136,19 @@ impl Rpc {
                 page()
             }
         };
-        post(|Extension(caller), request| this.answer(caller, request)).get(on_get)
+        post(|Extension(caller), Extension(deadline), request| {
+            this.answer(caller, request, deadline)
+        })
+        .get(on_get)
     }
 
     /// Answers a POST that holds one call or a batch.
-    async fn answer(self: Arc<Self>, caller: Caller, post: Request) -> Response {
+    async fn answer(
+        self: Arc<Self>,
+        caller: Caller,
+        post: Request,
+        deadline: Deadline,
+    ) -> Response {
         if !is_json(post.headers()) {
             let rule = "the content type must be application/json\n";
             return (StatusCode::UNSUPPORTED_MEDIA_TYPE, rule).into_response();
@@ -148,9 +157,9 @@ impl Rpc {
         let request = request::Request::parse(&body);
         drop(body);
         json_response(match request {
-            Ok(request) => {
-                Batch::answer(self, caller, request).await.unwrap_or_else(|| "null".into())
-            }
+            Ok(request) => Batch::answer(self, caller, request, deadline.0)
+                .await
+                .unwrap_or_else(|| "null".into()),
             Err(error) => refusal(&error),
         })
     }

@@ -208,11 +208,12 @@ impl Connection {
         }
         let caller = &self.client.caller;
         let rpc = self.rpc.clone();
+        let deadline = Instant::now() + CALL_TIMEOUT;
         let answer = async {
             caller.take_turn().await;
-            Batch::answer(rpc, caller.clone(), request).await
+            Batch::answer(rpc, caller.clone(), request, deadline).await
         };
-        let reply = time::timeout(CALL_TIMEOUT, answer).await;
+        let reply = time::timeout_at(deadline.into(), answer).await;
         caller.end_turn();
         // An error would have no id, and so the client would wait on. It sees a closed connection.
         match reply.ok()? {

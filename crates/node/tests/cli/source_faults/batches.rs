@@ -130,3 +130,49 @@ fn a_single_call_waits_out_only_a_short_pause() {
         assert_eq!(it.receipt().get("result").is_some(), is_answered, "{seconds} s");
     }
 }
+
+#[test]
+fn a_batch_whose_round_trips_come_to_more_than_its_time_is_answered_in_order() {
+    let (it, sent) = (Sourced::start(), AtomicUsize::new(0));
+    it.source.set_fault(move |method, params| match method {
+        "eth_sendRawTransaction" => {
+            sent.fetch_add(1, SeqCst);
+            Some(json!({ "result": TRANSACTION }))
+        }
+        "eth_getTransactionReceipt" => {
+            std::thread::sleep(std::time::Duration::from_millis(400));
+            Some(json!({ "result": { "transactionHash": params[0], "sent": sent.load(SeqCst) } }))
+        }
+        _ => None,
+    });
+    let mut calls = Vec::new();
+    let mut expected = Vec::new();
+    for index in 0..100 {
+        let hash = B256::with_last_byte(index);
+        calls.push(call("eth_getTransactionReceipt", json!([hash])));
+        expected.push(json!({ "transactionHash": hash, "sent": (index / 7) }));
+        if index % 7 == 6 {
+            calls.push(call("eth_sendRawTransaction", json!(["0x01"])));
+            expected.push(json!(TRANSACTION));
+        }
+    }
+    assert_eq!(results(&it, &calls), expected);
+}
+
+#[test]
+fn a_batch_that_cannot_end_in_time_keeps_the_answers_that_it_has() {
+    let (it, sent) = (Sourced::start(), Arc::<AtomicUsize>::default());
+    let counted = sent.clone();
+    it.source.set_fault(move |method, _| {
+        (method == "eth_sendRawTransaction").then(|| {
+            counted.fetch_add(1, SeqCst);
+            std::thread::sleep(std::time::Duration::from_millis(400));
+            json!({ "result": TRANSACTION })
+        })
+    });
+    let answers = results(&it, &vec![call("eth_sendRawTransaction", json!(["0x01"])); 100]);
+    let (were_sent, rest) = answers.split_at(sent.load(SeqCst));
+    assert_eq!(were_sent[0], json!(TRANSACTION));
+    assert!(were_sent.iter().all(|it| *it == json!(TRANSACTION) || it["error"]["code"] == -32020));
+    assert!(rest[1..].iter().all(|it| it["error"]["code"] == -32603), "{rest:?}");
+}
