@@ -14,8 +14,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [A released peer that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
-| [Calls and a root source's answers come on top of `--memory`](ethereum/held-headers-pass-memory.md) | `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
+| [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
 | [A late backend that no poll has met denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
@@ -432,6 +432,7 @@ Root sources, other clients, and forks of a pinned state.
 - [go-ethereum could not join a state that has a large code](ethereum/geth-gets-no-large-code.md)
 - [One large code made every go-ethereum peer a liar](ethereum/geth-sends-large-codes.md)
 - [Blocks of 14,000 transactions took a node past `--memory`](ethereum/held-headers-pass-memory.md)
+- [Calls and a source's answers took many times `--memory`](ethereum/calls-and-answers-pass-memory.md)
 - [A block of over 10 MiB could not be passed on](ethereum/large-source-answer.md)
 - [Filters and `newHeads` left out blocks that were applied together](ethereum/merged-blocks-are-left-out.md)
 - [A chain whose network id is not its chain id could not be joined](ethereum/network-id.md)

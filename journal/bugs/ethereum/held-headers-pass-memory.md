@@ -1,6 +1,6 @@
 # Blocks of 14,000 transactions took a node past `--memory`
 
-Fixed for blocks of that size, but the held headers still have no share of the setting. Calls and the source's answers still come on top of it. Found by a tester of root sources.
+Fixed for blocks of that size, but the held headers still have no share of the setting. Calls and the source's answers [still come on top of it](calls-and-answers-pass-memory.md). Found by a tester of root sources.
 
 **How it showed.** A node of 256 MiB with a window of 128 such blocks peaked at 278 MiB.
 
@@ -17,6 +17,4 @@ Fixed for blocks of that size, but the held headers still have no share of the s
 | Drop the list of a block that is over its part of a share | With a long window that is every block of mainnet. They could then not be given while the source is down, nor from a pinned backup. |
 | Take calls and answers out of the setting | One call may take 100 MB, and the least setting shares out 176 MiB, all of which has other uses. Their limits would have to fall below what go-ethereum answers. |
 
-One receipt or block is still read into a tree of values. A made-up receipt of 500,000 logs took 373 MiB.
-
-**Test.** `a_window_of_blocks_with_14_000_transactions_fits`, which fails without the fix, and `known_issue_an_answer_of_the_source_comes_on_top_of_the_setting`.
+**Test.** `a_window_of_blocks_with_14_000_transactions_fits`, which fails without the fix.

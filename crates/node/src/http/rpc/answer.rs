@@ -58,8 +58,8 @@ impl From<Question> for Question<SoFar> {
 
 impl Answer {
     /// What the root source says of one block or transaction.
-    pub(super) fn passed_on(
-        ask: impl FnOnce() -> Result<Value, SourceError> + Send + 'static,
+    pub(super) fn passed_on<T: Serialize>(
+        ask: impl FnOnce() -> Result<T, SourceError> + Send + 'static,
     ) -> Self {
         Self::PassedOn(Question::new(AnswerSize::Small, || Ok(to_json(&ask()?))))
     }

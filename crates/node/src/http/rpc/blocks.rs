@@ -11,10 +11,13 @@ use larkspur_chain::TrustedHeader;
 use larkspur_store::Error::Damaged;
 use larkspur_trie::EMPTY_ROOT;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::answer::Answer;
 use super::error::Error;
+use super::object::Object;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::head_log::BODY_FIELDS;
@@ -51,8 +54,8 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
         Found::Nowhere(null) => return Ok(null),
         Found::AtSource(block) => {
             return Ok(Answer::passed_on(move || match block.outline()? {
-                Some(outline) => Ok(fetch(&block.chain, &outline, full_transactions)?.into()),
-                None => Ok(Value::Null),
+                Some(outline) => fetch(&block.chain, &outline, full_transactions).map(Some),
+                None => Ok(None),
             }));
         }
     };
@@ -60,13 +63,15 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
     if full_transactions && !transaction_hashes(&block).is_empty() {
         let saved = source.extras().map_or(&[][..], |extras| &extras.transactions);
         let outline = outline(&header)?;
-        if !are_transactions_of(saved, &outline) {
+        let places = saved.iter().map(|it| Placed::deserialize(it).ok()).collect();
+        if !are_transactions_of(places, &outline) {
             let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
             // Only the hashes of a block's transactions are stored.
             return Ok(Answer::passed_on(move || {
-                let mut whole = fetch(&root_source.through(&header), &outline, true)?;
-                block.insert("transactions".into(), whole.remove("transactions").into());
-                Ok(block.into())
+                let whole = fetch(&root_source.through(&header), &outline, true)?;
+                let mut block = Object::deserialize(block).expect("any value can be text");
+                block.set("transactions", &whole.get::<&RawValue>("transactions"));
+                Ok(block)
             }));
         }
         block.insert("transactions".into(), saved.into());
@@ -74,19 +79,25 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
     Ok(Value::from(block).into())
 }
 
-fn are_transactions_of(given: &[Value], block: &Outline) -> bool {
+fn are_transactions_of(given: Option<Vec<Placed>>, block: &Outline) -> bool {
+    let given = given.unwrap_or_default();
     given.len() == block.transactions.len()
-        && given.iter().zip(&block.transactions).all(|(it, hash)| is_transaction(it, *hash, block))
+        && given.iter().zip(&block.transactions).all(|(it, hash)| it.is(*hash, block))
 }
 
-/// Whether `given` is the transaction `hash` of `block`. After a reorganisation, another block may list the same.
-pub(super) fn is_transaction(given: &Value, hash: B256, block: &Outline) -> bool {
-    is_hash(&given["hash"], hash)
-        && (given["blockHash"].is_null() || is_hash(&given["blockHash"], block.hash))
+/// As much of a transaction as places it in the chain.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Placed {
+    hash: B256,
+    block_hash: Option<B256>,
 }
 
-fn is_hash(json: &Value, hash: B256) -> bool {
-    B256::deserialize(json).is_ok_and(|it| it == hash)
+impl Placed {
+    /// Whether it is the transaction `hash` of `block`. After a reorganisation, another block may list the same.
+    pub(super) fn is(&self, hash: B256, block: &Outline) -> bool {
+        self.hash == hash && self.block_hash.is_none_or(|it| it == block.hash)
+    }
 }
 
 /// Where a block is to be had.
@@ -150,17 +161,17 @@ fn fetch(
     chain: &SourceChain,
     outline: &Outline,
     full_transactions: bool,
-) -> Result<Map<String, Value>, SourceError> {
+) -> Result<Object, SourceError> {
     let params = json!([outline.hash, full_transactions]);
-    chain.ask(BY_HASH, params, |block: Option<Map<String, Value>>| {
+    chain.ask(BY_HASH, params, |block: Option<Object>| {
         let block = block.ok_or(SourceError::Lacks(outline.number()))?;
-        let given = transaction_hashes(&block);
         let is_whole = if full_transactions {
-            are_transactions_of(given, outline)
+            are_transactions_of(block.get("transactions"), outline)
         } else {
-            given.len() == outline.transactions.len()
+            block.get::<Vec<IgnoredAny>>("transactions").unwrap_or_default().len()
+                == outline.transactions.len()
         };
-        if !is_whole || block.get("hash").is_some_and(|hash| !is_hash(hash, outline.hash)) {
+        if !is_whole || (block.has("hash") && block.get("hash") != Some(outline.hash)) {
             return Err(SourceError::Incomplete(outline.number()));
         }
         Ok(block)

@@ -16,6 +16,7 @@ mod logs;
 mod methods;
 mod metrics;
 mod node;
+mod object;
 mod pace;
 mod params;
 mod ranges;
@@ -104,8 +105,8 @@ impl Rpc {
         metrics: RpcMetrics,
     ) -> Self {
         let heads = Arc::new(Heads::new(source.clone(), streams));
-        let hot_bytes =
-            site.map_or(u64::MAX, |site| site.memory_bytes / HOT_DIVISOR).min(MAX_HOT_BYTES);
+        let memory_bytes = site.map_or(u64::MAX, |site| site.memory_bytes);
+        let hot_bytes = (memory_bytes / HOT_DIVISOR).min(MAX_HOT_BYTES);
         let methods = Methods::new(&Arc::new(Hot::new(source.clone(), hot_bytes)), &heads, site);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
@@ -116,7 +117,7 @@ impl Rpc {
             fetched: Fetched::default(),
             read_threads: Workers::new(READ_THREADS, cores),
             submit_threads: Workers::new(READ_THREADS, cores),
-            evm_threads: Workers::new(evm::threads(cores), cores),
+            evm_threads: Workers::new(evm::threads(cores, memory_bytes), cores),
             metrics,
         }
     }

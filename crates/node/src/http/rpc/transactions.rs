@@ -9,11 +9,12 @@ use jsonrpsee_types::error::METHOD_NOT_FOUND_CODE;
 use larkspur_evm::Origin;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use super::answer::{Answer, Question, SoFar, to_json};
-use super::blocks::{self, Found};
+use super::blocks::{self, Found, Placed};
 use super::error::Error;
+use super::object::Object;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::http::listener::AnswerSize;
@@ -145,8 +146,9 @@ pub(super) fn by_index(source: &dyn StateSource, params: &mut Params) -> Result<
             return Ok("null".into());
         };
         let params = json!([block.hash, index]);
-        chain.ask("eth_getTransactionByBlockHashAndIndex", params, |found: Value| {
-            if !blocks::is_transaction(&found, *hash, block) {
+        chain.ask("eth_getTransactionByBlockHashAndIndex", params, |found: Option<Object>| {
+            let place = found.as_ref().and_then(Object::read::<Placed>);
+            if !place.is_some_and(|it| it.is(*hash, block)) {
                 return Err(SourceError::Incomplete(block.number()));
             }
             Ok(to_json(&found))
@@ -185,21 +187,21 @@ fn ask_of_block(
 }
 
 pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
-    let unmined = if source.is_pinned() { |_| Value::Null } else { as_pending };
+    let unmined = if source.is_pinned() { |_| None } else { as_pending };
     look_up("eth_getTransactionByHash", source, params, unmined)
 }
 
-fn as_pending(mut transaction: Value) -> Value {
+fn as_pending(mut transaction: Object) -> Option<Object> {
     for field in ["blockHash", "blockNumber", "blockTimestamp", "transactionIndex"] {
-        if let Some(value) = transaction.get_mut(field) {
-            *value = Value::Null;
+        if transaction.has(field) {
+            transaction.set(field, &Value::Null);
         }
     }
-    transaction
+    Some(transaction)
 }
 
 pub(super) fn receipt(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
-    look_up("eth_getTransactionReceipt", source, params, |_| Value::Null)
+    look_up("eth_getTransactionReceipt", source, params, |_| None)
 }
 
 /// A client that is told of a mined transaction reads its effects next. So one in a block that we have not
@@ -208,7 +210,7 @@ fn look_up(
     method: &'static str,
     source: &dyn StateSource,
     params: &mut Params,
-    unmined: fn(Value) -> Value,
+    unmined: fn(Object) -> Option<Object>,
 ) -> Result<Answer, Error> {
     let hash = params.hash()?;
     // A node that is not synced has nothing to judge the source by, or was started without its source.
@@ -218,8 +220,9 @@ fn look_up(
         let last = U64::from(header.number);
         return Ok(Answer::PassedOnSoFar(Question::new(AnswerSize::Small, move || {
             let found = find(&chain, method, hash)?;
-            let later = U64::deserialize(&found["blockNumber"]).ok().filter(|it| *it > last);
-            let found = if later.is_some() { unmined(found) } else { found };
+            let later =
+                found.as_ref().and_then(|it| it.get::<U64>("blockNumber")).filter(|it| *it > last);
+            let found = if later.is_some() { found.and_then(unmined) } else { found };
             Ok(SoFar { json: to_json(&found), until: later.map(|it| it.to()) })
         })));
     }
@@ -233,7 +236,11 @@ fn look_up(
 }
 
 /// The source's answer to `method` about transaction `hash`.
-fn find(chain: &SourceChain, method: &'static str, hash: B256) -> Result<Value, SourceError> {
+fn find(
+    chain: &SourceChain,
+    method: &'static str,
+    hash: B256,
+) -> Result<Option<Object>, SourceError> {
     let is_listed = chain.is_known_to_list(hash);
     let judge = |found| judge_found(chain, hash, is_listed, found);
     // If our own block shows whether the answer is right, that saves the source a probe.
@@ -243,10 +250,10 @@ fn find(chain: &SourceChain, method: &'static str, hash: B256) -> Result<Value, 
         chain.ask(method, json!([hash]), judge)
     };
     let found = match found {
-        Err(SourceError::Unproven(_)) if chain.ensure_is_pending(hash).is_ok() => Value::Null,
+        Err(SourceError::Unproven(_)) if chain.ensure_is_pending(hash).is_ok() => None,
         found => found?,
     };
-    if found.is_null() {
+    if found.is_none() {
         chain.ensure_no_failover()?;
     }
     Ok(found)
@@ -257,18 +264,17 @@ fn judge_found(
     chain: &SourceChain,
     hash: B256,
     is_listed: bool,
-    found: Option<Map<String, Value>>,
-) -> Result<Value, SourceError> {
-    let found = Value::from(found);
-    match (U64::deserialize(&found["blockNumber"]), B256::deserialize(&found["blockHash"])) {
-        (Ok(number), Ok(_)) if !chain.is_near(number.to()) && !is_listed => {}
-        (Ok(number), Ok(block)) => chain.ensure_has(number.to(), block)?,
-        (Ok(number), Err(_)) => {
-            chain.ensure_no_recent(|it| {
-                it.transactions.contains(&hash) && U64::from(it.number()) != number
-            })?;
+    found: Option<Object>,
+) -> Result<Option<Object>, SourceError> {
+    let Some(found) = found else { return chain.ensure_is_unmined(hash, None).map(|()| None) };
+    match (found.get::<U64>("blockNumber").map(|it| it.to()), found.get("blockHash")) {
+        (Some(number), Some(_)) if !chain.is_near(number) && !is_listed => {}
+        (Some(number), Some(block)) => chain.ensure_has(number, block)?,
+        (Some(number), None) => {
+            chain
+                .ensure_no_recent(|it| it.transactions.contains(&hash) && it.number() != number)?;
         }
-        (Err(_), _) => chain.ensure_is_unmined(hash, Origin::deserialize(&found).ok())?,
+        (None, _) => chain.ensure_is_unmined(hash, found.read())?,
     }
-    Ok(found)
+    Ok(Some(found))
 }

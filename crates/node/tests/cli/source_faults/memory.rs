@@ -1,10 +1,11 @@
-//! What the source's blocks and answers take of `--memory`.
+//! What the source's blocks and answers, and calls, take of `--memory`.
 
 use alloy_primitives::{B256, U64, U256};
 use serde_json::json;
 
-use super::{NETWORK, Sourced};
+use super::{NETWORK, Sourced, TRANSACTION};
 use crate::RUN;
+use crate::common::USER;
 use crate::source::block;
 
 const MEMORY_MIB: u64 = 256;
@@ -14,7 +15,7 @@ fn with_the_least_memory() -> Sourced {
     it.node.stop();
     it.place.write("network.toml", &NETWORK.replace("32", "128").replace("1s", "200ms"));
     let flags = format!("--root-source {} --fresh-intervals 5000", it.source.url);
-    let node = it.place.start(&format!("{RUN} {flags} --memory {MEMORY_MIB}MiB"));
+    let node = it.place.start(&format!("{RUN} {flags} --memory {MEMORY_MIB}MiB --evm-fork osaka"));
     node.wait_for_block(1);
     Sourced { node, ..it }
 }
@@ -39,11 +40,54 @@ fn a_window_of_blocks_with_14_000_transactions_fits() {
 }
 
 #[test]
-fn known_issue_an_answer_of_the_source_comes_on_top_of_the_setting() {
+fn so_do_a_receipt_and_a_block_of_many_small_parts() {
     let it = with_the_least_memory();
     let logs = vec![json!({ "data": "0x" }); 500_000];
     it.source.reply_to("eth_getTransactionReceipt", json!({ "result": { "logs": logs } }));
     it.node.wait_until("the receipt", |_| it.receipt()["result"].is_object());
-    let peak_mib = it.node.peak_memory_mib();
-    assert!((MEMORY_MIB..4 * MEMORY_MIB).contains(&peak_mib), "{peak_mib} MiB");
+
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    a2["transactions"] = json!([TRANSACTION]);
+    it.reach_block(a2);
+    let whole = json!({ "transactions": [{ "hash": TRANSACTION, "accessList": logs }] });
+    it.source.reply_to("eth_getBlockByHash", json!({ "result": whole }));
+    let block = || it.node.call("eth_getBlockByNumber", json!(["latest", true]));
+    it.node.wait_until("the block", |_| block()["result"]["transactions"] == whole["transactions"]);
+    assert!(it.node.peak_memory_mib() < MEMORY_MIB, "{} MiB", it.node.peak_memory_mib());
+}
+
+/// By how many MiB a node grows when one client makes so many calls at once, each up to two of a call's limits.
+fn growth_by_heavy_calls(count: usize) -> u64 {
+    // Thirty frames take a mebibyte each, and the last writes to transient storage for ever.
+    const CODE: &str = "0x5f620fff0052601d36116018575f5f366001015f5f305af15b5a5a5d601856";
+    let it = with_the_least_memory();
+    let mut a2 = json!(larkspur_evm::Header::default());
+    for (name, value) in block((0xa2, 0xa1, it.root)).as_object().unwrap() {
+        a2[name] = value.clone();
+    }
+    it.reach_block(a2);
+    let before_mib = it.node.peak_memory_mib();
+    let call = || {
+        let params = json!([{ "to": USER }, "latest", { USER.to_string(): { "code": CODE } }]);
+        it.node.wait_until("the call's end", |_| {
+            it.node.call("eth_call", params.clone())["error"].to_string().contains("memory")
+        });
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..count {
+            scope.spawn(call);
+        }
+    });
+    it.node.peak_memory_mib() - before_mib
+}
+
+#[test]
+fn one_clients_calls_take_no_more_than_half_as_much_again() {
+    assert!(growth_by_heavy_calls(8) < MEMORY_MIB / 2);
+}
+
+/// The setting has an eighth for calls and answers.
+#[test]
+fn known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it() {
+    assert!((MEMORY_MIB / 8..MEMORY_MIB / 2).contains(&growth_by_heavy_calls(1)));
 }

@@ -10,8 +10,11 @@ use crate::http::latency::take_usual_slices;
 use crate::http::rpc::error::Error;
 use crate::http::rpc::workers::Kind;
 
-/// A call takes up to about 100 MB, and one client gets half of the threads.
-const MAX_THREADS: usize = 8;
+/// One client gets half of the threads.
+const MAX_THREADS: u64 = 8;
+
+/// A call takes up to about 100 MB. All together must fit in the memory that an operator leaves beside `--memory`.
+const BYTES_PER_THREAD: u64 = 128 << 20;
 
 /// Below the threads that serve peers, which have 10.
 const NICENESS: i32 = 15;
@@ -20,13 +23,13 @@ thread_local! {
     static IS_EVM_THREAD: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(in crate::http::rpc) fn threads(cores: usize) -> Kind {
+pub(in crate::http::rpc) fn threads(cores: usize, memory_bytes: u64) -> Kind {
     let on_start = || {
         IS_EVM_THREAD.set(true);
         take_usual_slices();
         rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
     };
-    let threads = (2 * cores).min(MAX_THREADS);
+    let threads = (2 * cores).min((memory_bytes / BYTES_PER_THREAD).clamp(2, MAX_THREADS) as usize);
     Kind { name: "evm", threads, on_start }
 }
 
@@ -60,7 +63,7 @@ mod tests {
             return assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"));
         }
         crate::driver::abort_on_panic::install();
-        let workers = Workers::new(threads(1), 1);
+        let workers = Workers::new(threads(1, 0), 1);
         let spawn = async |work: fn() -> Result<u8, Error>| {
             workers.run(Host::of([127, 0, 0, 1].into()), move || catch_panic(work)).await?
         };
