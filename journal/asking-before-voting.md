@@ -38,5 +38,9 @@ The same thought removed the drafts. The plan was to hide them from peers and to
 - **A node that is behind, when no peer has the header.** It is at block 2 and knows header 141. The real block 3 and a second one both have block 2 as parent, a quorum's signatures and a date before 141's. Only headers 4 to 140 tell them apart.
   A validator that waits for each confirmation sends header 4 only once block 3 is confirmed. So to refuse the second block is to refuse the real one, as [two tries](bugs/blocks/confirmed-before-hearing.md) showed.
 - **Two groups of nodes that are cut off from each other.** Each has witnesses. A majority would need a list of members, and nodes have none.
+  A node whose last witness has said goodbye is such a group, if that peer comes back out of reach.
+- **A node whose named peers are all down.** Its folder is the same whether it is current or an old copy. The promise that a node takes the block after its own, and the promise that an old disk catches up first, ask for opposite answers. The second is kept.
+- **A folder that is rolled back whole, with `--go-on-from` still set.** The node has the files and flags of the start at which the word was true. A flag that expired would need a time limit, and a snapshot can bring back the clock too.
+- **A frozen container, to `block`.** It sees only the lock. A sign of life would cost each `block` up to a second, and would still not show a cut link. The node itself confirms nothing while it is frozen, and asks when it wakes.
 
-Both need two signed blocks of one number, which only the signer can prevent.
+To lose a block in any of these ways takes two signed blocks of one number, and [the signer refuses that](bugs/blocks/last-number-signed-again.md#one-rule-instead).

@@ -1,6 +1,6 @@
 # Catching up before voting
 
-Extended by [asking before voting](asking-before-voting.md).
+Extended by [asking before voting](asking-before-voting.md). Overturned in one point: the record beside a key now [refuses the same height too](bugs/blocks/last-number-signed-again.md#one-rule-instead).
 
 ## The problem
 

@@ -10,9 +10,11 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
-| [`sign` follows a proposer that has no record](blocks/last-number-signed-again.md) | `known_issue_sign_does_not_follow_a_proposer_that_has_lost_its_record` |
+| [A submitted rival of a handover stops no reads](trust/refused-handover-halts.md#two-promises-that-contradict-each-other) | `known_issue_a_second_handover_that_is_only_submitted_stops_reads` |
+| [A node whose named peers are all down takes no block](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_own` |
+| [`--go-on-from` counts again after the whole folder is rolled back](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
-| [A released peer that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
+| [A peer of 0.1.0 that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
@@ -82,6 +84,12 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A handover of over 32 KiB from `block --key` was refused](blocks/large-handover-refused.md)
 - [A node that was shown the winner and its child confirmed the loser's child](blocks/losers-child-confirmed.md)
 - [A node that had not caught up signed and confirmed a number again](blocks/old-disk-votes.md)
+- [A stranger at block 0, and a peer of 0.2.0 in repair, counted as word of the network](blocks/empty-peers-as-witnesses.md)
+- [A node with a slow clock voted far behind its peer](blocks/slow-clock-votes.md)
+- [A node voted below a handover that it had saved](blocks/saved-handover-did-not-count.md)
+- [A restart's file let a node vote unheard at every start](blocks/restart-was-a-standing-word.md)
+- [`block` built on the backup of a released node](blocks/released-backup-votes.md)
+- [`block` said that a node without peers had not heard from one](blocks/lone-node-said-to-wait-for-a-peer.md)
 - [A node confirmed blocks until it noticed a cut](blocks/stale-word.md)
 - [A second block was refused, and confirmed when it was sent again](blocks/refused-rival-vouches-for-itself.md)
 - [The upgrade made a stray unchecked block final](blocks/upgrade-makes-a-stray-block-final.md)

@@ -207,7 +207,7 @@ func keepProof(name string, equivocate func(*chain) []any) {
 	stop(late)
 }
 
-// holdTheLoser gives a node that is cut off a second block for one number. The chain goes on from the first.
+// holdTheLoser gives a node that is cut off a second block for one number, at its operator's word. The chain goes on from the first.
 func holdTheLoser() {
 	c, genesis := newChain("loser.toml", time.Hour, 300, 0)
 	l, server := newJoiner(c, "loser"), founder(c, genesis, "loser-server", nil)
@@ -227,7 +227,10 @@ func holdTheLoser() {
 		loser := c.fork(c.head().Number)
 		n.mayFollow(loser)
 		n.fault("a block that will lose")
-		n.hand(loser, loser.extend(1).Number)
+		second := loser.extend(1)
+		n.expect("votes", n.offerWith(patient, loser, second).Result == nil, "it confirms no new block while it is cut off")
+		n.goOnFrom(second.Number-1, n.terminate)
+		n.hand(loser, second.Number)
 		c.extend(1)
 		c.halt.Unlock()
 		meanwhile()

@@ -165,7 +165,7 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 			l.noteBlocks(message, &read)
 		}
 		switch lies := lieEvery > 0 && rand.N(lieEvery) == 0; {
-		case id == getBlocks && l.barred[id].Load() && decode[[]uint64](message)[3] == 0:
+		case id == getBlocks && (l.isWithheld() || l.barred[id].Load()) && decode[[]uint64](message)[3] == 0:
 			// A peer without blocks still answers a request for a header alone. It is asked for one that it cannot have.
 			message = encode(decode[[]uint64](message)[0], uint64(math.MaxInt64), uint64(1), uint64(0))
 		case asks && id != getHandovers && l.isWithheld(), l.barred[id].Load():

@@ -26,11 +26,13 @@ pub enum Voter {
     CaughtUp,
     /// It is running, and is behind or may be.
     CatchingUp,
+    /// The same, with nobody to ask.
+    CatchingUpAlone,
     /// It is not running, and was given peers when it last was.
     Stopped,
-    /// It is not running, and had nobody to ask when it last was. Or it has never run.
+    /// It is not running, and had nobody to ask when it last was.
     StoppedAlone,
-    /// It has a key, and has not run under this version. Earlier ones leave no sign of whether they were given peers.
+    /// It has not run under this version. Earlier ones leave no sign of whether they were given peers.
     Unknown,
 }
 
@@ -38,39 +40,33 @@ impl Voter {
     /// That of `datadir`. The node's own process must not call this.
     pub fn of(datadir: &DataDir) -> io::Result<Self> {
         let file = match File::open(datadir.vote_lock()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                return Ok(if datadir.key_file().exists() {
-                    Self::Unknown
-                } else {
-                    Self::StoppedAlone
-                });
-            }
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::Unknown),
             file => file?,
         };
+        let is_alone = file.metadata()?.len() == ALONE_BYTES;
         Ok(match fcntl_getlk(&file, &Flock::from(FlockType::WriteLock))? {
             Some(lock) if lock.typ == FlockType::WriteLock && !lock.pid.is_some_and(is_paused) => {
                 Self::CaughtUp
             }
+            Some(_) if is_alone => Self::CatchingUpAlone,
             Some(_) => Self::CatchingUp,
-            None if file.metadata()?.len() == ALONE_BYTES => Self::StoppedAlone,
+            None if is_alone => Self::StoppedAlone,
             None => Self::Stopped,
         })
     }
 
-    /// Has the new backup `to` count as stopped among peers, if the node of `from` was given any.
+    /// Has the new backup `to` count as the node of `from` would once it is stopped.
     pub fn pass_on(from: &DataDir, to: &DataDir) -> io::Result<()> {
-        if !Self::was_given_peers(from) {
-            return Ok(());
+        let Ok(original) = from.vote_lock().metadata() else { return Ok(()) };
+        if original.len() != ALONE_BYTES {
+            go_on::spend_all(to)?;
         }
-        go_on::spend_all(to)?;
         let path = to.vote_lock();
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+        let file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+        file.set_len(original.len())?;
+        file.sync_all()?;
         sync_name(&path)
-    }
-
-    /// Whether the node of `datadir` has run, and named another when it last started.
-    fn was_given_peers(datadir: &DataDir) -> bool {
-        datadir.vote_lock().metadata().is_ok_and(|file| file.len() != ALONE_BYTES)
     }
 }
 

@@ -1,5 +1,7 @@
 # A full disk kept a key from signing its number again
 
+Overturned: [the store no longer lists blocks](last-number-signed-again.md#one-rule-instead), so `block` writes nothing there.
+
 Fixed. A tester of the tools found it. No release has it.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # The last number was signed again from a disk that was one block old
 
-Fixed. It was known, and a tester of the tools showed it with a restored backup.
+Fixed, but the first fixes are overturned: see [the last part](#one-rule-instead). It was known, and a tester of the tools showed it with a restored backup.
 
 ## How it showed
 
@@ -28,12 +28,22 @@ Two more syncs for each signature, and `block --key` writes one small file in th
 A validator whose node dies between `block` and `submit` must submit that same block elsewhere, or give `--instead-of`. So must each validator who uses `sign` after a refusal.
 Not caught: a block that was made from this store and confirmed by another node, and a copy that was taken between `block` and `submit`. There [the node's own verdict](heard-was-a-latch.md) is the only guard.
 
-**Open.** A tester of that change showed that a cosigner's record is only as good as the proposer's, for the last number. If the proposer's key is piped, or its record was restored too, `sign` follows it to a second block.
+A tester of that change showed that a cosigner's record is only as good as the proposer's, for the last number. If the proposer's key is piped, or its record was restored too, `sign` follows it to a second block.
 `sign` sees the same two headers as after a failed `submit`, and to refuse both halts the tutorial's loop.
+
+## One rule instead
+
+The record had four ways to allow a second block, and testers lost a confirmed block, or halted reads, through each of the three automatic ones. The store's list showed only that *this* node had not confirmed the first block.
+It let a key sign again from a frozen container, from a node whose peer had come back out of reach, and from the backup that a restart was made from.
+
+Now only `--instead-of` allows one, and `made.json` is gone. What had spoken against that was the halt after a failed `submit`. Tendermint's signer has an answer to it: asked for something that differs only in its time, it gives the earlier one.
+The record has the date, and `block --key` makes the very same block from the same changes. So a loop that repeats a failed round goes on by itself, and `sign` sees a hash that it knows.
+
+A loop that drops the failed changes and goes on with others now halts, and so does one whose block was refused for its date. That is the price: the signer cannot know that no node has the first block.
+A key that is piped, or whose record is rolled back with the machine, has no guard of its own.
 
 ## Test
 
-`the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_signed_again_after_a_crash` and
-`no_block_is_made_from_the_backup_of_a_node_that_has_peers_until_it_has_heard_from_them` in `crates/node/tests/cli/votes.rs`.
-Also `sign_signs_a_number_again_only_in_place_of_a_block_that_is_named`, `a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_has_heard_a_peer` and `a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch`.
-Three tests in `handovers.rs` and `trust.rs` there sign two histories on purpose, and now delete the record first.
+In `crates/node/tests/cli/votes.rs`: `the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_made_again_from_the_same_changes_after_a_crash`,
+`a_second_block_is_not_signed_from_the_same_store_since_another_node_may_have_the_first` and `sign_does_not_follow_a_proposer_that_has_lost_its_record`.
+Five tests in `handovers.rs` and `trust.rs` there sign two histories on purpose, and delete the record first.

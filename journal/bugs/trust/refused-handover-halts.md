@@ -26,6 +26,14 @@ A handover that is sent again is now refused as a second header, and not for its
 
 A peer's stray handover still halts a node if its date looks right, if its parent is no longer in memory, or if it comes before the real block.
 
+## Two promises that contradict each other
+
+Two valid chains must stop a node's reads, and a wrong time must halt nobody. Take a handover that was dated 12 s ahead and refused, and whose number was signed again. Twelve seconds later it is, byte for byte,
+a valid second handover. A node that never saw the refusal has nothing else to go by. So one of the two promises must break for it, whoever brings it.
+
+The node goes by who brings it. A submitted one is most likely a retry, and stops nothing. One from a peer is most likely a chain that some node follows, and stops reads. Both choices have a test that is marked as a known issue.
+Nodes of this version never pass such a handover on, and [no longer apply one as a draft](../../asking-before-voting.md).
+
 ## Test
 
 `a_refused_handover_that_is_sent_again_halts_nothing` and the five after it in `crates/sync/tests/traps/votes.rs`.

@@ -73,6 +73,24 @@ fn joins_following_restarts_and_backups_carry_on_across_handovers_and_an_expired
 
 #[test]
 fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
+    join_across_three_files(|_, _, node, follower| {
+        node.stop();
+        follower
+    });
+}
+
+#[test]
+fn so_it_does_if_each_earlier_node_was_killed() {
+    join_across_three_files(|place, name, node, follower| {
+        let number = follower.status()["number"].clone();
+        drop(node);
+        drop(follower);
+        place.start(&format!("{RUN} --datadir {name} --network {name}.toml --go-on-from {number}"))
+    });
+}
+
+/// `take_over` ends a node, and returns its follower, whose name it is given.
+fn join_across_three_files(take_over: fn(&Place, &str, Running, Running) -> Running) {
     let (place, first) = network();
     extend(&place, "data", "ab", Some("c"));
     extend(&place, "data", "c", None);
@@ -80,13 +98,13 @@ fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
     place.output("network current --datadir data --to second.toml");
     let second = join(&place, "second", "second.toml", &first);
     second.wait_for_block(2);
-    first.stop();
+    let second = take_over(&place, "second", first, second);
     extend(&place, "second", "c", Some("d"));
     extend(&place, "second", "d", None);
     place.output("network current --datadir second --to third.toml");
     let third = join(&place, "third", "third.toml", &second);
     third.wait_for_block(4);
-    second.stop();
+    let third = take_over(&place, "third", second, third);
     extend(&place, "third", "d", Some("e"));
     extend(&place, "third", "e", None);
 
@@ -213,6 +231,7 @@ fn two_headers_for_one_number_are_in_the_log_status_and_metrics_of_every_node() 
     let (place, first) = network();
     place.write("changes.json", &json!([{ "address": KEPT, "nonce": 7 }]).to_string());
     let rival = place.output("block changes.json --datadir data --key a.key --key b.key");
+    place.forget_what_was_signed();
     extend(&place, "data", "ab", None);
     let second = join(&place, "second", "network.toml", &first);
     second.wait_for_block(1);

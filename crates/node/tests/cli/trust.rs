@@ -62,6 +62,7 @@ fn two_fresh_headers_for_one_number_stop_reads_also_after_a_crash() {
     let (place, node) = network();
     make_block(&place, &json!([{ "address": KEPT, "nonce": 7 }]), "--key a.key --key b.key");
     fs::rename(place.path("block.json"), place.path("rival.json")).unwrap();
+    place.forget_what_was_signed();
     extend(&place, "data", "ab", None);
     place.refuses("submit rival.json --datadir data", 1, &["already signed another header"]);
     drop(node);

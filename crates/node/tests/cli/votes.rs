@@ -20,6 +20,28 @@ fn restore(place: &Place) {
     fs::remove_dir_all(place.path("spare")).unwrap();
 }
 
+/// Has the next block differ from the last that was made, and not only in its date.
+fn change_the_changes(place: &Place) {
+    place.write("changes.json", &json!([{ "address": KEPT, "balance": 77 }]).to_string());
+}
+
+/// The command `line`, which must be refused, with the flag that the refusal names.
+fn with_the_operators_word(place: &Place, line: &str) -> String {
+    let refused = place.command(line).output().unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(!refused.status.success() && refused.stdout.is_empty(), "{said}");
+    let first = said.split_once("--instead-of ").unwrap().1.split_whitespace().next().unwrap();
+    format!("{line} --instead-of {first}")
+}
+
+/// The command that runs the node with a peer which never answers, and that peer's socket.
+fn run_with_a_silent_peer(place: &Place) -> (String, std::net::TcpListener) {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let at = silent.local_addr().unwrap();
+    let peer = place.output(&format!("key enode --datadir gone --at {at}"));
+    (format!("{RUN} --peer {peer}"), silent)
+}
+
 fn start_and_stop(place: &Place, line: &str) {
     let node = place.start(line);
     node.wait_until("it has started", |status| status["reason_code"] != "starting");
@@ -139,10 +161,7 @@ fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let at = silent.local_addr().unwrap();
-    let run =
-        format!("{RUN} --peer {}", place.output(&format!("key enode --datadir gone --at {at}")));
+    let (run, _silent) = run_with_a_silent_peer(&place);
     start_and_stop(&place, &run);
     place.output("backup --datadir data --to copy");
     let go_on = format!("{run} --go-on-from 1");
@@ -219,8 +238,6 @@ fn a_key_signs_no_earlier_number_from_the_old_disk_of_a_node_that_has_nobody_to_
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     place.output("backup --datadir data --to copy");
-    // This one is never submitted, and its number is signed again.
-    make_block(&place, &json!([]), "--key a.key --key b.key");
     set_balance(&place, "data", KEPT, 20);
     set_balance(&place, "data", KEPT, 30);
     node.stop();
@@ -264,6 +281,7 @@ fn the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_
     set_balance(&place, "data", KEPT, 10);
     node.stop();
     restore(&place);
+    change_the_changes(&place);
     let again = format!("{BLOCK} --key a.key --key b.key");
     place.refuses(&again, 1, &["has signed block 1", "a.key.signed"]);
     let node = place.start(RUN);
@@ -275,14 +293,14 @@ fn the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_
 }
 
 #[test]
-fn a_block_that_its_node_never_got_is_signed_again_after_a_crash() {
+fn a_block_that_its_node_never_got_is_made_again_from_the_same_changes_after_a_crash() {
     let (place, node) = network();
-    make_block(&place, &json!([]), "--key a.key");
-    place.output("sign block.json --key b.key");
-    make_block(&place, &json!([]), "--key a.key");
+    make_block(&place, &json!([{ "address": KEPT, "balance": 10 }]), "--key a.key");
+    let first = place.output("sign block.json --key b.key");
     drop(node);
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 10);
+    assert_eq!(fs::read_to_string(place.path("block.json")).unwrap(), first);
     node.wait_for_block(1);
 }
 
@@ -304,6 +322,7 @@ fn a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_
     let node = place.start(&format!("{RUN} --datadir own --peer {}", peer.enode()));
     node.wait_for_block(1);
     make_block(&place, &json!([]), "--key a.key");
+    change_the_changes(&place);
     place.refuses("block changes.json --datadir own --key a.key", 1, &["has signed block 2"]);
     place.output("sign block.json --key b.key");
     place.refuses("block changes.json --datadir own --key b.key", 1, &["has signed block 2"]);
@@ -316,7 +335,7 @@ fn a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch() {
     fs::rename(place.path("block.json"), place.path("old.json")).unwrap();
     let heir = place.output("key address a.key");
     make_block(&place, &json!([]), &format!("--key a.key --key b.key --next-validator {heir}"));
-    place.output(&format!("{BLOCK} --key a.key"));
+    place.output(&with_the_operators_word(&place, &format!("{BLOCK} --key a.key")));
     place.output(SUBMIT);
     extend(&place, "data", "a", None);
     place.refuses("sign old.json --key a.key", 1, &["has signed block 2"]);
@@ -330,11 +349,7 @@ fn sign_signs_a_number_again_only_in_place_of_a_block_that_is_named() {
         place.output("sign block.json --key a.key");
     }
     make_block(&place, &json!([{ "address": KEPT, "balance": 1 }]), "");
-    let refused = place.command("sign block.json --key a.key").output().unwrap();
-    let said = String::from_utf8(refused.stderr).unwrap();
-    assert!(!refused.status.success() && refused.stdout.is_empty(), "{said}");
-    let first = said.split_once("--instead-of ").unwrap().1.split_whitespace().next().unwrap();
-    let again = format!("sign block.json --key a.key --instead-of {first}");
+    let again = with_the_operators_word(&place, "sign block.json --key a.key");
     place.output(&again);
 
     make_block(&place, &json!([{ "address": KEPT, "balance": 2 }]), "");
@@ -342,14 +357,13 @@ fn sign_signs_a_number_again_only_in_place_of_a_block_that_is_named() {
 }
 
 #[test]
-fn a_block_that_its_store_could_not_list_is_signed_again_from_that_folder_alone() {
+fn a_second_block_is_not_signed_from_the_same_store_since_another_node_may_have_the_first() {
     let (place, _node) = network();
-    place.output("backup --datadir data --to copy");
-    fs::create_dir(place.path("data/state/made.json")).unwrap();
-    make_block(&place, &json!([]), "--key a.key --key b.key");
-    fs::remove_dir(place.path("data/state/made.json")).unwrap();
-    place.refuses("block changes.json --datadir copy --key a.key", 1, &["has signed block 1"]);
-    set_balance(&place, "data", KEPT, 10);
+    make_block(&place, &json!([]), "--key b.key");
+    change_the_changes(&place);
+    place.refuses(&format!("{BLOCK} --key a.key --key b.key"), 1, &["has signed block 1"]);
+    // A refusal binds none of the other keys.
+    place.output("sign block.json --key a.key");
 }
 
 #[test]
@@ -359,24 +373,47 @@ fn no_block_is_made_from_the_folder_of_a_released_version_until_this_one_has_run
     node.stop();
     fs::remove_file(place.path("data/vote.larkspur-lock")).unwrap();
     place.refuses(BLOCK, 1, &["its peers may have gone past"]);
+    place.output("backup --datadir data --to before");
+    place.refuses("block changes.json --datadir before", 1, &["its peers may have gone past"]);
     start_and_stop(&place, RUN);
     place.output(BLOCK);
+    place.output("backup --datadir data --to after");
+    place.output("block changes.json --datadir after");
 }
 
 #[test]
-fn sign_follows_a_proposer_who_signs_its_own_number_again_and_no_other() {
-    let (place, _node) = network();
-    for balance in [1, 2] {
-        make_block(&place, &json!([{ "address": KEPT, "balance": balance }]), "--key a.key");
-        place.output("sign block.json --key b.key");
-    }
-    place.output("key new c.key");
-    make_block(&place, &json!([]), "--key c.key");
-    place.refuses("sign block.json --key b.key", 1, &["--instead-of"]);
+fn a_backup_from_which_the_network_was_restarted_confirms_nothing_until_it_has_heard_its_peer() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    place.output("network restart --network network.toml --datadir data --to network.toml");
+    make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
+    let (run, _silent) = run_with_a_silent_peer(&place);
+    let _node = place.start(&run);
+    place.refuses(SUBMIT, 1, &["--go-on-from 1"]);
+}
+
+/// The node then has the very folder and flags of the start at which the word was true.
+#[test]
+fn known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back() {
+    let (place, node) = network();
+    node.stop();
+    place.output("backup --datadir data --to copy");
+    let (run, _silent) = run_with_a_silent_peer(&place);
+    let go_on = format!("{run} --go-on-from 0");
+    let node = place.start(&go_on);
+    set_balance(&place, "data", KEPT, 10);
+    drop(node);
+    restore(&place);
+    fs::remove_file(place.path("data/go-on.larkspur-spent")).unwrap();
+    let _node = place.start(&go_on);
+    change_the_changes(&place);
+    place.output(BLOCK);
+    place.refuses(&format!("{BLOCK} --key a.key"), 1, &["has signed block 1"]);
 }
 
 #[test]
-fn known_issue_sign_does_not_follow_a_proposer_that_has_lost_its_record() {
+fn sign_does_not_follow_a_proposer_that_has_lost_its_record() {
     let (place, node) = network();
     place.output("backup --datadir data --to copy");
     make_block(&place, &json!([]), "--key a.key");
@@ -384,8 +421,18 @@ fn known_issue_sign_does_not_follow_a_proposer_that_has_lost_its_record() {
     place.output(SUBMIT);
     node.stop();
     restore(&place);
+    change_the_changes(&place);
     place.refuses(&format!("{BLOCK} --key a.key"), 1, &["has signed block 1"]);
     fs::remove_file(place.path("a.key.signed")).unwrap();
     make_block(&place, &json!([]), "--key a.key");
-    place.output("sign block.json --key b.key");
+    place.refuses("sign block.json --key b.key", 1, &["has signed block 1"]);
+}
+
+#[test]
+fn a_node_that_names_no_peer_is_not_said_to_wait_for_one() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.signal(Signal::STOP);
+    wait_until("it is paused", || !place.command(BLOCK).output().unwrap().status.success());
+    place.refuses(BLOCK, 1, &["its store is closed", "larkspur status"]);
 }

@@ -13,7 +13,7 @@ use larkspur_chain::{Header, SignedHeader, TrustedHeader, Untrusted};
 use larkspur_store::Highest;
 use larkspur_wire::{PeerId, Raw};
 
-use super::witnesses::{Base, Word};
+use super::witnesses::Word;
 use super::{Chain, Question};
 use crate::config::{Config, LATE_ROOTS, LISTENING, REPLY_TIMEOUT};
 
@@ -64,6 +64,7 @@ impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
         let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
+        let reached = reached.max(self.witnesses.reached_by_another_clock());
         if self.base().is_none_or(|base| base.number < reached) || self.has_left_base() {
             return CatchUp::Behind(reached);
         }
@@ -150,7 +151,10 @@ impl Chain {
     /// Where no link is known, its date decides: it must not be from after the highest header, nor, if no such is
     /// known, from after this node started.
     pub(crate) fn may_be_replayed(&self, header: &TrustedHeader) -> bool {
-        if self.hearing.barred == Some(header.hash()) {
+        // A date says nothing if our clock may be slow.
+        if self.hearing.barred == Some(header.hash())
+            || header.number <= self.witnesses.reached_by_another_clock()
+        {
             return false;
         }
         let lost = self.vouched_lost().map(|lost| *lost);
@@ -196,18 +200,15 @@ impl Chain {
         self.hearing.highest = Some(Highest { heard_number, ..higher });
     }
 
-    /// Takes in what an opened store has `saved`. An operator who restarts the network from its base, or names that
-    /// as the block to go on from, has said where the network is.
+    /// Takes in what an opened store has `saved`. An operator who names its base as the block to go on from
+    /// has said where the network is.
     pub(super) fn resume_hearing(&mut self, saved: Option<Highest>) {
         let is_first = self.hearing.opened_ms.is_none();
         self.hearing.opened_ms.get_or_insert(self.known.unix_ms);
         let Some(base) = self.base().filter(|_| is_first) else { return };
-        let is_named = self.hearing.go_on_from == Some(base.number);
-        let is_restart = self.known.validators.epoch().restarted_from == Some(base.hash());
-        if is_named || is_restart {
+        if self.hearing.go_on_from == Some(base.number) {
             self.witnesses.on_operators_word();
-        }
-        if !is_named {
+        } else {
             self.hearing.highest = saved;
         }
     }
@@ -219,6 +220,17 @@ impl Chain {
         if self.base().is_none_or(|base| !may_be_ours(base) && !self.is_from_future(header)) {
             self.witnesses.on_news(peer);
             self.hearing.news_number = self.hearing.news_number.max(Some(header.number));
+        }
+    }
+
+    /// Notes a header that `peer` has shown, if that is a named one and the header is from the future. Any stranger can
+    /// replay a misdated header, and must not halt the chain with it.
+    pub(super) fn note_if_early(&mut self, peer: PeerId, signed: &SignedHeader) {
+        if self.witnesses.is_named(peer)
+            && self.is_from_future(&signed.header)
+            && self.known.validators.verify(signed.clone(), self.known.unix_ms).is_ok()
+        {
+            self.witnesses.on_early_header(peer, signed.header.number);
         }
     }
 
@@ -235,6 +247,13 @@ impl Chain {
         if let Some(highest) = highest {
             self.raise_highest(highest);
         }
+        // The history of validators is kept beside the store, and so outlasts a restore of that.
+        let validators = &self.known.validators;
+        if let Some(last) =
+            validators.handovers_from(validators.newest_epoch().saturating_sub(1)).last()
+        {
+            self.raise_highest(Highest::heard(last));
+        }
         let is_on_time = self.heard_head().is_some_and(|head| !self.is_from_future(head))
             && self.head_age() < self.hearing.late;
         let listening = match self.claims() {
@@ -242,16 +261,10 @@ impl Chain {
             0 => LISTENING,
             _ => REPLY_TIMEOUT,
         };
-        let base = match self.base() {
-            Some(base) if base.number == 0 => Base::Genesis,
-            Some(base)
-                if self.is_last_confirmed(base) && self.hearing.news_number < Some(base.number) =>
-            {
-                Base::ConfirmedAsNew
-            }
-            _ => Base::Other,
-        };
-        self.witnesses.review(base, listening);
+        let was_first = self.base().is_some_and(|base| {
+            self.is_last_confirmed(base) && self.hearing.news_number < Some(base.number)
+        });
+        self.witnesses.review(was_first, listening);
     }
 
     /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.

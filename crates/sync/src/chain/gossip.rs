@@ -60,7 +60,7 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
-    fn newest_root(&self) -> Option<u64> {
+    pub(super) fn newest_root(&self) -> Option<u64> {
         self.roots.as_ref().map(|roots| *roots.end())
     }
 

@@ -277,6 +277,7 @@ impl Chain {
         signed: SignedHeader,
     ) -> Result<(), Untrusted> {
         self.on_heard(&signed.header);
+        self.note_if_early(peer, &signed);
         let Snapshot { headers, validators, equivocations, unix_ms, .. } = &self.known;
         let header = &signed.header;
         let is_news = headers.is_news(header, *unix_ms) || self.may_show_two_chains(header);

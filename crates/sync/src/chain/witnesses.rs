@@ -55,9 +55,22 @@ struct Source {
     has_root: bool,
     /// Whether it has sent `Stored`. It can then copy a root that we do not offer yet.
     trades_by_hash: bool,
+    /// Whether it speaks lark/2, and has said something that takes an open store. 0.2.0 sends `Holding` during a repair too.
+    speaks_lark_2: bool,
+    has_opened: bool,
+    /// The number of the newest root that it offers, and of the last signed header that it showed from our future.
+    newest_root: Option<u64>,
+    early_header: Option<u64>,
     /// Since when we have been listening to it as a witness.
     witness_since: Option<Duration>,
     parting: Parting,
+}
+
+impl Source {
+    /// Whether it has said what its store holds.
+    fn has_answered(&self) -> bool {
+        self.has_told && (self.has_opened || !self.speaks_lark_2)
+    }
 }
 
 impl Witnesses {
@@ -120,13 +133,40 @@ impl Witnesses {
             peer.has_root || offer.blocks.is_some()
         };
         peer.has_told = true;
+        peer.has_opened |= peer.has_root || offer.blocks.is_some();
+        peer.newest_root = offer.newest_root();
         if is_its_own {
             peer.witness_since.get_or_insert(self.now);
         }
     }
 
     pub(crate) fn on_stored(&mut self, peer: PeerId) {
-        self.peers.entry(peer).or_default().trades_by_hash = true;
+        let peer = self.peers.entry(peer).or_default();
+        peer.trades_by_hash = true;
+        peer.has_opened = true;
+    }
+
+    pub(crate) fn on_lark_2(&mut self, peer: PeerId) {
+        self.peers.entry(peer).or_default().speaks_lark_2 = true;
+    }
+
+    pub(crate) fn on_joining(&mut self, peer: PeerId) {
+        self.peers.entry(peer).or_default().has_opened = true;
+    }
+
+    pub(super) fn is_named(&self, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.is_named)
+    }
+
+    /// Notes that the named `peer` has shown a signed header with this `number`, which is dated in our future.
+    pub(super) fn on_early_header(&mut self, peer: PeerId, number: u64) {
+        self.peers.entry(peer).or_default().early_header = Some(number);
+    }
+
+    /// How far a peer has followed such headers. It may be our clock that is wrong.
+    pub(super) fn reached_by_another_clock(&self) -> u64 {
+        let reached = |peer: &Source| peer.early_header.min(peer.newest_root);
+        self.peers.values().filter_map(reached).max().unwrap_or(0)
     }
 
     /// Notes that `peer` has shown a trusted header that it cannot have got from us.
@@ -150,7 +190,10 @@ impl Witnesses {
     }
 
     /// Gives the word for this step. A witness counts once it has been listened to for `listening`.
-    pub(super) fn review(&mut self, base: Base, listening: Duration) {
+    ///
+    /// The node `was_first` if it confirmed its base before any peer had shown that. Of two nodes that lose each
+    /// other, only one was.
+    pub(super) fn review(&mut self, was_first: bool, listening: Duration) {
         if self.named_peers == 0 {
             return;
         }
@@ -160,16 +203,16 @@ impl Witnesses {
             self.word = match parting {
                 Parting::Silence => Word::Lapsed,
                 // A proxy hangs up too, and the validators were giving their blocks to some other node.
-                Parting::HungUp if base == Base::Other => Word::Lapsed,
+                Parting::HungUp if !was_first => Word::Lapsed,
                 Parting::HungUp | Parting::Goodbye => Word::Current,
             };
         }
-        let has_answered = |peer: &&Source| peer.is_named && peer.has_told;
+        let has_answered = |peer: &&Source| peer.is_named && peer.has_answered();
         let has_asked_all = self.peers.values().filter(has_answered).count() >= self.named_peers;
         for peer in self.peers.values_mut().filter(|peer| peer.has_told) {
             // A copy of a state that was current is as good as any other.
             let has_current_copy = peer.has_root && self.word == Word::Current;
-            if has_current_copy || (peer.is_named && has_asked_all) || base == Base::Genesis {
+            if has_current_copy || (peer.is_named && has_asked_all) {
                 peer.witness_since.get_or_insert(self.now);
             }
         }
@@ -183,14 +226,4 @@ impl Witnesses {
     fn first_witness_since(&self) -> Option<Duration> {
         self.peers.values().filter_map(|peer| peer.witness_since).min()
     }
-}
-
-/// How the node came by its base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Base {
-    /// It is block 0. All the peers of a new network may be empty.
-    Genesis,
-    /// It confirmed that block before any peer had shown it. Of two nodes that lose each other, only one did.
-    ConfirmedAsNew,
-    Other,
 }

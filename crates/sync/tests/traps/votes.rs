@@ -5,12 +5,12 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Engine, Event, Parting, Rejection, Submission};
-use larkspur_wire::{Gossip, Request, Response};
+use larkspur_wire::{Gossip, Have, Request, Response};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::date;
-use crate::joiner::{Exchange, Joiner};
+use crate::joiner::{Exchange, Joiner, options};
 
 /// Longer than a node listens, or keeps a block waiting.
 pub(crate) const A_WHILE: Duration = Duration::from_secs(6);
@@ -301,13 +301,18 @@ fn a_released_peer_that_connects_before_its_store_is_open_counts_afterwards() {
 }
 
 #[test]
-fn a_new_network_begins_among_empty_peers() {
+fn a_new_network_begins_among_empty_peers_once_all_named_ones_have_answered() {
     let (mut joiner, chain) = left_behind();
     joiner.config.named_peers = 2;
     come_back(&mut joiner, &chain);
-    joiner.connect_quietly(5);
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-    joiner.gossip(5, &EMPTY);
+    for peer in [4, 5, 6] {
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.connect_quietly(peer);
+        if peer != 4 {
+            joiner.handle(Event::Named(peer));
+        }
+        joiner.gossip(peer, &EMPTY);
+    }
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
 
@@ -366,7 +371,68 @@ fn of_two_nodes_that_lose_each_other_at_most_the_one_that_validators_use_goes_on
     }
 }
 
-/// It says just what an empty one does. The node is behind as soon as the peer's store is open.
+#[test]
+fn a_named_peer_of_lark_2_that_has_nothing_counts_only_once_it_has_shown_that_its_store_is_open() {
+    let greeting = Gossip::Have(Have { is_joining: true, ..Have::default() });
+    let blocks = Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None };
+    for sign in [greeting, Gossip::Stored(None), blocks] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        joiner.connect_quietly(5);
+        joiner.handle(Event::Named(5));
+        joiner.gossip(5, &Gossip::NO_CHUNKS);
+        joiner.gossip(5, &EMPTY);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.gossip(5, &sign);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    }
+}
+
+#[test]
+fn a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_after_ours() {
+    for (is_named, newest, verdict) in
+        [(true, 4, CatchUp::Behind(4)), (true, 1, CatchUp::CaughtUp), (false, 4, CatchUp::CaughtUp)]
+    {
+        for our_root_is_fresh in [false, true] {
+            let (mut joiner, chain) = back_at_block_1(1);
+            if our_root_is_fresh {
+                joiner.unix_ms = 0;
+            }
+            meet(&mut joiner, &chain, &chain.headers[1]);
+            if is_named {
+                joiner.handle(Event::Named(5));
+            }
+            let roots = Some(newest..=newest);
+            joiner.gossip(5, &Gossip::Holding { roots, blocks: None, state_bytes: None });
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+            let early = chain.sign(Header { timestamp_ms: 3_600_000, ..**chain.head() });
+            joiner.gossip(5, &Gossip::Headers(vec![early.signed().clone()]));
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+            let new = signed_again(&joiner, &chain, 2);
+            assert_eq!(submit(&mut joiner, &chain, new).is_ok(), verdict == CatchUp::CaughtUp);
+        }
+    }
+}
+
+#[test]
+fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
+    let (mut joiner, chain) = with_a_trust_period();
+    let old = joiner.disk.copy();
+    (2..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let heirs = vec![address_of(&chain.validator)];
+    let signed = SignedHeader::sign_handover(*chain.headers[4], heirs, &[chain.validator]);
+    submit(&mut joiner, &chain, chain.network.trust(signed).unwrap()).unwrap();
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    joiner.restart(|disk| {
+        disk.restore(&old);
+        disk.open_store(options()).unwrap()
+    });
+    joiner.unix_ms += 1;
+    let second = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit(&mut joiner, &chain, second), Err(Rejection::Behind(4)));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+/// A peer of 0.1.0 then says just what an empty one does. The node is behind as soon as the peer's store is open.
 #[test]
 fn known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it() {
     let (mut joiner, chain) = back_at_block_1(1);
@@ -500,6 +566,28 @@ fn such_a_handover_is_a_second_history_once_its_heirs_have_signed() {
         matches!(exchange.request, Request::GetHandovers { .. })
     });
     assert!(joiner.engine.chain().validators().equivocation().is_some());
+}
+
+/// Nothing tells it from a handover that was refused as early, and is sent again. That must halt nobody.
+#[test]
+fn known_issue_a_second_handover_that_is_only_submitted_stops_reads() {
+    let (mut joiner, chain) = with_a_trust_period();
+    let first = handover_at(900_000, &chain);
+    submit(&mut joiner, &chain, first.clone()).unwrap();
+    assert!(submit(&mut joiner, &chain, handover_at(900_001, &chain)).is_err());
+    assert_eq!(joiner.synced_at(), Some(first));
+    hear_of(&mut joiner, &chain, &handover_at(900_001, &chain));
+    assert_eq!(joiner.synced_at(), None);
+}
+
+/// It cannot tell that from an old disk, which must catch up first. It takes the block as soon as a peer is heard.
+#[test]
+fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_own() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    let next = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &next), Err(Rejection::NotHeard(1)));
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit(&mut joiner, &chain, next), Ok(()));
 }
 
 /// Nothing tells it from the proof that our own chain is a thief's.

@@ -14,7 +14,7 @@ use larkspur::changes::Changes;
 use larkspur::units;
 use larkspur_chain::{
     ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
-    SignedHeader, address_of,
+    SignedHeader, address_of, validators_hash,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -110,11 +110,10 @@ pub(crate) fn main(args: Args) -> Result<()> {
         Some(network) => network.child(&parent, now_ms, root, &block),
         None => parent.child(now_ms, root, &block),
     };
+    let header = Header { next_validators: validators_hash(heirs), ..header };
+    let header = crate::signed::as_before(header, &args.keys, &args.given_up)?;
+    crate::signed::record(&header, &args.keys, &args.given_up)?;
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
-    if !keys.is_empty() {
-        let made = crate::made::add(&args.source.datadir(), signed.header.hash());
-        crate::signed::record(&signed, &args.keys, &args.given_up, &made)?;
-    }
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
 }

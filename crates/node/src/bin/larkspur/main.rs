@@ -21,7 +21,6 @@ mod export;
 mod extras;
 mod init;
 mod key;
-mod made;
 mod network;
 mod pin;
 mod reference;

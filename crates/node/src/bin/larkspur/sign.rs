@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use larkspur_chain::{SecretKey, SignedHeader, Untrusted, address_of, validators_hash};
 
 use crate::block::{BlockFile, read_json};
-use crate::made::Made;
 use crate::signed::GivenUp;
 
 #[derive(clap::Args)]
@@ -29,7 +28,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let keys = args.keys.iter().map(|path| crate::key::read(path)).collect::<Result<Vec<_>>>()?;
     if args.input.starts_with("0x") {
         let header = decode(&hex::decode(&args.input).context("the header is not in hex")?)?;
-        crate::signed::record(&header, &args.keys, &args.given_up, &Made::default())?;
+        crate::signed::record(&header.header, &args.keys, &args.given_up)?;
         let signed = keys.into_iter().fold(header, sign);
         return crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(signed))));
     }
@@ -37,7 +36,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let signed = decode(&header)?;
     let is_its_block = signed.header == signed.header.with_block(&block);
     ensure!(is_its_block, "the block is not the one that the header names");
-    crate::signed::record(&signed, &args.keys, &args.given_up, &Made::default())?;
+    crate::signed::record(&signed.header, &args.keys, &args.given_up)?;
     let signed = keys.iter().copied().fold(signed, sign);
     let file = BlockFile { chunk_signatures, ..BlockFile::new(&signed, block) };
     file.sign_chunks(&signed.header, &keys).print()

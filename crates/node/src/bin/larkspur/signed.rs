@@ -1,22 +1,18 @@
 //! The record, beside a validator's key, of how far it has signed.
 //!
-//! A node that has nobody to ask cannot tell that its disk is an old copy. The record can: a key signs no number
-//! below the highest that it has signed in the same epoch. It may have to sign that number again, after a refusal. It does so
-//! only from a store that [shows](crate::made) that it never took the first block, after a validator who had signed the
-//! first and so has been through this check, or at a person's word. Another
-//! network, and a restarted one, have epochs of their own.
+//! No node can always tell that its disk is an old copy, or that another node has confirmed a block. The record needs
+//! neither: a key signs no number below the highest that it has signed in the same epoch, and a second block of that
+//! number only at a person's word. Another network, and a restarted one, have epochs of their own.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
-use larkspur_chain::{Header, SignedHeader};
+use larkspur_chain::Header;
 use serde::{Deserialize, Serialize};
-
-use crate::made::Made;
 
 /// The record has so many of the epochs that were last signed in, at 300 bytes each.
 const MAX_EPOCHS: usize = 1024;
@@ -28,15 +24,16 @@ struct Signed {
     handover: B256,
     number: u64,
     hash: B256,
+    timestamp_ms: u64,
     /// The hashes of all handovers that it has signed in this epoch. Any of them may have begun the next.
     #[serde(default)]
     handovers: BTreeSet<B256>,
-    /// The path of the store that it was made from, if that could not list it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    unlisted_in: Option<String>,
-    /// Whose signature it came with first.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    proposer: Option<Address>,
+}
+
+impl Signed {
+    fn has_epoch_of(&self, header: &Header) -> bool {
+        (self.genesis, self.handover) == (header.genesis, header.handover)
+    }
 }
 
 /// A person's word that blocks which were signed are in no chain.
@@ -48,91 +45,123 @@ pub(crate) struct GivenUp {
     instead_of: Vec<B256>,
 }
 
-/// Durably records that the `keys` in these files sign the header of `signed`, or fails if any has signed past it, or another of its
-/// number that may be in the chain.
-pub(crate) fn record(
-    signed: &SignedHeader,
-    keys: &[PathBuf],
-    given_up: &GivenUp,
-    made: &Made,
-) -> Result<()> {
-    for key in keys {
-        // A key that comes through a pipe has no place for a record.
-        if let Some(key) = key.canonicalize().ok().filter(|key| key.is_file()) {
-            record_beside(&key, signed, given_up, made)?;
+/// The header that one of the `keys` has last signed, if only its date differs from that of `new`, and otherwise `new`.
+/// So a round that has failed can be repeated, and gives the same block.
+pub(crate) fn as_before(new: Header, keys: &[PathBuf], given_up: &GivenUp) -> Result<Header> {
+    for key in files(keys) {
+        let record = Record::beside(&key)?;
+        let Some(last) = record.last_in_epoch_of(&new) else { continue };
+        let before = Header { timestamp_ms: last.timestamp_ms, ..new };
+        if before.hash() == last.hash && !given_up.instead_of.contains(&last.hash) {
+            note!(
+                "block {} was signed with these changes before, and keeps its date. If that was \
+                 refused, and no node has taken the block, add --instead-of {}",
+                last.number,
+                last.hash
+            );
+            return Ok(before);
         }
+    }
+    Ok(new)
+}
+
+/// Durably records that the `keys` in these files sign `header`. Fails if any has signed past it, or another of its
+/// number that has not been `given_up`.
+pub(crate) fn record(header: &Header, keys: &[PathBuf], given_up: &GivenUp) -> Result<()> {
+    // One key's refusal must not bind the others to a block that nobody has seen.
+    for key in files(keys) {
+        Record::beside(&key)?.check(header, given_up)?;
+    }
+    for key in files(keys) {
+        // Two commands with one key take turns, where the file system has locks.
+        let turn = File::open(&key)?;
+        turn.lock().ok();
+        let record = Record::beside(&key)?;
+        record.check(header, given_up)?;
+        record.add(header)?;
     }
     Ok(())
 }
 
-fn record_beside(key: &Path, signed: &SignedHeader, given_up: &GivenUp, made: &Made) -> Result<()> {
-    let header = &signed.header;
-    // A block that is made from a store comes with nobody else's signature.
-    let proposer = signed.signers().flatten().next().filter(|_| made.store.is_none());
-    let mut path = key.as_os_str().to_owned();
-    path.push(".signed");
-    let path = PathBuf::from(path);
-    let name = path.display();
-    // Two commands with one key take turns, where the file system has locks.
-    let turn = File::open(key)?;
-    turn.lock().ok();
+/// A key that comes through a pipe has no place for a record.
+fn files(keys: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
+    keys.iter().filter_map(|key| key.canonicalize().ok()).filter(|key| key.is_file())
+}
 
-    let mut epochs =
-        read(&path).with_context(|| format!("cannot read {name}; restore or delete it"))?;
-    let is_same = |it: &Signed| (it.genesis, it.handover) == (header.genesis, header.handover);
-    let hash = header.hash();
-    let mut handovers = BTreeSet::new();
-    let mut unlisted_in = made.store.clone().filter(|_| !made.hashes.contains(&hash));
-    if let Some(last) = epochs.iter().find(|it| is_same(it)) {
-        handovers.clone_from(&last.handovers);
-        let next_epochs = epochs.iter().filter(|it| handovers.contains(&it.handover));
+struct Record<'a> {
+    key: &'a Path,
+    path: PathBuf,
+    /// The one that was last signed in comes first.
+    epochs: Vec<Signed>,
+}
+
+impl<'a> Record<'a> {
+    fn beside(key: &'a Path) -> Result<Self> {
+        let mut path = key.as_os_str().to_owned();
+        path.push(".signed");
+        let path = PathBuf::from(path);
+        let epochs = read(&path)
+            .with_context(|| format!("cannot read {}; restore or delete it", path.display()))?;
+        Ok(Self { key, path, epochs })
+    }
+
+    fn last_in_epoch_of(&self, header: &Header) -> Option<&Signed> {
+        self.epochs.iter().find(|it| it.has_epoch_of(header))
+    }
+
+    fn check(&self, header: &Header, given_up: &GivenUp) -> Result<()> {
+        let Some(last) = self.last_in_epoch_of(header) else { return Ok(()) };
+        let key = self.key.display();
+        let name = self.path.display();
+        let next_epochs = self.epochs.iter().filter(|it| last.handovers.contains(&it.handover));
         let highest = next_epochs.map(|it| it.number).fold(last.number, u64::max);
         if header.number < highest {
             bail!(
-                "the key in {} has signed block {highest}, and this is block {}, so it was made from an \
+                "the key in {key} has signed block {highest}, and this is block {}, so it was made from an \
                  old state. Let the node catch up. If you know that no node has taken the later blocks, \
                  delete {name}",
-                key.display(),
                 header.number
             );
         }
-        let may_replace = given_up.instead_of.contains(&last.hash)
-            || made.hashes.contains(&last.hash)
-            || (proposer.is_some() && proposer == last.proposer)
-            || (last.unlisted_in.is_some() && last.unlisted_in == made.store);
-        if hash == last.hash {
-            unlisted_in.clone_from(&last.unlisted_in);
-        } else if header.number == last.number && !may_replace {
+        let is_second = header.number == last.number && header.hash() != last.hash;
+        if is_second && !given_up.instead_of.contains(&last.hash) {
             bail!(
-                "the key in {} has signed block {highest} already, and nothing shows that no node has \
-                 taken that, so this one may be made from an old state. Submit that block, or let the \
+                "the key in {key} has signed block {highest} already, and some node may have taken that. \
+                 Submit that block, which `larkspur block` makes again from the same changes, or let the \
                  node catch up. If you know that no node has taken it, add --instead-of {} ({name} has \
                  the record)",
-                key.display(),
                 last.hash
             );
         }
+        Ok(())
     }
-    if header.is_handover() {
-        handovers.insert(hash);
-    }
-    epochs.retain(|it| !is_same(it));
-    let Header { genesis, handover, number, .. } = *header;
-    epochs.insert(0, Signed { genesis, handover, number, hash, handovers, unlisted_in, proposer });
-    epochs.truncate(MAX_EPOCHS);
-    match crate::network::replace(&path, &serde_json::to_string_pretty(&epochs)?) {
-        Err(error)
-            if matches!(
-                error.kind(),
-                ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
-            ) =>
-        {
-            note!(
-                "warning: cannot write {name}: {error}. Nothing keeps this key from signing an old number again"
-            );
-            Ok(())
+
+    fn add(mut self, header: &Header) -> Result<()> {
+        let hash = header.hash();
+        let last = self.last_in_epoch_of(header);
+        let mut handovers = last.map(|last| last.handovers.clone()).unwrap_or_default();
+        if header.is_handover() {
+            handovers.insert(hash);
         }
-        written => written.with_context(|| format!("cannot write {name}")),
+        self.epochs.retain(|it| !it.has_epoch_of(header));
+        let Header { genesis, handover, number, timestamp_ms, .. } = *header;
+        self.epochs.insert(0, Signed { genesis, handover, number, hash, timestamp_ms, handovers });
+        self.epochs.truncate(MAX_EPOCHS);
+        let name = self.path.display();
+        match crate::network::replace(&self.path, &serde_json::to_string_pretty(&self.epochs)?) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+                ) =>
+            {
+                note!(
+                    "warning: cannot write {name}: {error}. Nothing keeps this key from signing an old number again"
+                );
+                Ok(())
+            }
+            written => written.with_context(|| format!("cannot write {name}")),
+        }
     }
 }
 

@@ -18,7 +18,9 @@ pub(crate) fn wait_for_node(datadir: &DataDir) -> Result<Voter> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let voter = Voter::of(datadir).context("cannot tell whether the node has caught up")?;
-        if voter != Voter::CatchingUp || Instant::now() >= deadline {
+        if !matches!(voter, Voter::CatchingUp | Voter::CatchingUpAlone)
+            || Instant::now() >= deadline
+        {
             return Ok(voter);
         }
         thread::sleep(POLL_INTERVAL);
@@ -71,6 +73,10 @@ pub(crate) fn ensure_may_vote(
              or lost its peers, or it has just heard of another block. If no peer can be reached, and \
              you know that the chain has not gone past block {number}, \
              start the node with --go-on-from {number}"
+        ),
+        Voter::CatchingUpAlone => bail!(
+            "this node has not caught up: it is paused, its store is closed, as while it makes room on a \
+             full disk, or it has just heard of another block. Try again, or see `larkspur status`"
         ),
         Voter::Unknown if number == 0 => Ok(()),
         Voter::Stopped | Voter::Unknown => bail!(

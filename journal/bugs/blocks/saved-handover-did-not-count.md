@@ -1,0 +1,19 @@
+# A node voted below a handover that it had saved
+
+Fixed. A tester of the tools found it.
+
+## How it showed
+
+`state/` was restored to block 2, and `validators.rlp` still had the handover of block 5. The node confirmed a second block 3 by the retired key.
+
+## Cause
+
+Only the headers of the window and the store's own note said how far the validators had got.
+
+## Fix
+
+The last known handover counts too.
+
+## Test
+
+`a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind` in `crates/sync/tests/traps/votes.rs`.
