@@ -298,6 +298,7 @@ Crashes, bit rot and lost files in the store.
 - [A running node did not use its saved blocks](damage/running-node-ignores-its-blocks.md)
 - [The scrub crawled through small codes](damage/scrub-crawls-through-small-codes.md)
 - [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)
+- [A root whose signers were no longer trusted was not repaired](damage/untrusted-root-is-not-repaired.md)
 
 ## Room
 

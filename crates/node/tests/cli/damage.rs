@@ -81,6 +81,25 @@ fn after_an_unclean_stop_damage_is_repaired_before_the_node_says_that_it_is_sync
 }
 
 #[test]
+fn the_block_that_a_network_restarts_from_is_repaired_before_there_is_a_next() {
+    let (place, peer, line) = with_peer();
+    let node = place.start(&line);
+    node.wait_for("following");
+    node.stop();
+    peer.stop();
+    place.output("network restart --network network.toml --datadir peer --to network.toml");
+    rot_unseen(&place);
+    Store::repair(place.path("data/state"), Options::default(), || true).unwrap();
+    let is_whole = || place.command("verify --datadir data").output().unwrap().status.success();
+    assert!(!is_whole());
+
+    let peer = place.start(&format!("{RUN} --datadir peer"));
+    let node = place.start(&format!("{RUN} --peer {}", peer.enode()));
+    wait_until("it is whole again", is_whole);
+    assert_eq!(node.wait_for("no_fresh_root")["state"], "syncing");
+}
+
+#[test]
 fn the_background_scrub_finds_rot_in_a_page_that_nobody_reads() {
     let (place, _peer, line) = with_peer();
     let node = place.start(&line);

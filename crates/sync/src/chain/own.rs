@@ -158,6 +158,11 @@ impl Chain {
         self.known.standing.lost.iter().filter_map(vouched)
     }
 
+    /// The same, and the base. The store has been at these, so it may get back to one whoever is trusted today.
+    pub(crate) fn own_headers(&self) -> impl Iterator<Item = TrustedHeader> {
+        self.known.standing.declared().filter_map(vouched).filter(|it| !self.is_abandoned(it))
+    }
+
     /// The hash of a header that the store had declared or confirmed, and that the network file contradicts.
     pub(crate) fn given_up_lost(&self) -> Option<B256> {
         self.known.standing.given_up

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::chain::Headers;
+use crate::chain::Chain;
 use crate::peers::{PATIENCE, Peers};
 use crate::task::Pivot;
 
@@ -35,23 +35,23 @@ pub(super) struct Candidates<'a> {
     pub floor: u64,
     /// Whether it has had a root and has none now. Only then may it heal toward one that nobody has whole.
     pub has_lost_its_root: bool,
-    pub headers: &'a Headers,
+    pub chain: &'a Chain,
     pub peers: &'a Peers,
 }
 
 impl Candidates<'_> {
     fn list(&self) -> BTreeSet<Pivot> {
-        let mut numbers = BTreeSet::new();
-        for peer in self.peers.all().filter(|peer| peer.holdings().answers_by_hash()) {
-            if let Some(roots) = peer.holdings().stored_roots() {
-                numbers.insert(*roots.end());
-            }
-            if let Some(newest) = self.headers.newest().filter(|_| self.has_lost_its_root) {
-                numbers.extend([self.floor, newest.number]);
-            }
+        let headers = self.chain.headers();
+        let answering = || self.peers.all().filter(|peer| peer.holdings().answers_by_hash());
+        let stored = answering().filter_map(|it| headers.get(*it.holdings().stored_roots()?.end()));
+        let mut pivots = BTreeSet::from_iter(stored.map(Pivot::of));
+        if self.has_lost_its_root && answering().next().is_some() {
+            pivots
+                .extend(headers.get(self.floor).into_iter().chain(headers.newest()).map(Pivot::of));
+            let untrusted = self.chain.own_headers().filter(|it| headers.get(it.number).is_none());
+            pivots.extend(untrusted.map(|header| Pivot::of(&header)));
         }
-        let headers = numbers.range(self.floor..).filter_map(|number| self.headers.get(*number));
-        let mut pivots = BTreeSet::from_iter(headers.map(Pivot::of));
+        pivots.retain(|pivot| pivot.number >= self.floor);
         if let Some(voted) = self.voted.filter(|_| !pivots.is_empty()) {
             pivots.insert(voted);
         }

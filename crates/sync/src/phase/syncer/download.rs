@@ -121,7 +121,7 @@ impl Syncer {
             return None;
         };
         let has_lost_its_root = self.held.lost_root(chain.floor()).is_some();
-        let candidates = Candidates { voted: self.voted, floor, has_lost_its_root, headers, peers };
+        let candidates = Candidates { voted: self.voted, floor, has_lost_its_root, chain, peers };
         self.unserved.select(candidates, self.follower.served_at(), now)
     }
 

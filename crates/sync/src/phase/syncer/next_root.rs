@@ -119,14 +119,16 @@ impl Syncer {
         let known = known.map(|it| {
             base.filter(|base| chain.headers().is_harmless_conflict(it, base)).unwrap_or(it)
         });
-        let mut headers = known.into_iter().chain(tip).chain(self.expired_pivot(chain));
+        let own = chain.own_headers().filter(|it| self.snap.pivot() == Some(Pivot::of(it)));
+        let mut headers =
+            known.into_iter().chain(tip).chain(self.expired_pivot(chain)).cloned().chain(own);
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)
         })?;
         // A heal's first writes may change nothing. To declare the base again would only end that heal.
-        let is_leaving = self.follower.tip() == Some(header)
-            && self.snap.pivot().is_some_and(|pivot| pivot != Pivot::of(header));
-        if is_leaving { None } else { Some(header.clone()) }
+        let is_leaving = self.follower.tip() == Some(&header)
+            && self.snap.pivot().is_some_and(|pivot| pivot != Pivot::of(&header));
+        (!is_leaving).then_some(header)
     }
 
     /// The write of the next blocks, from a validator or from peers, and the header of the last.
