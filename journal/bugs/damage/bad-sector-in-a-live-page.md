@@ -34,4 +34,4 @@ See the decision.
 
 ## Test
 
-`nor_does_one_once_a_snapshot_has_followed_them`, `a_sector_costs_the_root_only_if_a_key_or_a_code_is_nowhere_else_on_the_disk`, and for what is left `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, in `crates/store/tests/store/last_writes.rs`.
+`nor_does_one_once_a_snapshot_has_followed_them`, `a_sector_costs_the_root_only_if_a_key_or_a_code_is_nowhere_else_on_the_disk`, and for what is left `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, in `crates/store/tests/store/last_writes.rs` and `older_pages.rs`.

@@ -22,4 +22,4 @@ The heal is fetched again.
 
 ## Test
 
-`a_heal_whose_end_is_lost_is_rolled_back` and `no_sector_costs_a_base_that_has_just_been_pinned`, in `crates/store/tests/store/last_writes.rs`.
+`a_heal_whose_end_is_lost_is_rolled_back` and `no_sector_costs_a_base_that_has_just_been_pinned`, in `crates/store/tests/store/damaged_heals.rs`.

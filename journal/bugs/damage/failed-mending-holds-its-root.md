@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`a_mending_that_fails_at_any_call_holds_no_root_whose_code_it_has_dropped` in `crates/store/tests/store/last_writes.rs`.
+`a_mending_that_fails_at_any_call_holds_no_root_whose_code_it_has_dropped` in `crates/store/tests/store/lost_code.rs`.

@@ -20,4 +20,4 @@ Such a node says `disk_full` until 128 MiB are free.
 
 ## Test
 
-`an_opening_that_has_no_room_for_its_saved_blocks_says_so_and_keeps_them`, in `crates/store/tests/store/last_writes.rs`.
+`an_opening_that_has_no_room_for_its_saved_blocks_says_so_and_keeps_them`, in `crates/store/tests/store/lost_code.rs`.

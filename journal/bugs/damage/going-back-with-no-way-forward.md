@@ -23,4 +23,4 @@ A lone node with a bad sector in the middle of a finished heal needed a peer or 
 
 ## Test
 
-`a_store_that_has_a_floor_and_no_blocks_cuts_nothing_off` and `nor_does_one_whose_saved_block_does_not_give_its_root`, in `crates/store/tests/store/last_writes.rs`.
+`a_store_that_has_a_floor_and_no_blocks_cuts_nothing_off` and `nor_does_one_whose_saved_block_does_not_give_its_root`, in `crates/store/tests/store/damaged_heals.rs`.

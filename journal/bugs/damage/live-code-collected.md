@@ -20,4 +20,4 @@ Unnamed code stays until the node has a root again.
 
 ## Test
 
-`code_that_only_a_lost_page_names_is_not_collected` in `crates/store/tests/store/last_writes.rs`.
+`code_that_only_a_lost_page_names_is_not_collected` in `crates/store/tests/store/lost_code.rs`.

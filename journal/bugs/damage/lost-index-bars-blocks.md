@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_its_base`, in `crates/store/tests/store/last_writes.rs`.
+`the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_its_base`, in `crates/store/tests/store/damaged_heals.rs`.

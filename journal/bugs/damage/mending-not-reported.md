@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`a_mending_that_meets_more_damage_says_what_it_has_dropped` in `crates/store/tests/store/last_writes.rs`.
+`a_mending_that_meets_more_damage_says_what_it_has_dropped` in `crates/store/tests/store/lost_code.rs`.

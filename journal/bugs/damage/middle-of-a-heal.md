@@ -26,5 +26,5 @@ The earlier root is gone once compaction has removed a page of it. It is not loo
 
 ## Test
 
-`no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` and the two after it, in `crates/store/tests/store/last_writes.rs`.
+`no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it` and the two after it, in `crates/store/tests/store/damaged_heals.rs`.
 `a_lone_validator_whose_heal_is_damaged_goes_on_from_its_confirmed_block` and `validators_whose_heals_are_damaged_mend_each_other`, in `crates/sync/tests/traps/standstill/`.

@@ -20,4 +20,4 @@ An opening that owes lost code reads the saved blocks once more.
 
 ## Test
 
-`code_comes_back_from_a_saved_block_however_many_accounts_name_it`, in `crates/store/tests/store/last_writes.rs`.
+`code_comes_back_from_a_saved_block_however_many_accounts_name_it`, in `crates/store/tests/store/lost_code.rs`.

@@ -20,6 +20,6 @@ Any damage during a heal over a base costs that heal and a repair, also when the
 
 ## Test
 
-`rot_in_code_that_no_account_names_costs_only_the_roots_that_did`, in `crates/store/tests/store/last_writes.rs`.
+`rot_in_code_that_no_account_names_costs_only_the_roots_that_did`, in `crates/store/tests/store/lost_code.rs`.
 
 Two tests relied on mending under a heal, which is now refused. They repair in its place, and assert the same of the result: `damage_in_a_heal_over_restored_roots_costs_the_base_only_if_that_needs_the_record` and `a_root_that_was_given_up_for_damage_during_a_heal_is_not_held_again_after_a_restart`.

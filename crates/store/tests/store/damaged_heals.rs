@@ -1,0 +1,253 @@
+//! Damage to a heal does not cost a validator's store the root that it had confirmed, nor any sound page.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{Block, Header, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Applied, Options, Position, SavedBlock, Store, Submitted};
+use larkspur_trie::{Span, Tree};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed};
+use crate::validator::{
+    Validator, assert_has_cut_nothing_off, options, recover, sectors_since, signed,
+};
+use crate::world::{self, World, in_case, sweep_seeds};
+
+/// One that has confirmed a block, and the state of a network that has changed every page since.
+fn before_a_heal(seed: u64, options: Options) -> (Validator, Vec<PathBuf>, World, Store) {
+    let mut world = World::sized(seed, 60, 0);
+    world.large_block(1_000, 0, 0);
+    let mut validator = Validator::new(world, options.clone());
+    validator.confirm(|world| world.large_block(10, 0, 0));
+    let (validator, earlier) = validator.restart();
+    let mut later = validator.world.clone();
+    later.large_block(500, 1_000, 0);
+    later.large_block(0, 0, 0x20);
+    let peer = later.import(&SimFs::default(), options);
+    (validator, earlier, later, peer)
+}
+
+/// The same once it has healed, with the state that it has healed to.
+fn after_a_heal(seed: u64) -> (Validator, Vec<PathBuf>, World) {
+    let (mut validator, earlier, later, peer) = before_a_heal(seed, options());
+    let healed = signed(*later.header());
+    later.finish(&peer, &mut validator.store);
+    validator.store.declare(healed).unwrap();
+    validator.store.save_applied(&[]).unwrap();
+    (validator, earlier, later)
+}
+
+#[test]
+fn a_heal_whose_end_is_lost_is_rolled_back() {
+    for seed in sweep_seeds() {
+        let (validator, _, later) = after_a_heal(seed);
+        let healed = signed(*later.header());
+        let disk = validator.without_its_end();
+        let store = recover(&disk, &options(), None);
+        validator.assert_has_confirmed_root(&store);
+        assert_eq!(store.lost_base(), Some(healed), "its floor has fallen");
+    }
+}
+
+/// Asserts that a store which has healed still has one of its two roots, and its floor.
+fn assert_has_a_root(store: &Store, confirmed: &TrustedHeader, healed: &TrustedHeader) {
+    world::assert_consistent(store);
+    assert!(store.has_base(), "a sector has cost both roots");
+    if store.head().is_some() {
+        store.audit(|_| {}).unwrap();
+    }
+    if store.head().as_ref() != Some(healed) {
+        assert_eq!(store.base().as_ref(), Some(confirmed));
+        assert_eq!(store.lost_base().as_ref(), Some(healed), "its floor has fallen");
+    }
+}
+
+/// The heal has changed over half of these slots, and one sector costs under a quarter.
+fn assert_has_healed_slots(store: &Store, later: &World) {
+    let giant = Tree::Storage(B256::repeat_byte(7));
+    let kept = world::read(&store.reader().working(), giant);
+    let all = later.state.leaves(giant);
+    let all = BTreeSet::from_iter(all.iter());
+    let sound = kept.iter().filter(|leaf| all.contains(leaf));
+    assert!(sound.count() > all.len() * 3 / 4, "it has cut off sound pages");
+}
+
+#[test]
+fn no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it() {
+    for seed in sweep_seeds() {
+        let (mut validator, earlier, later) = after_a_heal(seed);
+        let healed = signed(*later.header());
+        let accounts = later.range(&validator.store, Tree::Accounts, Span::ALL, usize::MAX);
+        for has_snapshot in [false, true] {
+            if has_snapshot {
+                // It has only the heal's pages.
+                validator.disk = validator.disk.copy();
+                validator.disk.repair_store(options()).unwrap();
+            }
+            validator.sweep_disks(&earlier, |store, disk| {
+                assert_has_a_root(store, &validator.head, &healed);
+                if store.head().is_none() {
+                    // The slots are hidden while their account is lost.
+                    let mut store = disk.copy().open_store(options()).unwrap();
+                    store.write(&accounts).unwrap();
+                    assert_has_healed_slots(&store, &later);
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_in_a_store_whose_first_files_are_gone() {
+    let small_files = Options { file_bytes: 100_000, retained_roots: 2, ..options() };
+    let mut validator = Validator::new(World::sized(0, 100, 400), small_files);
+    while validator.disk.files().contains(&"/state/00000001.log".into()) {
+        validator.confirm(World::block);
+    }
+    validator.options = Options { file_bytes: 16 << 20, ..options() };
+    let (mut validator, earlier) = validator.restart();
+    let mut later = validator.world.clone();
+    later.block();
+    later.large_block(500, 0, 0);
+    let healed = signed(*later.header());
+    later.finish(&later.import(&SimFs::default(), options()), &mut validator.store);
+    validator.store.declare(healed.clone()).unwrap();
+    validator.store.save_applied(&[]).unwrap();
+    validator.disk = validator.disk.copy();
+    validator.disk.repair_store(validator.options.clone()).unwrap();
+    validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
+}
+
+/// The disk of one that has healed and has a bad sector in the middle of that heal, with or without a snapshot
+/// from before. Also its confirmed state, and the healed one with a peer that has it.
+fn with_a_damaged_heal(has_snapshot: bool) -> (SimFs, Validator, World, Store) {
+    let (mut validator, _, later, peer) = before_a_heal(0, options());
+    if has_snapshot {
+        validator.disk = validator.disk.copy();
+        validator.disk.repair_store(options()).unwrap();
+    }
+    let (mut validator, earlier) = validator.restart();
+    later.finish(&peer, &mut validator.store);
+    validator.store.declare(signed(*later.header())).unwrap();
+    validator.store.save_applied(&[]).unwrap();
+    let disk = validator.disk.copy();
+    let sectors = sectors_since(&disk, &earlier);
+    let (path, at) = &sectors[sectors.len() / 2];
+    disk.make_unreadable(path, at.clone());
+    (disk, validator, later, peer)
+}
+
+#[test]
+fn either_a_peer_or_the_next_block_leads_on_from_a_damaged_heal_wherever_its_repair_crashes() {
+    for has_snapshot in [false, true] {
+        let (disk, validator, later, peer) = with_a_damaged_heal(has_snapshot);
+        let healed = signed(*later.header());
+        let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
+        moments.par_iter().chain([&disk]).enumerate().for_each(|(at, moment)| {
+            in_case(format_args!("snapshot: {has_snapshot}, change {at}"), || {
+                let disk = crashed(moment, at % CRASHES.len(), at);
+                let mut store = recover(&disk, &options(), None);
+                assert_has_a_root(&store, &validator.head, &healed);
+                while store.maintain().unwrap() {}
+                assert_has_healed_slots(&store, &later);
+
+                let alone = disk.copy();
+                later.finish(&peer, &mut store);
+                store.declare(healed.clone()).unwrap();
+                drop(store);
+                assert_eq!(recover(&disk, &options(), None).audit(|_| {}).unwrap().header, healed);
+
+                let mut world = validator.world.clone();
+                let block = [world.block()];
+                let mut store = alone.open_store(options()).unwrap();
+                let applied = world::submit(&mut store, &block, world.header());
+                assert!(matches!(applied, Ok(Applied::MustReopen)), "{applied:?}");
+                drop(store);
+                let mut store = alone.open_store(options()).unwrap();
+                validator.assert_has_confirmed_root(&store);
+                let applied = world::submit(&mut store, &block, world.header());
+                assert!(matches!(applied, Ok(Applied::Checked)), "{applied:?}");
+            });
+        });
+    }
+}
+
+#[test]
+fn a_store_that_has_a_floor_and_no_blocks_cuts_nothing_off() {
+    let mut world = World::sized(0, 60, 0);
+    world.large_block(1_000, 0, 0);
+    let (mut validator, earlier) = Validator::new(world, options()).restart();
+    let confirmed = Submitted { header: validator.head.clone(), block: Bytes::new() };
+    validator.store.save_submitted(&confirmed).unwrap();
+    for _ in 0..2 {
+        validator.apply(|world| world.large_block(500, 0, 0));
+        validator.store.save_applied(&[]).unwrap();
+    }
+    let went_back_to = |disk: SimFs| disk.repair_store(options()).unwrap().went_back_to;
+    assert_eq!(went_back_to(validator.without_its_end()), None);
+    sectors_since(&validator.disk, &earlier).into_par_iter().for_each(|(path, at)| {
+        let disk = validator.disk.copy();
+        disk.make_unreadable(&path, at);
+        assert_eq!(went_back_to(disk), None);
+    });
+}
+
+#[test]
+fn nor_does_one_whose_saved_block_does_not_give_its_root() {
+    let (mut validator, earlier, later, peer) = before_a_heal(0, options());
+    let block = Block::default().encode();
+    let (number, parent) = (validator.head.number + 1, validator.head.hash());
+    let healed = signed(Header { number, parent, ..*later.header() }.with_block(&block));
+    validator.store.save_applied(&[SavedBlock::of(&(healed.clone(), block))]).unwrap();
+    later.finish(&peer, &mut validator.store);
+    validator.store.declare(healed.clone()).unwrap();
+    let sectors = sectors_since(&validator.disk, &earlier);
+    sectors[..sectors.len() / 2].par_iter().for_each(|(path, at)| {
+        let disk = validator.disk.copy();
+        disk.make_unreadable(path, at.clone());
+        assert_has_cut_nothing_off(&recover(&disk, &options(), None), &healed);
+    });
+}
+
+#[test]
+fn no_sector_costs_a_base_that_has_just_been_pinned() {
+    for seed in sweep_seeds() {
+        let options = Options { heal_bytes: 0, slack_bytes: 1 << 20, ..options() };
+        let (mut validator, earlier, later, peer) = before_a_heal(seed, options.clone());
+        let (_, moments) = validator.disk.record(|| later.finish(&peer, &mut validator.store));
+        let pinned = Vec::from_iter(
+            moments
+                .into_iter()
+                .filter(|disk| {
+                    let store = disk.copy().open_store(options.clone()).unwrap();
+                    matches!(store.position(), Position::Pinned(..))
+                })
+                .take(8),
+        );
+        assert!(!pinned.is_empty());
+        for disk in pinned {
+            validator.disk = disk;
+            validator.sweep(&earlier, |store| {
+                assert!(store.has_base() && store.base().as_ref() == Some(&validator.head));
+            });
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_its_base() {
+    let (Validator { mut store, disk, .. }, _, later, peer) = before_a_heal(0, world::options());
+    store.write(&later.range(&peer, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    let giant = Tree::Storage(B256::repeat_byte(7));
+    store.write(&later.range(&peer, giant, Span::ALL, 1_000)).unwrap();
+    store.reclaim().unwrap();
+    drop(store);
+    assert!(disk.files().contains(&"/state/index".into()));
+    disk.replace(Path::new("/state/index"), None);
+    disk.repair_store(world::options()).unwrap();
+    let store = disk.open_store(world::options()).unwrap();
+    assert!(!store.has_base() && !store.has_lost_records());
+}
