@@ -12,10 +12,13 @@ Commands open the store themselves, and had no way to tell the node. It reads `i
 
 ## Fix
 
-Those two commands leave an empty file, `state/DAMAGED`. The node looks for that every second. It then reads at full speed what an opening needs, and all else if that is sound, and mends what it finds.
+Every command that reads the store leaves an empty file, `state/DAMAGED`. The node looks for that every second. It then reads at full speed what an opening needs, and all else if that is sound, and mends what it finds.
 A report does not begin a snapshot again while one is replacing damage, or a command that is retried could keep it from ending.
 
 At first `block` did not report a bad page, since the error of its changes hid the error of the store. A tester of this fix found that.
+
+The same tester saw `verify` fail for minutes under a synced node, since only `block` and `backup` reported. Reporting is now part of the one function that opens a store for a command.
+`export` hid the store's error as `block` had. So did the check past the kernel's cache in `verify` and `backup`, where a report helps most: the node can still write the sector again from memory.
 
 Reading `index` more often would not have covered pages. A request over HTTP would need the node's address, which these commands are not given.
 
@@ -25,4 +28,4 @@ The command still fails once. A report can cost one reading of the whole store. 
 
 ## Test
 
-`a_node_mends_the_damage_that_a_backup_has_met` and `a_block_that_meets_a_damaged_page_tells_the_node`, in `crates/node/tests/cli/damage.rs`.
+`a_node_mends_the_damage_that_a_backup_has_met`, `a_block_that_meets_a_damaged_page_tells_the_node`, `so_does_verify` and `so_does_export`, in `crates/node/tests/cli/damage.rs`.

@@ -75,7 +75,7 @@ pub enum Error {
     #[error("the store holds no complete root yet")]
     NoRoot,
     /// The store failed.
-    #[error(transparent)]
+    #[error("the store failed")]
     Store(#[from] larkspur_store::Error),
     /// A file could not be used.
     #[error(transparent)]

@@ -186,8 +186,7 @@ fn a_node_mends_the_damage_that_a_backup_has_met() {
     wait_until("a backup can be made", || backup().status.success());
 }
 
-#[test]
-fn a_block_that_meets_a_damaged_page_tells_the_node() {
+fn assert_tells_the_node_of_a_damaged_page(line: &str) {
     let place = Place::new();
     common::genesis(&place.path("data/state"));
     // An opening reads no page that this snapshot covers.
@@ -199,5 +198,20 @@ fn a_block_that_meets_a_damaged_page_tells_the_node() {
     let at = fs::read(&log).unwrap().windows(16).rposition(|it| it == &key[16..]).unwrap();
     fs::File::options().write(true).open(log).unwrap().write_all_at(&[0; 16], at as u64).unwrap();
     place.write("changes.json", &json!([{"address": USER, "balance": "1"}]).to_string());
-    place.refuses("block changes.json --datadir data", 1, &["damaged", "the node has been told"]);
+    place.refuses(line, 1, &["damaged", "the node has been told"]);
+}
+
+#[test]
+fn a_block_that_meets_a_damaged_page_tells_the_node() {
+    assert_tells_the_node_of_a_damaged_page("block changes.json --datadir data");
+}
+
+#[test]
+fn so_does_verify() {
+    assert_tells_the_node_of_a_damaged_page("verify --datadir data");
+}
+
+#[test]
+fn so_does_export() {
+    assert_tells_the_node_of_a_damaged_page("export --datadir data");
 }

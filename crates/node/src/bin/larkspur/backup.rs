@@ -28,7 +28,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let state = DataDir::from(&args.to).state();
     let name = args.to.display();
     ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
-    let head = args.source.with_reporting(|store| {
+    let head = args.source.with(|store| {
         ensure_has_newest_state(store)?;
         let is_new = !args.to.exists();
         let copied = copy(store, &args.source.datadir(), &DataDir::from(&args.to));

@@ -93,7 +93,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
     let voter = wait_for_node(&args.source.datadir());
-    let (parent, root, block) = args.source.with_reporting(|store| {
+    let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let epoch = network.as_ref().map(Network::epoch).unwrap_or_default();

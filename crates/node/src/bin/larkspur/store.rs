@@ -22,6 +22,14 @@ pub(crate) struct Source {
     datadir: PathBuf,
 }
 
+/// Damage that only a read past the page cache has met.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the store is damaged on the disk: {0}. The kernel may still have the sound bytes in memory, so \
+     make a backup to another disk before the machine restarts"
+)]
+pub(crate) struct DamagedOnDisk(pub String);
+
 /// Fails if the store has had a complete root, and has none now.
 pub(crate) fn ensure_has_base(store: &Store) -> Result<()> {
     let Some(base) = store.base().filter(|_| store.head().is_none()) else { return Ok(()) };
@@ -50,21 +58,20 @@ impl Source {
         DataDir::from(&self.datadir)
     }
 
-    /// Like [`Self::with`], for a command that has to work again soon. A running node is told of any damage.
-    pub(crate) fn with_reporting<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+    /// Tells a running node if `error` is damage, and adds that to the error.
+    pub(crate) fn report_damage(&self, error: anyhow::Error) -> anyhow::Error {
         let reports = DamageReports { fs: Arc::new(OsFileSystem), path: self.datadir().state() };
-        self.with(look).map_err(|error| {
-            let is_damage =
-                error.chain().any(|it| matches!(it.downcast_ref(), Some(Error::Damaged(_))));
-            if is_damage && reports.leave() {
-                anyhow!("{error:#}; the node has been told, so try again once it has mended that")
-            } else {
-                error
-            }
-        })
+        let is_damage = error.chain().any(|it| {
+            it.is::<DamagedOnDisk>() || matches!(it.downcast_ref(), Some(Error::Damaged(_)))
+        });
+        if is_damage && reports.leave() {
+            anyhow!("{error:#}; the node has been told, so try again once it has mended that")
+        } else {
+            error
+        }
     }
 
-    /// Runs `look` on the store.
+    /// Runs `look` on the store. A running node is told of any damage.
     pub(crate) fn with<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
         let state = self.datadir().state();
         let name = self.datadir.display();
@@ -73,6 +80,7 @@ impl Source {
         // A backup made by another user could not be opened by the node.
         ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
 
-        look(&Store::open_to_read(&state).with_context(|| format!("cannot open {name}"))?)
+        let store = Store::open_to_read(&state).with_context(|| format!("cannot open {name}"));
+        store.and_then(|store| look(&store)).map_err(|error| self.report_damage(error))
     }
 }

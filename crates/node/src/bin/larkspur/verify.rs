@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use larkspur_store::{Audit, Error, OsFileSystem, Store};
 
 use crate::display::{STEPS, bar};
-use crate::store::{Source, ensure_has_base, ensure_has_newest_state};
+use crate::store::{DamagedOnDisk, Source, ensure_has_base, ensure_has_newest_state};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -23,7 +23,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         })?;
         Ok(audit)
     })?;
-    check_device(&args.source.datadir().state())?;
+    check_device(&args.source.datadir().state()).map_err(|it| args.source.report_damage(it))?;
     report(audit)
 }
 
@@ -39,10 +39,7 @@ pub(crate) fn verify(store: &Store) -> Result<Audit> {
 /// Reads the store in `state` once more, past the page cache, which may hide damage until the next reboot.
 pub(crate) fn check_device(state: &Path) -> Result<()> {
     match Store::check_device(Arc::new(OsFileSystem), state) {
-        Err(Error::Damaged(why)) => bail!(
-            "the store is damaged on the disk: {why}. The kernel may still have the sound bytes in \
-             memory, so make a backup to another disk before the machine restarts"
-        ),
+        Err(Error::Damaged(why)) => Err(DamagedOnDisk(why).into()),
         checked => checked.context("cannot read the store from the disk"),
     }
 }
