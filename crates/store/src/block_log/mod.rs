@@ -279,7 +279,13 @@ impl BlockLog {
         self.bytes().saturating_sub(self.least_budget_bytes)
     }
 
-    /// Lets that be at most `bytes`, and drops the oldest blocks if it is more.
+    /// How much of that it needs for the newest blocks that [can be in memory](Self::blocks). Files go whole,
+    /// so that takes up to one more, and none is larger than its part of the slack.
+    pub(crate) fn extra_bytes_for_recovery(&self) -> u64 {
+        self.extra_bytes().min(2 * self.least_budget_bytes)
+    }
+
+    /// Lets its extra be at most `bytes`, and drops the oldest blocks if it is more.
     pub(crate) fn allow_extra(&self, mut bytes: u64) -> Result<()> {
         if self.ancestors.lock().count() > self.retained_blocks {
             bytes = bytes.min(self.extra_bytes());

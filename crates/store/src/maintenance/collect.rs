@@ -21,7 +21,6 @@ use crate::code::code_bytes;
 use crate::files::Location;
 use crate::index::{Version, Walk};
 use crate::meta::Meta;
-use crate::position::Position;
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Durability, Writer};
 
@@ -116,7 +115,9 @@ impl Collector {
     /// about that size at most. Returns whether it may have more to do at once.
     pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<bool> {
         self.mark_written(writer);
-        if may_lack_accounts(writer) {
+        let has_work = self.marking.is_some() || !self.waiting.is_empty() || self.is_due(writer);
+        // Code that none of the accounts names may be named by one that is lost.
+        if has_work && writer.is_set_back() {
             return Ok(false);
         }
         if self.marking.is_none() && self.is_due(writer) {
@@ -280,17 +281,6 @@ impl Collector {
             writer.apply(Changes { dropped_codes, ..Changes::default() }, meta, Durability::Now)?;
         }
         Ok(has_swept)
-    }
-}
-
-/// Whether damage may have cost accounts. Code that none of the rest names is then not garbage.
-fn may_lack_accounts(writer: &Writer) -> bool {
-    match &writer.meta().position {
-        // Only a repair puts a base below the floor.
-        Position::Pinned(base, ..) => {
-            writer.shared().blocks.floor().declared.is_some_and(|it| it.number > base.number)
-        }
-        position => position.has_lost_records(),
     }
 }
 

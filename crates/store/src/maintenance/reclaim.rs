@@ -52,7 +52,7 @@ impl Maintenance {
         writer.expire();
         if self.room_bytes(writer) < bytes {
             writer.allow_undo_log(0);
-            writer.shared().blocks.allow_extra(0)?;
+            writer.allow_old_blocks(0)?;
         }
         let own = writer.space().files().filter(|(_, file)| !file.is_shared);
         let garbage_bytes: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
@@ -84,7 +84,7 @@ impl Maintenance {
         wanted: impl Fn(&Self, &Writer) -> Option<CompactionMode>,
     ) -> Result<()> {
         if wanted(self, writer).is_some() {
-            writer.shared().blocks.allow_extra(0)?;
+            writer.allow_old_blocks(0)?;
         }
         let mut has_new_snapshot = false;
         while let Some(mode) = wanted(self, writer) {

@@ -121,6 +121,16 @@ impl Writer {
         &self.meta
     }
 
+    /// Whether damage has cost some of the state, and that is not back yet.
+    pub(crate) fn is_set_back(&self) -> bool {
+        let position = &self.meta.position;
+        // Only damage puts a base below the floor.
+        let is_below_floor = |base: &TrustedHeader| {
+            self.shared.blocks.floor().declared.is_some_and(|it| it.number > base.number)
+        };
+        position.has_lost_records() || position.base().is_some_and(is_below_floor)
+    }
+
     pub(crate) fn last_commit(&self) -> u64 {
         self.last_commit
     }
@@ -183,6 +193,14 @@ impl Writer {
     pub(crate) fn allow_undo_log(&mut self, bytes: u64) {
         let log_bytes = self.space.bytes();
         self.undo_log.allow(if bytes > 0 { log_bytes.saturating_add(bytes) } else { 0 }, log_bytes);
+    }
+
+    /// Lets the block log take `bytes` beyond its part of the slack, and keep what may bring lost records back.
+    pub(crate) fn allow_old_blocks(&self, mut bytes: u64) -> Result<()> {
+        if self.meta.position.has_lost_records() {
+            bytes = bytes.max(self.shared.blocks.extra_bytes_for_recovery());
+        }
+        self.shared.blocks.allow_extra(bytes)
     }
 
     /// Drops the history that no view needs any more, and returns the oldest version that is left.

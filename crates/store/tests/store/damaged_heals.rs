@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Block, Header, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Applied, Options, Position, SavedBlock, Store, Submitted};
@@ -12,7 +12,8 @@ use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed};
 use crate::validator::{
-    Validator, assert_has_cut_nothing_off, options, recover, sectors_since, signed,
+    Validator, assert_has_cut_nothing_off, code, deploy, options, recover, rot, sectors_since,
+    signed,
 };
 use crate::world::{self, World, in_case, sweep_seeds};
 
@@ -250,4 +251,28 @@ fn the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_i
     disk.repair_store(world::options()).unwrap();
     let store = disk.open_store(world::options()).unwrap();
     assert!(!store.has_base() && !store.has_lost_records());
+}
+
+#[test]
+fn code_that_only_a_lost_page_of_a_heal_names_stays_when_the_root_under_that_is_given_up() {
+    let mut validator = Validator::new(World::sized(0, 60, 0), options());
+    // With smaller files, a collection is due for this one.
+    validator.confirm(|world| world.set(&[], &[code(1)]));
+    let mut later = validator.world.clone();
+    deploy(&mut later, &code(0), 1);
+    later.codes.push(code(0));
+    later.large_block(100, 0, 0);
+    later.finish(&later.import(&SimFs::default(), options()), &mut validator.store);
+    validator.store.declare(signed(*later.header())).unwrap();
+    validator.store.save_applied(&[]).unwrap();
+    let disk = validator.disk.copy();
+    rot(&disk, &keccak256(0u32.to_be_bytes())[16..]);
+
+    let mut store = recover(&disk, &Options { file_bytes: 8_000, ..options() }, None);
+    assert!(matches!(store.position(), Position::Pinned(..)));
+    store.reclaim().unwrap();
+    let has_code = |store: &Store| store.reader().code(&keccak256(code(0))).unwrap().is_some();
+    assert!(!store.has_base() && has_code(&store));
+    while store.maintain().unwrap() {}
+    assert!(has_code(&store), "live code has gone");
 }

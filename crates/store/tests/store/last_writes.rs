@@ -3,6 +3,8 @@
 
 use std::path::Path;
 
+use alloy_primitives::{B256, U256, keccak256};
+use larkspur_chain::AccountState;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Options, Store};
 use rayon::prelude::*;
@@ -102,5 +104,43 @@ fn a_repair_that_goes_back_says_so_and_may_crash_at_any_call() {
             let store = in_case(at, || recover(&crashed(moment, way, at), &options(), None));
             in_case(at, || validator.assert_has_confirmed_root(&store));
         }
+    });
+}
+
+/// The block log has more than its part of the slack here, which a short disk takes from it.
+#[test]
+fn a_short_disk_keeps_the_blocks_that_are_being_applied_again_wherever_that_crashes() {
+    let options =
+        Options { network: 1, slack_bytes: 160_000, file_bytes: 16_000, ..Options::default() };
+    let mut world = World::sized(0, 0, 0);
+    deploy(&mut world, &code(0), 20_000);
+    world.codes = Vec::from_iter((0..=255).map(code));
+    for (at, code) in (0..=255).zip(world.codes.clone()) {
+        let state = AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(code) };
+        world.set(&[(keccak256([at]), Some(state))], &[]);
+    }
+    let mut validator = Validator::new(world, options.clone());
+    while validator.store.maintain().unwrap() {}
+    let paid = |balance| Some(AccountState { nonce: 2, balance, code_hash: keccak256([]) });
+    let mark = keccak256("a balance that only one delta has");
+    validator.confirm(|world| world.set(&[(B256::repeat_byte(0xff), paid(mark.into()))], &[]));
+    for round in 0..5 {
+        let accounts =
+            Vec::from_iter((0..40).map(|at| (B256::repeat_byte(at), paid(U256::from(round)))));
+        validator.confirm(|world| world.set(&accounts, &[]));
+    }
+    let damaged = validator.disk.copy();
+    rot(&damaged, mark.as_slice());
+    damaged.repair_store(options.clone()).unwrap();
+    let saved_bytes: usize = damaged.block_log_files().iter().map(|it| damaged.size(it)).sum();
+    assert!(saved_bytes as u64 > options.block_log_bytes(), "{saved_bytes}");
+
+    let options = Options { write_bytes: 0, ..options };
+    damaged.set_capacity(Some(damaged.used_bytes() + 100_000));
+    let (_, moments) = damaged.record(|| damaged.open_store(options.clone()).unwrap());
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        let disk = crashed(moment, at % CRASHES.len(), at);
+        disk.set_capacity(None);
+        in_case(at, || validator.assert_has_confirmed_root(&recover(&disk, &options, None)));
     });
 }
