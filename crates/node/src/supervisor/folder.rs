@@ -67,9 +67,9 @@ impl Folder {
         !taken.is_err_and(|error| Error::from(error) == Error::Full)
     }
 
-    /// Compacts the store, which must be closed, as far as it can be.
-    pub(super) fn reclaim(&self) -> Result<()> {
-        Store::open_on(self.fs.clone(), &self.path, self.options.clone())?.recover_room()
+    /// Compacts the store, which must be closed, as far as it can be while `go_on` says so.
+    pub(super) fn reclaim(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        Store::open_on(self.fs.clone(), &self.path, self.options.clone())?.recover_room(go_on)
     }
 
     /// Returns whether the last stop was clean.

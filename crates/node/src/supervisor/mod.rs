@@ -224,8 +224,8 @@ impl Supervisor {
         }
         self.remedy.tries_until_compaction = TRIES_BETWEEN_COMPACTIONS;
         // Damage keeps a store from being compacted, and the reserve has room for a repair.
-        let is_repaired = self.repair(go_on)?;
-        match self.folder.reclaim() {
+        let is_repaired = self.repair(&go_on)?;
+        match self.folder.reclaim(go_on) {
             Err(Error::Locked) => self.remedy.tries_until_compaction = 0,
             Err(error @ Error::Damaged(_)) => {
                 if !is_repaired {

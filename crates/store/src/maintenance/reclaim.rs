@@ -100,8 +100,8 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Frees all the room that it can, starting with none but the reserve.
-    pub(crate) fn reclaim(&mut self, writer: &mut Writer) -> Result<()> {
+    /// Frees all the room that it can, starting with none but the reserve. It asks `go_on` before each step.
+    pub(crate) fn reclaim(&mut self, writer: &mut Writer, go_on: &dyn Fn() -> bool) -> Result<()> {
         writer.look_for_clones()?;
         // Without a reserve nothing is known of the room, and anything is worth a try.
         let room = if self.reserve.bytes() > 0 { self.reserve.bytes() } else { u64::MAX };
@@ -116,24 +116,31 @@ impl Maintenance {
             let meta = writer.meta().clone().after(Step::GiveUpBase);
             writer.apply(Changes::default(), meta, Durability::Now)?;
         }
-        self.compact_within(writer, limit_bytes)?;
-        if self.snapshots.would_free_room(writer) {
+        self.compact_within(writer, limit_bytes, go_on)?;
+        if self.snapshots.would_free_room(writer) && go_on() {
             let limit_bytes = limit_bytes.saturating_add(self.snapshots.own_bytes(writer)?);
             self.write_snapshot(writer)?;
-            self.compact_within(writer, limit_bytes.saturating_sub(self.snapshots.last_bytes()))?;
+            let limit_bytes = limit_bytes.saturating_sub(self.snapshots.last_bytes());
+            self.compact_within(writer, limit_bytes, go_on)?;
         }
         self.reserve.keep(writer, &self.snapshots, self.room_for_reserve(writer))
     }
 
     /// Compacts all that it can while the store's own files grow to at most `limit_bytes`.
-    fn compact_within(&mut self, writer: &mut Writer, limit_bytes: u64) -> Result<()> {
+    fn compact_within(
+        &mut self,
+        writer: &mut Writer,
+        limit_bytes: u64,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<()> {
         let bytes = step_bytes(writer);
-        loop {
+        while go_on() {
             let free_bytes = limit_bytes.saturating_sub(writer.space().own_bytes());
             if !self.compact(writer, bytes, CompactionMode::DiskShort { free_bytes })? {
-                return Ok(());
+                break;
             }
         }
+        Ok(())
     }
 
     pub(crate) fn release_reserve(&mut self, writer: &Writer) -> Result<()> {

@@ -24,17 +24,18 @@ impl Store {
             self.drop_roots_without_room(bytes);
         }
         self.maintenance.compact_before_heal(&mut self.writer, bytes, &go_on)?;
+        self.make_room_to_heal(&go_on)?;
         Ok(go_on())
     }
 
     /// A full disk does not make a small heal give up the base. So if the store's own garbage has taken
     /// the room for one, it is compacted away first.
-    pub(super) fn make_room_to_heal(&mut self) -> Result<()> {
+    pub(super) fn make_room_to_heal(&mut self, go_on: &dyn Fn() -> bool) -> Result<()> {
         if !self.maintenance.is_crowded_by_garbage(&self.writer)? {
             return Ok(());
         }
         self.reader.drop_roots_before(Version::MAX);
-        self.maintenance.reclaim(&mut self.writer)
+        self.maintenance.reclaim(&mut self.writer, go_on)
     }
 
     /// A page that a heal writes again takes all of its room twice. A small heal can afford that, and a node that

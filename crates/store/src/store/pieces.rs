@@ -113,7 +113,7 @@ impl Store {
         let mut piece = Piece::whole(set);
         let mut debts = Vec::new();
         if self.head().is_some() {
-            self.make_room_to_heal()?;
+            self.make_room_to_heal(&|| true)?;
         }
         loop {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;

@@ -41,6 +41,10 @@ impl Store {
     /// Frees all the room on disk that it can. It needs none to begin with, as it keeps a reserve.
     /// If a heal is under way, that costs the roots from before it. A disk that is short costs all but the newest.
     pub fn reclaim(&mut self) -> Result<()> {
+        self.reclaim_while(&|| true)
+    }
+
+    fn reclaim_while(&mut self, go_on: &dyn Fn() -> bool) -> Result<()> {
         self.reader.drop_pivot_views();
         if !self.maintenance.has_disk_for(&self.writer, 0) {
             self.reader.drop_roots_before(Version::MAX);
@@ -51,13 +55,14 @@ impl Store {
             self.maintenance.release_reserve(&self.writer)?;
             self.give_up_base()?;
         }
-        self.maintenance.reclaim(&mut self.writer)
+        self.maintenance.reclaim(&mut self.writer, go_on)
     }
 
     /// [Reclaims](Self::reclaim) room after the disk was full, unless that would make a heal
     /// final which has taken no more than is kept for any write. Something else has then filled the disk.
     /// Fails with [`NeedsRoom`](crate::Error::NeedsRoom) if it would cost a base that has confirmed blocks.
-    pub fn recover_room(&mut self) -> Result<()> {
+    /// It asks `go_on` before each step.
+    pub fn recover_room(&mut self, go_on: impl Fn() -> bool) -> Result<()> {
         // A quota does not show in the free room.
         self.reader.drop_roots_before(Version::MAX);
         self.writer.allow_undo_log(0);
@@ -68,13 +73,13 @@ impl Store {
             }
             self.ensure_base_may_go(0)?;
         } else if self.position().pinned_end().is_some() {
-            self.maintenance.reclaim(&mut self.writer)?;
+            self.maintenance.reclaim(&mut self.writer, &go_on)?;
             if self.writer.shared().log.folder().has_room(self.writer.options().slack_bytes)? {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;
         }
-        self.reclaim()
+        self.reclaim_while(&go_on)
     }
 }
 

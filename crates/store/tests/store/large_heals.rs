@@ -84,7 +84,7 @@ fn a_disk_that_something_else_fills_during_a_heal_costs_neither_the_heal_nor_the
     assert!(matches!(store.write(&writes[10]), Err(Error::Full)));
     drop(store);
 
-    disk.open_store(options()).unwrap().recover_room().unwrap();
+    disk.open_store(options()).unwrap().recover_room(|| true).unwrap();
     assert_commands_see(&disk, &before);
     assert_eq!(disk.open_store(options()).unwrap().root(), root);
 }
@@ -101,7 +101,7 @@ fn a_heal_that_fills_a_quota_by_itself_does_not_keep_the_store_from_being_compac
     drop(store);
 
     let full_bytes = disk.used_bytes();
-    disk.open_store(options).unwrap().recover_room().unwrap();
+    disk.open_store(options).unwrap().recover_room(|| true).unwrap();
     assert!(disk.used_bytes() + 100_000 < full_bytes);
 }
 
@@ -214,7 +214,7 @@ fn heal_on_a_small_disk(disk: &SimFs, options: &Options, writes: &[Proven]) -> O
         if written == Err(Error::Full) {
             drop(store);
             store = disk.open_store(options.clone()).unwrap();
-            written = store.recover_room().and_then(|()| store.write(proven).map(drop));
+            written = store.recover_room(|| true).and_then(|()| store.write(proven).map(drop));
         }
         match written {
             Err(Error::NeedsRoom(needed)) => return Some(needed),

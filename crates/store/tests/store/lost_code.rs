@@ -113,7 +113,7 @@ fn an_opening_that_has_no_room_for_its_saved_blocks_says_so_and_keeps_them() {
 
     disk.set_capacity(Some(disk.used_bytes() + 5_000));
     assert_eq!(disk.open_store(options.clone()).unwrap().ensure_recovered(), Err(Error::Full));
-    disk.open_store(options.clone()).unwrap().recover_room().ok();
+    disk.open_store(options.clone()).unwrap().recover_room(|| true).ok();
     disk.set_capacity(None);
     validator.assert_has_confirmed_root(&disk.open_store(options).unwrap());
 }

@@ -376,13 +376,50 @@ fn garbage_that_has_all_but_filled_a_quota_neither_stops_a_small_heal_nor_costs_
         let healed = healed.map(|(tree, key)| proven(&source, tree, key));
         if store.write_all(&healed).is_err() {
             drop(store);
-            disk.open_store(options()).unwrap().recover_room().unwrap();
+            disk.open_store(options()).unwrap().recover_room(|| true).unwrap();
             store = disk.open_store(options()).unwrap();
             store.write_all(&healed).expect("the store waits for room that compaction would give");
         }
         assert!(store.has_base());
     }
     store.declare(source.head().unwrap()).unwrap();
+}
+
+/// `compact` is given a store whose garbage has all but filled the disk, and is stopped at each step in turn.
+fn assert_stops_at_any_step(compact: impl Fn(&mut Store, &dyn Fn() -> bool)) {
+    let (disk, mut store) = before();
+    make_garbage(&disk, &mut store);
+    let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
+    for steps in 0.. {
+        let disk = disk.copy();
+        let mut store = disk.open_store(options()).unwrap();
+        disk.set_capacity(Some(disk.used_bytes() + 5_000));
+        let before_bytes = garbage_bytes(&store);
+        let asked = std::cell::Cell::new(0);
+        compact(&mut store, &|| asked.replace(asked.get() + 1) < steps);
+        if asked.get() <= steps {
+            assert!(steps > 2, "it has no steps");
+            break;
+        }
+        assert!(steps > 0 || garbage_bytes(&store) >= before_bytes, "the stop has waited");
+        drop(store);
+        let mut store = disk.open_store(options()).unwrap();
+        store.recover_room(|| true).unwrap();
+        assert!(garbage_bytes(&store) < before_bytes * 2 / 3);
+        store.audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn a_stop_ends_the_compaction_of_such_garbage_at_any_step() {
+    assert_stops_at_any_step(|store, go_on| {
+        store.make_room_to_heal_to(store.head().unwrap().number + 1, go_on).unwrap();
+    });
+}
+
+#[test]
+fn and_that_of_a_full_disk() {
+    assert_stops_at_any_step(|store, go_on| store.recover_room(go_on).unwrap());
 }
 
 #[test]

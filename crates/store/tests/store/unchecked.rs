@@ -180,7 +180,7 @@ fn a_disk_that_something_else_has_filled_does_not_make_a_wrong_block_final() {
     story.finish(store).unwrap_err();
     // A node compacts again and again while it waits for room.
     disk.set_full(false);
-    disk.open_store(options()).unwrap().recover_room().unwrap();
+    disk.open_store(options()).unwrap().recover_room(|| true).unwrap();
     story.assert_can_end(&disk);
 }
 

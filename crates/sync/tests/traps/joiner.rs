@@ -226,7 +226,10 @@ impl Joiner {
     /// Compacts the store as the supervisor does, and then finds room.
     fn on_full_disk(&mut self) {
         self.store = None;
-        self.disk.open_store(self.options.clone()).and_then(|mut store| store.recover_room()).ok();
+        self.disk
+            .open_store(self.options.clone())
+            .and_then(|mut store| store.recover_room(|| true))
+            .ok();
         self.disk.set_capacity(None);
         self.reopen();
     }
