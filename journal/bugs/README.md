@@ -561,6 +561,7 @@ Commands, backups, RPC and `/status`.
 - [The backup of a damaged node succeeded, and had no root](operating/backup-without-a-root.md)
 - [After damage, `export` and `backup` gave an earlier state](operating/export-and-backup-go-back.md)
 - [An unfinished join was taken under another genesis](operating/join-under-another-genesis.md)
+- [A node could not make its key on a file system without hard links](operating/key-needs-hard-links.md)
 - [HAProxy's default probe took a syncing node and a pinned backup for ready](operating/options-says-ready.md)
 - [For two seconds after a reload, open connections were told ready and refused](operating/reload-leaves-connections-behind.md)
 - [A node said `no_fresh_root` while it held a fresh one](operating/reason-from-an-old-report.md)

@@ -219,7 +219,9 @@ impl DataDir {
             return Ok(key);
         }
         self.make()?;
-        self.make_key().map_err(|error| DataDirError::Io(self.key_file(), error))
+        let failed = |error| DataDirError::Io(self.key_file(), error);
+        self.make_key().map_err(failed)?;
+        self.read_key()?.ok_or_else(|| failed(ErrorKind::NotFound.into()))
     }
 
     /// Reads the node's key, if it has one.
@@ -240,15 +242,26 @@ impl DataDir {
         Ok(Some(key))
     }
 
-    fn make_key(&self) -> io::Result<SecretKey> {
-        let key = larkspur_net::random_key();
-        // A temporary file is created readable by its owner only.
-        let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
-        write!(file, "{}", key.display_secret())?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(self.key_file())?;
-        sync_name(&self.key_file())?;
-        Ok(key)
+    /// Makes a key unless another process has. They take turns, since some file systems have neither hard links nor
+    /// a rename that refuses to replace. The folder's own lock will not do: a node holds that for its whole life.
+    fn make_key(&self) -> io::Result<()> {
+        let lock_file = self.0.join("key.larkspur-lock");
+        let lock = File::options().create(true).append(true).open(&lock_file)?;
+        lock.lock()?;
+        match self.key_file().symlink_metadata() {
+            Ok(_) => {}
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                // A temporary file is created readable by its owner only.
+                let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
+                write!(file, "{}", larkspur_net::random_key().display_secret())?;
+                file.as_file().sync_all()?;
+                file.persist(self.key_file())?;
+            }
+            Err(error) => return Err(error),
+        }
+        // Whoever locks a new file of that name finds the key.
+        fs::remove_file(lock_file).ok();
+        sync_name(&self.key_file())
     }
 }
 
@@ -300,6 +313,30 @@ mod tests {
         fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
         assert_eq!(dir.key().unwrap(), key);
         assert_eq!(mode(), 0o600);
+    }
+
+    #[test]
+    fn all_who_make_the_key_at_once_get_the_same_and_leave_nothing_else() {
+        let temp = tempfile::tempdir().unwrap();
+        let dir = DataDir::from(temp.path());
+        let start = std::sync::Barrier::new(8);
+        let make = || {
+            start.wait();
+            dir.key().unwrap()
+        };
+        let keys = std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(make)).map(|thread| thread.join().unwrap())
+        });
+        assert_eq!(keys, [dir.key().unwrap(); 8]);
+        assert_eq!(names_in(temp.path()), ["node.key"]);
+    }
+
+    #[test]
+    fn a_link_to_a_missing_key_is_not_replaced() {
+        let temp = tempfile::tempdir().unwrap();
+        let path = temp.path().join("node.key");
+        std::os::unix::fs::symlink("unmounted/key", &path).unwrap();
+        assert!(DataDir::from(temp.path()).key().is_err() && path.is_symlink());
     }
 
     #[test]
