@@ -267,6 +267,7 @@ Crashes, bit rot and lost files in the store.
 - [Mending kept a failed trial, and gave up a sound base](damage/mending-over-provisional-writes.md)
 - [A bad sector in a heal that had ended cost its root and the confirmed one under it](damage/middle-of-a-heal.md)
 - [A second bad sector was not made good from the saved blocks](damage/second-bad-sector.md)
+- [A short disk dropped the blocks that were being applied again](damage/short-disk-drops-saved-blocks.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
 - [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)

@@ -12,7 +12,9 @@ Maintenance runs between those writes. The collector took the accounts that were
 
 ## Fix
 
-No code is marked or swept while a store has lost records, or is in [a heal that has lost a page](middle-of-a-heal.md). A collection that is under way goes on noting what writes name.
+No code is marked or swept while a store has lost records, or while its base is below its floor. A collection that is under way goes on noting what writes name.
+
+At first the second case held only for a base that was pinned under [a heal that has lost a page](middle-of-a-heal.md). Following that tester's lead showed that the code went as soon as that base was given up for room.
 
 ## Cost
 
@@ -20,4 +22,4 @@ Unnamed code stays until the node has a root again.
 
 ## Test
 
-`code_that_only_a_lost_page_names_is_not_collected` in `crates/store/tests/store/lost_code.rs`.
+`code_that_only_a_lost_page_names_is_not_collected` in `crates/store/tests/store/lost_code.rs`, and `code_that_only_a_lost_page_of_a_heal_names_stays_when_the_root_under_that_is_given_up` in `damaged_heals.rs`.
