@@ -26,12 +26,29 @@ Nothing else in the folder has such a leaf:
 
 A test now shows this for every sector of a store's log. It searches all files for each key and each piece of code, and demands the root back whenever all are found.
 
-One case could be fixed and is not: a page that was split off before the saved blocks, has not changed since, and whose parent compaction has yet to remove. Replay drops the parent whole. The test is `known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split`.
+### A page that was split off
+
+A split writes sixteen pages for a change to one leaf. The leaves of the other fifteen are still in the page before it, until compaction removes that, but a replay drops that page whole.
+
+A repair that finds no other way now scans the log for the newest page that has covered each hole of a tree that differs (`recovery/splits.rs`). It cuts the lost page out of that, and applies the lost page's own delta if that is left.
+The new pages are tried in memory, and are written only if they lead to the root, by themselves or with the saved blocks.
+
+| other way | why not |
+|---|---|
+| Go back to before the split | That cuts off all later blocks, which are not saved. |
+| Write the old leaves without a trial | A leaf that has been deleted since would spoil a root that the saved blocks could give. |
+| Search while mending | The scan reads the whole log, and mending cannot be stopped. Mending now only looks for the split's clear record in the bad page's own file, and leaves the rest to a repair. |
+
+The other ways in which leaves move do not help. A block that merges pages, or moves a tree out of its account's page, has its change in that very page.
+
+This does not find a root if the same tree also has a hole that a deletion has made, since that is filled too. Hashed keys leave none. Nor does a running node search for a page that compaction has moved since its split.
 
 ## Cost
 
-See the decision.
+See the decision. The search is made only on a node that has confirmed a block. There, a repair that finds no other root reads the store twice more and the log once, and a bad page that a split wrote takes a repair in place of mending, even if a peer has it.
 
 ## Test
 
 `nor_does_one_once_a_snapshot_has_followed_them`, `a_sector_costs_the_root_only_if_a_key_or_a_code_is_nowhere_else_on_the_disk`, and for what is left `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, in `crates/store/tests/store/last_writes.rs` and `older_pages.rs`.
+
+`a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` and the three tests after it, in `older_pages.rs`.

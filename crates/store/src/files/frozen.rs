@@ -19,9 +19,11 @@ use std::time::Duration;
 use super::device::OnDevice;
 use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
+use super::log::Log;
 use super::mark::{MarkCopies, new_mark};
 use super::pin::BaseMark;
 use super::record::LogPosition;
+use super::records::Records;
 use super::retry::read_either_way;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
@@ -169,6 +171,17 @@ impl Folder {
         let frozen = Frozen { fs: self.fs.clone(), dir: self.dir.clone(), files, snapshot };
         let view = Self::new(Arc::new(frozen), &self.dir).read_only(true);
         Ok(Self { underlying: Some(Arc::new(self.clone())), ..view })
+    }
+}
+
+impl Log {
+    /// Gives a read-only log a further file, which has `records` and is only in memory. Returns where they start.
+    pub(crate) fn append_in_memory(&self, records: Records) -> LogPosition {
+        assert!(self.folder().is_read_only());
+        let last = self.files().into_keys().fold(self.end().file, u32::max);
+        let start = LogPosition { file: last.saturating_add(1), offset: 0 };
+        self.replace_file(start.file, Arc::new(FileCopy(records.seal(self.salt(), start))));
+        start
     }
 }
 

@@ -18,6 +18,7 @@ use super::mark::{MarkCopies, MarkFile, mark_bytes};
 use super::note::Note;
 use super::record::{self, Location, LogPosition, RecordKind};
 use super::records::Records;
+use super::scan::{Found, Scanner};
 use super::system::{Cache, File, Lock};
 use crate::{Error, Result};
 
@@ -355,6 +356,27 @@ impl Log {
             suspects.insert(location.start);
         }
         Err(error)
+    }
+
+    /// Shows `visit` each record that can be read in the file with this `number`. If the device fails for a moment,
+    /// it begins again.
+    pub(crate) fn for_each_record(
+        &self,
+        number: u32,
+        mut visit: impl FnMut(Location, RecordKind, &[u8]),
+    ) -> Result<()> {
+        let Some(file) = self.file(number) else { return Ok(()) };
+        let start = LogPosition { file: number, offset: HEADER_BYTES };
+        self.folder.read_until_sure(|| {
+            let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+            let mut scanner = Scanner::new(&self.folder, &file, self.salt, start, size);
+            while let Some(found) = scanner.next()? {
+                if let Found::Record(location, kind, body) = found {
+                    visit(location, kind, body);
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Where reads have met damage since this was last called.

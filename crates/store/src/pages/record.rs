@@ -360,6 +360,13 @@ impl RawPage {
         Ok(self.bytes(self.parsed_delta()?.changes))
     }
 
+    /// The changes of the delta `at` this location, whose base need not be there.
+    pub(crate) fn changes_at(log: &Log, at: Location) -> Result<Vec<u8>> {
+        let mut buffer = vec![0; at.bytes() as usize];
+        let delta = Some(log.read(at, RecordKind::Delta, &mut buffer)?);
+        Ok(Self { buffer, delta, ..Self::default() }.changes()?.to_vec())
+    }
+
     /// The subtrees that its delta lists.
     pub(super) fn listed(&self) -> Result<Vec<Subtree>, Malformed> {
         self.parsed_delta()?.all_listed()

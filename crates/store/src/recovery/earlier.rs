@@ -4,8 +4,7 @@
 //! removed since. Going back there cuts off all later writes. So it must not pass a block that only those writes have.
 //! A state from before a heal is pinned under the later writes instead, which cuts nothing off.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
@@ -13,7 +12,7 @@ use larkspur_chain::TrustedHeader;
 
 use crate::Result;
 use crate::block_log::BlockLog;
-use crate::files::{BaseMark, File, Found, HEADER_BYTES, Log, LogPosition, RecordKind, Scanner};
+use crate::files::{BaseMark, Log, LogPosition, RecordKind};
 use crate::meta::{Commit, Meta};
 use crate::shared::Shared;
 
@@ -114,12 +113,11 @@ fn states_before(
 ) -> Result<Vec<BaseMark>> {
     let mut states = Vec::new();
     let mut damaged = damaged.iter().rev().peekable();
-    for (number, file) in log.files().into_iter().rev() {
+    for number in log.files().into_keys().rev() {
         if damaged.peek().is_none_or(|place| place.file < number) {
             continue;
         }
-        let stops = log.folder().read_until_sure(|| stops_in(log, number, &file))?;
-        for Stop { end, base, is_at_base } in stops.into_iter().rev() {
+        for Stop { end, base, is_at_base } in stops_in(log, number)?.into_iter().rev() {
             let Some(place) = damaged.peek().filter(|place| end <= ***place) else { continue };
             let base = match base.filter(&within_reach) {
                 Some(base) => base,
@@ -137,13 +135,10 @@ fn states_before(
 }
 
 /// The commits that can be read in one file of the log.
-fn stops_in(log: &Log, number: u32, file: &Arc<dyn File>) -> Result<Vec<Stop>> {
-    let start = LogPosition { file: number, offset: HEADER_BYTES };
-    let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
-    let mut scanner = Scanner::new(log.folder(), file, log.salt(), start, size);
-    let mut stops = Vec::new();
-    while let Some(found) = scanner.next()? {
-        if let Found::Record(location, RecordKind::Commit, body) = found
+fn stops_in(log: &Log, number: u32) -> Result<Vec<Stop>> {
+    let mut stops = BTreeMap::new();
+    log.for_each_record(number, |location, kind, body| {
+        if kind == RecordKind::Commit
             && let Ok(Commit { meta, .. }) = alloy_rlp::decode_exact(body)
         {
             let Meta { root, position, repairing, .. } = meta;
@@ -152,8 +147,8 @@ fn stops_in(log: &Log, number: u32, file: &Arc<dyn File>) -> Result<Vec<Stop>> {
             // Only the snapshot of a repair has the root that it found.
             let has_root = repairing || base.as_ref().is_some_and(|base| base.root == root);
             let end = LogPosition { file: number, offset: location.end() as u32 };
-            stops.push(Stop { end, base, is_at_base: is_final && has_root });
+            stops.insert(end, Stop { end, base, is_at_base: is_final && has_root });
         }
-    }
-    Ok(stops)
+    })?;
+    Ok(stops.into_values().collect())
 }

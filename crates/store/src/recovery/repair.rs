@@ -100,10 +100,12 @@ impl fmt::Display for Repair {
     }
 }
 
-/// Makes what [`drop_damage`] has left the store, for good. If an earlier state is `pinned` under it, that becomes its base.
+/// Makes what [`drop_damage`] has left the store, for good, with the pages that have been `found` for its holes.
+/// If an earlier state is `pinned` under it, that becomes its base.
 pub(super) fn keep_what_is_left(
     replayed: Replayed,
     repair: &Repair,
+    mut found: Vec<Draft>,
     pinned: Option<BaseMark>,
     options: Options,
     go_on: &dyn Fn() -> bool,
@@ -113,13 +115,18 @@ pub(super) fn keep_what_is_left(
     // Older debts are only in the snapshot, so without it any may seem new.
     let lacks_only_snapshot = replayed.snapshot.bytes == 0 && replayed.damaged_places.is_empty();
     let Replayed { shared, meta, last_commit, debts, snapshot, noted_base, .. } = replayed;
-    let lone = prune(&mut shared.index.write());
+    let mut lone = prune(&mut shared.index.write());
+    // Those pages lead to a root, so with them no branch is left with one.
+    if !found.is_empty() {
+        lone.clear();
+    }
 
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
     maintenance.release_reserve(&writer)?;
     let mut changes = hide_lost_deltas(&writer, repair)?;
     move_up(&writer, &lone, &mut changes)?;
+    write_drafts(&mut found, writer.options(), &mut changes)?;
     writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
     writer.name_all_holes(&repair.lost_pages)?;
     rehash(&mut writer.shared().index.write())?;
@@ -128,7 +135,8 @@ pub(super) fn keep_what_is_left(
         list_what_is_left(writer.shared(), writer.meta(), writer.debts(), go_on)?;
     let root = meta.root;
     if root != writer.meta().root || !debts.is_empty() || may_differ {
-        meta.stored_bytes = repair.kept_bytes;
+        let found_bytes = found.iter().map(Draft::added_bytes).sum();
+        meta.stored_bytes = repair.kept_bytes.saturating_add_signed(found_bytes);
         meta.swept_code_bytes = 0;
     }
     // Replay cannot tell which of such a store's debts are new, if the commit that paid one is lost.

@@ -2,7 +2,8 @@
 //!
 //! 1. Roll back what is unfinished: a heal over the base, or a block in pieces.
 //! 2. Unless what is left leads to a root, go back to the last [earlier state](super::earlier) that does.
-//!    If none does, do without a file that is another store's, or pin the root under a heal that has lost pages.
+//!    If none does, make lost pages again from [before their split](super::splits), do without a file that is another
+//!    store's, or pin the root under a heal that has lost pages.
 //! 3. [Drop](super::repair) what is still damaged. The next opening applies the [saved blocks](super::saved).
 //! 4. Peers have to give the rest.
 //!
@@ -19,6 +20,7 @@ use super::repair::{
 };
 use super::replay::{Replayed, Source};
 use super::saved::blocks_that_restore;
+use super::splits::{fill_holes, is_worth_searching};
 use super::unfinished::OnDamage;
 use crate::error::unless_damaged;
 use crate::files::{BaseMark, Folder, Name};
@@ -26,7 +28,7 @@ use crate::index::{prune, rehash};
 use crate::maintenance::write_base_snapshot;
 use crate::meta::Meta;
 use crate::position::Step;
-use crate::write::{UndoLog, root_of_pages_after};
+use crate::write::{Draft, UndoLog, root_of_pages_after};
 use crate::{Error, Options, Result};
 
 /// Repairs the store in `folder`, which must not be open.
@@ -38,18 +40,19 @@ pub(crate) fn repair(
     let steps = Steps { folder, options: &options, go_on };
     let (mut replayed, mut repair) = steps.roll_back()?;
     let mut pinned = None;
+    let mut found = Vec::new();
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
         let ways = ways_to_try(&replayed, &reach)?;
         if !ways.is_empty() && !steps.leads_to_a_root(&replayed, &reach)? {
             // Once the base has moved back, only the floor knows how far the store had got.
-            if !replayed.has_floor {
+            if !replayed.has_floor && ways.iter().any(|way| way.earlier_block().is_some()) {
                 return Err(Error::Full);
             }
             // An interrupted repair may have left one, which would stand in for the snapshot.
             replayed.shared.log.unpin_snapshot()?;
             // One index at a time is in memory.
             drop(replayed);
-            let taken = steps.take_first(ways, &reach)?;
+            let taken = steps.take_first(ways, &reach, &mut found)?;
             let went_back_to = taken.as_ref().and_then(Way::earlier_block);
             if let Some(Way::Pin(mark, _)) = taken {
                 pinned = Some(mark);
@@ -59,7 +62,7 @@ pub(crate) fn repair(
             repair = Repair { went_back_to, ..repair.after(first) };
         }
     }
-    keep_what_is_left(replayed, &repair, pinned, options, go_on)?;
+    keep_what_is_left(replayed, &repair, found, pinned, options, go_on)?;
     Ok(repair)
 }
 
@@ -67,8 +70,8 @@ pub(crate) fn repair(
 enum Way {
     /// It returns to an earlier state.
     GoBack(BaseMark, Source),
-    /// It stays at the end of its log, and removes the file with this number.
-    LeaveOut(BaseMark, u32),
+    /// It stays at the end of its log, removes the file with this number if any, and fills holes from earlier pages.
+    Stay(BaseMark, Option<u32>),
     /// It pins an earlier state under its later writes.
     Pin(BaseMark, Source),
 }
@@ -97,7 +100,10 @@ fn ways_to_try(replayed: &Replayed, reach: &Reach) -> Result<Vec<Way>> {
         ways.extend(marks.into_iter().map(|mark| Way::GoBack(mark, Source::LogAlone)));
     }
     if let Some(file) = replayed.foreign_file.filter(|file| *file < log.end().file) {
-        ways.push(Way::LeaveOut(end, file));
+        ways.push(Way::Stay(end.clone(), Some(file)));
+    }
+    if !replayed.damaged_places.is_empty() && is_worth_searching(&replayed.shared) {
+        ways.push(Way::Stay(end, None));
     }
     if let Some(mark) = reach.state_under_heal(log, &replayed.damaged_places)? {
         if has_snapshot && replayed.snapshot.position <= mark.header.position {
@@ -144,12 +150,17 @@ impl Steps<'_> {
         Ok((replayed, repair))
     }
 
-    /// Takes the first of `ways` that leads to a root, and returns it.
-    fn take_first(&self, ways: Vec<Way>, reach: &Reach) -> Result<Option<Way>> {
+    /// Takes the first of `ways` that leads to a root, and returns it. Pages that have to be written go to `found`.
+    fn take_first(
+        &self,
+        ways: Vec<Way>,
+        reach: &Reach,
+        found: &mut Vec<Draft>,
+    ) -> Result<Option<Way>> {
         for way in ways {
             let is_taken = match &way {
                 Way::GoBack(mark, source) => self.go_back(mark, *source, reach)?,
-                Way::LeaveOut(end, file) => self.leave_out(end, *file, reach)?,
+                Way::Stay(end, left_out) => self.stay(end, *left_out, reach, found)?,
                 Way::Pin(mark, source) => self.pin(mark, *source)?,
             };
             if is_taken {
@@ -171,14 +182,28 @@ impl Steps<'_> {
         Ok(true)
     }
 
-    fn leave_out(&self, end: &BaseMark, file: u32, reach: &Reach) -> Result<bool> {
-        let view = self.folder.at_base_without(end, Some(file))?;
+    fn stay(
+        &self,
+        end: &BaseMark,
+        left_out: Option<u32>,
+        reach: &Reach,
+        found: &mut Vec<Draft>,
+    ) -> Result<bool> {
+        let view = self.folder.at_base_without(end, left_out)?;
         let (replayed, _) = self.read(&view, Source::Snapshot)?;
         if !self.leads_to_a_root(&replayed, reach)? {
-            return Ok(false);
+            let filled = fill_holes(&replayed, reach.goal.root, self.options, self.go_on);
+            let pages = unless_damaged(filled)?.unwrap_or_default();
+            if pages.is_empty() || !self.leads_to_a_root(&replayed, reach)? {
+                return Ok(false);
+            }
+            tracing::info!("making {} lost pages again, from the pages before them", pages.len());
+            *found = pages;
         }
-        self.folder.remove(Name::Log(file))?;
-        self.folder.sync()?;
+        if let Some(file) = left_out {
+            self.folder.remove(Name::Log(file))?;
+            self.folder.sync()?;
+        }
         Ok(true)
     }
 

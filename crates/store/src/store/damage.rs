@@ -107,8 +107,12 @@ impl Store {
     /// Whether a repair could go back to before any of the `bad` pages was written. Code has no earlier state.
     fn has_state_before(&self, bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Result<bool> {
         let mut places = BTreeSet::new();
+        let mut without_base = Vec::new();
         for live in bad {
             if let Live::Page(page) = live {
+                if suspects.contains(&page.stored.base().start) {
+                    without_base.push(*page);
+                }
                 places.extend(page.stored.records().map(|record| record.start));
             }
         }
@@ -118,6 +122,7 @@ impl Store {
         };
         let damaged = &places & suspects;
         Ok(!reach.states_before(&shared.log, &damaged)?.is_empty()
-            || reach.state_under_heal(&shared.log, &damaged)?.is_some())
+            || reach.state_under_heal(&shared.log, &damaged)?.is_some()
+            || recovery::is_any_split_off(shared, &without_base)?)
     }
 }

@@ -71,7 +71,7 @@ impl Draft {
     }
 
     /// For an empty cell.
-    pub(super) fn fresh(tree: Tree, page: Page) -> Self {
+    pub(crate) fn fresh(tree: Tree, page: Page) -> Self {
         Self::new(tree, page, Origin::Nothing)
     }
 
@@ -204,7 +204,7 @@ impl Draft {
     }
 
     /// By how much its edits made its leaves grow.
-    pub(super) fn added_bytes(&self) -> i64 {
+    pub(crate) fn added_bytes(&self) -> i64 {
         let bytes = |entries: &[Entry]| entries.iter().map(Entry::leaf_bytes).sum::<usize>() as i64;
         bytes(self.page.entries()) - bytes(&self.before)
     }

@@ -1,12 +1,14 @@
 //! Damage to what is older than the saved blocks costs a validator's root only if a leaf is nowhere else on its disk.
 
 use std::collections::HashSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use alloy_primitives::{B256, Bytes, U256, keccak256};
+use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::AccountState;
-use larkspur_store::Submitted;
-use larkspur_trie::{Account, Tree};
+use larkspur_simfs::SimFs;
+use larkspur_store::Options;
+use larkspur_trie::{Account, Leaves, Tree};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
@@ -91,12 +93,12 @@ fn with_a_file_of_a_twin(saves_blocks: bool, splits: bool) -> Validator {
     twin.confirm(|world| world.large_block(0, 0, 0x80));
     let path = twin.disk.files().into_iter().filter(|path| is_log(path)).max().unwrap();
     for at in 0..3 {
-        let block = validator.apply(|world| world.set(&accounts(at), &[]));
-        let block = if saves_blocks { block } else { Bytes::new() };
-        validator
-            .store
-            .save_submitted(&Submitted { header: validator.head.clone(), block })
-            .unwrap();
+        let make = |world: &mut World| world.set(&accounts(at), &[]);
+        if saves_blocks {
+            validator.confirm(make);
+        } else {
+            validator.confirm_unsaved(make);
+        }
         (validator, _) = validator.restart();
     }
     validator.disk = validator.disk.copy();
@@ -123,10 +125,88 @@ fn a_file_of_a_twin_that_is_older_than_the_saved_blocks_hides_no_page() {
 
 /// The lost pages have only accounts that are still in the page which they were split from.
 #[test]
-#[should_panic(expected = "it has lost its confirmed root")]
-fn known_issue_a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split() {
+fn a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split() {
     let validator = with_a_file_of_a_twin(false, true);
     let store = recover(&validator.disk, &options(), None);
     assert_has_cut_nothing_off(&store, &validator.head);
     validator.assert_has_confirmed_root(&store);
+}
+
+/// One whose tree of `slots` has been split by its last slot, in a block that is not saved.
+fn after_a_split() -> (Validator, Leaves) {
+    let giant = Tree::Storage(B256::repeat_byte(7));
+    let mut world = World::sized(0, 5, 0);
+    world.large_block(600, 0, 0);
+    let mut validator = Validator::new(world, Options { page_bytes: 32 << 10, ..options() });
+    let slots = validator.world.state.leaves(giant);
+    loop {
+        validator.confirm_unsaved(|world| world.large_block(1, 0, 0));
+        let sizes = validator.store.reader().sizes().unwrap();
+        let is_full = validator.world.state.leaves(giant).bytes() > validator.options.page_bytes;
+        // Only the accounts have a delta then.
+        if is_full && sizes.deltas < 400 {
+            return (validator, slots);
+        }
+    }
+}
+
+/// Flips a bit of the last copy of `key` in the log.
+fn rot_newest(disk: &SimFs, key: &B256) {
+    let copies = disk.files().into_iter().filter(|path| is_log(path)).filter_map(|path| {
+        let at = disk.read(&path).windows(16).rposition(|it| it == &key[16..])?;
+        Some((path, at))
+    });
+    let (path, at) = copies.max().unwrap();
+    disk.flip_bit(&path, at);
+}
+
+/// Has the newest copy of `key` go bad, with and without a snapshot, in a store that is open or closed.
+fn assert_outlasts_the_page_of(key: &B256, validator: &Validator) {
+    for (has_snapshot, is_running) in [(false, false), (false, true), (true, false), (true, true)] {
+        let disk = validator.disk.copy();
+        if has_snapshot {
+            disk.repair_store(validator.options.clone()).unwrap();
+        }
+        let running = is_running.then(|| disk.open_store(validator.options.clone()).unwrap());
+        rot_newest(&disk, key);
+        in_case(format_args!("snapshot: {has_snapshot}, running: {is_running}"), || {
+            validator.assert_has_confirmed_root(&recover(&disk, &validator.options, running));
+            let store = recover(&disk, &validator.options, None);
+            validator.assert_has_confirmed_root(&store);
+            assert_eq!(store.stored_bytes(), validator.store.stored_bytes());
+            drop(store);
+            disk.replace(Path::new("/state/index"), None);
+            validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
+        });
+    }
+}
+
+#[test]
+fn so_does_one_that_goes_bad_by_itself() {
+    let (validator, slots) = after_a_split();
+    assert_outlasts_the_page_of(&slots.keys()[300], &validator);
+}
+
+#[test]
+fn so_does_one_that_has_a_delta_by_now() {
+    let (mut validator, _) = after_a_split();
+    let slots = validator.world.state.leaves(Tree::Storage(B256::repeat_byte(7)));
+    validator.confirm_unsaved(|world| world.large_block(0, 2, 0));
+    let [lost, changed] = [0, 1].map(|at| slots.keys()[slots.len() / 2 + at]);
+    assert_eq!(lost[0] >> 4, changed[0] >> 4);
+    assert_outlasts_the_page_of(&lost, &validator);
+}
+
+#[test]
+fn the_repair_that_makes_such_a_page_again_may_crash_at_any_call() {
+    let (validator, slots) = after_a_split();
+    let disk = validator.disk.copy();
+    rot_newest(&disk, &slots.keys()[300]);
+    let (_, moments) = disk.record(|| disk.repair_store(validator.options.clone()).unwrap());
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        for way in 0..CRASHES.len() {
+            let store = recover(&crashed(moment, way, at), &validator.options, None);
+            in_case(at, || validator.assert_has_confirmed_root(&store));
+        }
+    });
 }

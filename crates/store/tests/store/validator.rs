@@ -67,6 +67,13 @@ impl Validator {
         self.store.save_submitted(&Submitted { header: self.head.clone(), block }).unwrap();
     }
 
+    /// The same for a block that the block log no longer has.
+    pub(crate) fn confirm_unsaved(&mut self, make: impl FnOnce(&mut World) -> Block) {
+        self.apply(make);
+        let confirmed = Submitted { header: self.head.clone(), block: Bytes::new() };
+        self.store.save_submitted(&confirmed).unwrap();
+    }
+
     /// A copy of its disk on which the last commits, and some pages before them, cannot be read.
     pub(crate) fn without_its_end(&self) -> SimFs {
         let disk = self.disk.copy();
