@@ -72,6 +72,22 @@ That lasts until each page has been written once.
 ## What is left
 
 - A store that takes much more than its flat size when clean has no room for a quarter: 1.25 of pages and 0.4 of deltas in the last row. It passes the limit and keeps its root.
-  The test is `known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages`. With four slots to a tree, two thirds of the accounts change too, and the heal by diffs takes 1.52.
+  The test is `known_issue_such_a_heal_fits_beside_full_pages_of_short_values`. With four slots to a tree, two thirds of the accounts change too, and the heal by diffs takes 1.52.
 - No scrub reads the pages that only a pinned base needs, as none did for a base that was no longer held. A read of a bad one fails.
 - The cleaning before a heal is one job of the writer. The heal's first leaves wait for it. A stop [no longer does](bugs/room/stop-waits-for-compaction.md).
+
+### The last row
+
+We had blamed small pages. Measuring showed the opposite: most of those pages are just short of a split. Each has about 900 slots in 256 small subtrees, whose hashes add over a quarter to the page, and two thirds to its delta.
+The flat size is 7.99 MB, and the limit 12.09.
+
+| tried | pages | deltas | largest folder | a change in an ordinary block |
+|---|--:|--:|--:|--:|
+| as it is | 9.97 MB | 3.38 MB | 15.35 MB | 51 µs |
+| compacting hard though the heal cannot fit | 9.97 MB | 3.38 MB | 14.01 MB | 53 µs |
+| no hashes in a page where they take over an eighth | 7.85 MB | 2.11 MB | 11.76 MB | 171 µs |
+
+The times are from one run each, on a busy machine. The last way fits, and was not kept: every block on such a state would take three times as long, so that a rare heal need not borrow room. Nor would it help the pages that are written already.
+
+Two more were not built. A delta that names its keys by their place, and has no hashes, would fit, but each read of its page would hash most of it. Subtrees of 64 leaves would fit at little cost to a block, but 32 is also the size that verifying and packing a range go by.
+Any of these only moves the share that fits. Two states that differ in every leaf take twice the flat size.

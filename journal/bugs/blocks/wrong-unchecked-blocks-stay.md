@@ -20,6 +20,11 @@ Nothing is compacted under provisional writes, so at first their own garbage mad
 
 What is left: they become final when the size limit or the disk has no room for the old leaves beside the new. Nothing shows which are right until the last block. Passing the limit would only move that point to the end of the disk, which was too small for the heal already.
 
+That was tried all the same. Without the limit the test of what is left passes, with its folder at 155% of the limit. Waiving it only for writes that are provisional already took the two tests of small unchecked blocks to 110% and 116%, and did not make that test pass.
+
+No store can have both. Until the last block, either the old leaves or the new may be the right ones, and with the peers gone nobody can send the old ones again. The root can be checked only with all of the new ones at hand.
+Blocks that replace every key make those two sets twice the flat size, in random bytes, and the limit is one and a half times. The node serves no root meanwhile, so no answer is wrong.
+
 ## Cost
 
 Format 12, and a compaction before the first such write. Near the limit, each such write waits for compaction. A repair rolls these blocks back, and they have to be submitted again.

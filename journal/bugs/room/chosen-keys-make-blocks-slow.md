@@ -43,6 +43,9 @@ These were settled by arithmetic, and not built:
 | finer subtrees | With a path and a hash for each lone leaf, one path takes 47 kB. Only 128 KiB of leaves below it can pay for that. |
 | a format that keeps no hashes of lone leaves, but some below them | Each change would still hash the 870, or thousands if they come in twos and threes. A hash is as large as a leaf, so the size limit has no room for theirs. |
 
+Splitting was later tried as well, by merging no branch of over 128 KiB. The folder of `lone_slots_that_come_to_lie_beside_the_path_to_full_pages_fit_the_size_limit` then took 13.4 MB for a state of 6.2 MB, so the same keys would fill the disk in place of the processor.
+A page that has only the lone leaves, with other pages below it, would avoid both the large read and that overhead. It was not built: every reader and writer of the index relies on no page lying above another, and each change would still hash the 870.
+
 So within the size limit, and without a shorter form for such keys, a change can always be made to hash a thousand leaves or more. Refusing such keys would be a change of the ledger's rules.
 
 ## Cost

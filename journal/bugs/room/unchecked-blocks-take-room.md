@@ -40,9 +40,11 @@ Refusing a validator's block that is too large for the limit was tried. The whol
 Letting such a block wait in memory alone kept the limit too, but the fuzzer then saw the store's tip go back after a crash. So that case is open, and cannot be closed: a store that takes
 every block and forgets none needs 346 kB for those two, beside 170 kB of state and under a limit of about 360 kB. A node refuses any block of over a sixteenth of its slack before the store sees it.
 
+Dropping the earlier block as soon as it is written, before the next is saved, was tried later. That takes the peak from 179% to 141%, for one more sync. It cannot reach 100%: the pages have 195 kB and the one block that waits 174 kB, under a limit of 359 kB. It was not kept.
+
 We had blamed the first on a block that rewrote every page. A load now writes no more at a time than the largest block may have. That changes nothing in a node either, but the store's limit no longer depends on a constant that happens to suit one slack.
 
 ## Test
 
-`unchecked_blocks_that_change_every_page_keep_within_the_size_limit` (which leaves out the block log), its twin for small blocks (which does not), `many_small_unchecked_blocks_share_a_file` and `a_wrong_block_is_taken_back_on_a_disk_that_is_full`,
+`unchecked_blocks_that_change_every_page_keep_within_the_size_limit` (which gives the block log a bound of its own), its twin for small blocks (which counts all files together), `many_small_unchecked_blocks_share_a_file` and `a_wrong_block_is_taken_back_on_a_disk_that_is_full`,
 in `crates/store/tests/store/unchecked.rs`. What is open has `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit`. The other tests there crash, fail, fill and damage the disk at each step, and the store's fuzzer has a variant with such blocks.

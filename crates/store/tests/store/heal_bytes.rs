@@ -157,8 +157,8 @@ impl Case {
     }
 }
 
-/// A tree whose pages have just been split, and so are 2 kB each. Compacted, it takes 1.29 times its flat size.
-const SMALL_PAGES: Case =
+/// A tree whose pages are about to split, with a hash for every four slots. Compacted, it takes 1.29 times its flat size.
+const SHORT_VALUES: Case =
     Case { slots: 235_000, value_bytes: 2, churns: false, by_diffs: true, passes: 1 };
 
 #[test]
@@ -195,8 +195,8 @@ fn a_follower_whose_deltas_have_filled_the_disk_gives_up_its_root_and_finishes_t
 
 #[test]
 #[should_panic(expected = "it has passed its limit")]
-fn known_issue_such_a_heal_fits_beside_a_tree_of_the_smallest_pages() {
-    let (bytes, limit_bytes) = SMALL_PAGES.heal();
+fn known_issue_such_a_heal_fits_beside_full_pages_of_short_values() {
+    let (bytes, limit_bytes) = SHORT_VALUES.heal();
     assert!(bytes <= limit_bytes * 7 / 5, "it takes {bytes} of {limit_bytes}");
     assert!(bytes <= limit_bytes, "it has passed its limit");
 }

@@ -316,6 +316,9 @@ fn little_slack() -> Options {
 const LARGE_BLOCKS: [(usize, usize); 5] =
     [(2_000, 2_000), (0, 10_000), (0, 10_000), (10, 0), (0, 1_000)];
 
+/// The largest of those, as a file of the block log.
+const LARGEST_BLOCK_BYTES: usize = 175_000;
+
 /// The most that the files for which `counts` holds take at any moment, in percent of the size limit.
 fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
     let most = Cell::new(0);
@@ -332,6 +335,11 @@ fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path
 fn unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
     let percent = most_percent(2_000, &LARGE_BLOCKS, |path| !is_block_log(path));
     assert!(percent <= 100, "{percent}%");
+    // The block log may have the block that waits, and for a moment the next.
+    catch_up(&little_slack(), 2_000, &LARGE_BLOCKS, |_, disk| {
+        let bytes: usize = disk.block_log_files().iter().map(|path| disk.size(path)).sum();
+        assert!(bytes <= 2 * LARGEST_BLOCK_BYTES, "the block log has {bytes} bytes");
+    });
 }
 
 #[test]
