@@ -268,6 +268,8 @@ Crashes, bit rot and lost files in the store.
 - [A bad sector in a heal that had ended cost its root and the confirmed one under it](damage/middle-of-a-heal.md)
 - [A second bad sector was not made good from the saved blocks](damage/second-bad-sector.md)
 - [A short disk dropped the blocks that were being applied again](damage/short-disk-drops-saved-blocks.md)
+- [Mending dropped a part of what a repair would have refused to drop](damage/mending-drops-part-of-an-outage.md)
+- [An unreadable mark stopped a running node's reads](damage/unreadable-mark-fails-a-write.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
 - [A few seconds of read errors cost a confirmed root](damage/probe-misses-the-device.md)

@@ -19,6 +19,7 @@ At first `block` did not report a bad page, since the error of its changes hid t
 
 The same tester saw `verify` fail for minutes under a synced node, since only `block` and `backup` reported. Reporting is now part of the one function that opens a store for a command.
 `export` hid the store's error as `block` had. So did the check past the kernel's cache in `verify` and `backup`, where a report helps most: the node can still write the sector again from memory.
+Another tester of the tools showed that a reboot after such a backup cost the root.
 
 Reading `index` more often would not have covered pages. A request over HTTP would need the node's address, which these commands are not given.
 

@@ -144,6 +144,11 @@ impl Log {
         self.files.read().clone()
     }
 
+    /// The size of those.
+    pub(crate) fn bytes(&self) -> Result<u64> {
+        self.files().values().map(|file| Ok(file.size()?)).sum()
+    }
+
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
     /// they start. They are durable after the next [`Self::sync`]. If they are `queued`, another thread writes them.
     /// `update` is told where they end, and brings the note up to date.
@@ -287,7 +292,15 @@ impl Log {
         tail.durable_note = note.clone();
         tail.mark_bytes = tail.mark_bytes.max(mark_bytes(&note));
         drop(tail);
-        self.note_failure(mark.advance(self.header(end), &note))
+        let mut advanced = mark.advance(self.header(end), &note);
+        // The kernel reads a sector before it writes a part of it.
+        if advanced.is_err() && mark.is_unreadable() {
+            advanced = self.draft_mark().and_then(|draft| {
+                *mark = draft;
+                self.name_mark(mark)
+            });
+        }
+        self.note_failure(advanced)
     }
 
     fn healthy_tail(&self) -> Result<Tail> {

@@ -54,6 +54,11 @@ impl MarkFile {
         mark_bytes(&self.note)
     }
 
+    pub(super) fn is_unreadable(&self) -> bool {
+        let read = |size| self.file.read_at(&mut vec![0; size as usize], 0);
+        self.file.size().and_then(read).is_err()
+    }
+
     /// Durably moves the mark of an earlier opening, if there is one, to the position of `header`.
     pub(super) fn overwrite(folder: &Folder, header: Header, note: &Note) -> Result<()> {
         let Some(file) = folder.open_to_overwrite(Name::Mark)? else { return Ok(()) };

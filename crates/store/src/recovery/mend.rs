@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, keccak256};
 use larkspur_trie::{Account, Path, ReadTrie, Tree};
+use twox_hash::XxHash3_64;
 
 use super::audit::check_page;
 use super::debts::{debt_of, list_debts};
-use super::repair::Repair;
+use super::repair::{Repair, most_dropped_bytes};
 use crate::error::unless_damaged;
 use crate::files::{Location, LogPosition};
 use crate::index::Version;
@@ -22,7 +23,7 @@ use crate::position::Step;
 use crate::scrub::Live;
 use crate::shared::Shared;
 use crate::write::{Changes, Durability, Writer, plan_loss};
-use crate::{Cursor, DebtChange, Reader, Result};
+use crate::{Cursor, DebtChange, Error, Reader, Result};
 
 /// Bad sectors come in runs, so all that lies this close to a bad record is checked with it.
 const NEARBY_BYTES: u32 = 1 << 20;
@@ -30,27 +31,39 @@ const NEARBY_BYTES: u32 = 1 << 20;
 /// So many accounts are about a page, and are read rather than compared.
 const FEW_ACCOUNTS: usize = 256;
 
-/// What is bad, of all that lies at or near `suspects`.
+/// So many records are sampled in the most that a repair drops. The odds of missing such damage are e^-32.
+const SAMPLES: u64 = 32;
+
+/// What is bad, of all that lies at or near `suspects`. Fails if a sample of the rest has damage too: a part
+/// of the device may be away, and only a repair weighs all damage before it drops any.
 pub(crate) fn find_bad(shared: &Shared, suspects: &BTreeSet<LogPosition>) -> Result<Vec<Live>> {
     let is_near = |Location { start, .. }| {
         let first = LogPosition { offset: start.offset.saturating_sub(NEARBY_BYTES), ..start };
         let last = LogPosition { offset: start.offset.saturating_add(NEARBY_BYTES), ..start };
         suspects.range(first..=last).next().is_some()
     };
-    let nearby = shared.live(|live| {
-        let (first, delta) = live.records();
-        is_near(first) || delta.is_some_and(is_near)
-    });
-    shared.log.folder().read_until_sure(|| {
-        shared.prefetch(&nearby);
+    let log_bytes = shared.log.bytes()?;
+    let much_bytes = most_dropped_bytes(log_bytes);
+    let is_sampled = |record: Location| {
+        let place = record.start.to_word().to_le_bytes();
+        let lot = XxHash3_64::oneshot_with_seed(shared.log.salt(), &place);
+        log_bytes > much_bytes && lot % (much_bytes / SAMPLES) < record.bytes()
+    };
+    let checked = shared.live(|live| live.locations().any(|it| is_near(it) || is_sampled(it)));
+    let bad = shared.log.folder().read_until_sure(|| {
+        shared.prefetch(&checked);
         let mut bad = Vec::new();
-        for live in &nearby {
+        for live in &checked {
             if unless_damaged(is_sound(shared, live))? != Some(true) {
                 bad.push(*live);
             }
         }
         Ok(bad)
-    })
+    })?;
+    if !bad.iter().all(|live| live.locations().any(is_near)) {
+        return Err(Error::Damaged("the damage is in more places than reads have met".into()));
+    }
+    Ok(bad)
 }
 
 fn is_sound(shared: &Shared, live: &Live) -> Result<bool> {

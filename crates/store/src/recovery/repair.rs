@@ -5,7 +5,7 @@
 //! damage was. What was lost is simply what differs from the network's root, and healing finds it.
 
 use std::collections::BTreeSet;
-use std::{fmt, io};
+use std::fmt;
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_trie::{Path, Tree};
@@ -248,12 +248,17 @@ fn doubt_about(tree: Tree) -> String {
     )
 }
 
+/// The most that a repair drops of a log of `log_bytes`.
+pub(super) fn most_dropped_bytes(log_bytes: u64) -> u64 {
+    LITTLE_BYTES.max(log_bytes / MUCH_DIVISOR)
+}
+
 /// When much that is there cannot be read, the fault is more likely in the machine or in this
 /// program than in the files, and dropping it would make the loss real.
 pub(super) fn refuse_to_drop_much(Replayed { shared, unreadable, .. }: &Replayed) -> Result<()> {
-    let all = shared.log.files().values().map(|file| file.size()).sum::<io::Result<u64>>()?;
+    let all = shared.log.bytes()?;
     let bytes: u64 = unreadable.iter().map(|(_, bytes)| bytes).sum();
-    if bytes <= LITTLE_BYTES.max(all / MUCH_DIVISOR) {
+    if bytes <= most_dropped_bytes(all) {
         return Ok(());
     }
     let files = BTreeSet::from_iter(unreadable.iter().map(|(file, _)| format!("{file:08}.log")));

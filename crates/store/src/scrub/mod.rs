@@ -59,7 +59,7 @@ impl Live {
         }
     }
 
-    fn locations(&self) -> impl Iterator<Item = Location> {
+    pub(crate) fn locations(&self) -> impl Iterator<Item = Location> {
         let (first, delta) = self.records();
         [Some(first), delta].into_iter().flatten()
     }

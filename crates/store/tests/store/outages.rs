@@ -8,7 +8,7 @@ use larkspur_store::{Error, Options};
 use larkspur_trie::Proven;
 use rayon::prelude::*;
 
-use crate::crashes::is_log;
+use crate::crashes::{CRASHES, crashed, is_log};
 use crate::world::{Summary, World, in_case, open_checked, options};
 
 /// A store with a snapshot and several files after it.
@@ -158,4 +158,45 @@ fn the_loss_of_the_last_file_together_with_the_mark_is_not_silent() {
     garbled.replace(mark, Some(vec![0; 48]));
     assert!(garbled.open_store(options()).unwrap().has_lost_mark());
     assert!(!garbled.open_store(options()).unwrap().has_lost_mark());
+}
+
+/// As when one disk of a volume drops out: with whole files, or with stripes that end near the first bad read.
+#[test]
+fn a_running_store_drops_nothing_while_much_of_it_cannot_be_read() {
+    let sound = SimFs::default();
+    let mut store = sound.open_store(Options::default()).unwrap();
+    for high in 0..=255 {
+        let codes = (0..16).map(|low| Bytes::from([high, low].repeat(8 << 10)));
+        store.write(&Proven::from_codes(codes.collect())).unwrap();
+    }
+    store.close().unwrap();
+    for (files, bytes) in [(3, 48..usize::MAX), (usize::MAX, 1 << 20..2 << 20)] {
+        let disk = sound.copy();
+        let mut store = disk.open_store(Options::default()).unwrap();
+        let bad = Vec::from_iter(disk.files().into_iter().filter(|path| is_log(path)).take(files));
+        bad.iter().for_each(|path| disk.make_unreadable(path, bytes.clone()));
+        store.reader().code(&keccak256([6, 0].repeat(8 << 10))).unwrap_err();
+        assert!(matches!(store.mend(), Err(Error::Damaged(_))), "it has dropped a part");
+        drop(store);
+        disk.repair_store(Options::default()).unwrap_err();
+
+        bad.iter().for_each(|path| disk.make_unreadable(path, 0..0));
+        assert_eq!(disk.repair_store(Options::default()).unwrap().lost_bytes, 0);
+        assert_eq!(disk.open_store(Options::default()).unwrap().stored_bytes(), 64 << 20);
+    }
+}
+
+/// The kernel reads a sector before it writes a part of it.
+#[test]
+fn a_write_that_fails_on_an_unreadable_mark_replaces_that() {
+    let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
+    let mut store = world.import(&disk, options());
+    disk.make_unwritable(Path::new("/state/mark"), 0..4096);
+    for _ in 0..3 {
+        world.follow(&mut store).unwrap();
+        for way in 0..CRASHES.len() {
+            let store = crashed(&disk, way, 0).open_store(options()).unwrap();
+            assert!(store.head() == Some(world.header()) && !store.has_lost_mark());
+        }
+    }
 }

@@ -49,6 +49,8 @@ pub(crate) struct Contents {
     unsynced: Vec<(usize, Arc<[u8]>)>,
     /// The bytes that the device cannot read.
     pub unreadable: Range<usize>,
+    /// Whether writes of those fail too.
+    pub fails_writes: bool,
     /// The bytes that can be read only past the page cache.
     pub uncacheable: Range<usize>,
 }

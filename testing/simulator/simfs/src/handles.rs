@@ -256,6 +256,12 @@ impl SimFs {
         self.with_file(path, |contents| contents.unreadable = bytes);
     }
 
+    /// The same for writes too, as when the kernel has to read the sector first.
+    pub fn make_unwritable(&self, path: &Path, bytes: Range<usize>) {
+        self.make_unreadable(path, bytes);
+        self.with_file(path, |contents| contents.fails_writes = true);
+    }
+
     /// Makes reads of these bytes fail too, unless they bypass the page cache. The kernel fills that
     /// in large units, which one bad sector fails whole.
     pub fn make_uncacheable(&self, path: &Path, bytes: Range<usize>) {
@@ -484,7 +490,11 @@ impl File for SimFile {
         assert!(self.is_writable, "a file is written only by the opening that created it");
         self.report_lost_append()?;
         let state = &mut *self.fs.0.lock();
-        let inside = (state.disk.contents(self.file).bytes().len() as u64).saturating_sub(offset);
+        let contents = state.disk.contents(self.file);
+        if contents.fails_writes && touches(&contents.unreadable, offset as usize, bytes) {
+            return Err(Errno::IO.into());
+        }
+        let inside = (contents.bytes().len() as u64).saturating_sub(offset);
         let room = state
             .capacity_bytes
             .map_or(u64::MAX, |all| all.saturating_sub(state.used_bytes()) + inside);
