@@ -212,6 +212,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The promises, checked from outside](outside-check.md)
 - [Followers are damaged from outside too](followers-checked-from-outside.md)
 - [Suspicions, and what became of them](suspicions.md)
+- [Testers' leads, and what became of them](testers-leads.md)
 - [A review of the store, the engine and the driver](review-of-the-core.md) (replaced)
 - [The tests of the promises were made to fail](planted-bugs.md)
 - [Mutants of the verifier, header trust, the store's recovery and readiness](mutants.md)

@@ -17,11 +17,18 @@ use crate::setup::{Fault, Kind, Setup, own_rng};
 /// The networks of the seeds from this one up to the courted ones are lonely.
 pub(crate) const FIRST_LONELY_SEED: u64 = 2_000_000_000_000;
 
+/// From this one on they are cramped too.
+pub(crate) const FIRST_CRAMPED_SEED: u64 = 2_500_000_000_000;
+
 const STREAM: u64 = 14;
 
 impl Setup {
     pub(crate) fn is_lonely(&self) -> bool {
         (FIRST_LONELY_SEED..FIRST_COURTED_SEED).contains(&self.seed)
+    }
+
+    pub(crate) fn is_cramped(&self) -> bool {
+        self.is_lonely() && self.seed >= FIRST_CRAMPED_SEED
     }
 
     /// Makes the first joiner a validator's node, and takes its peers away a few times.
@@ -38,7 +45,7 @@ impl Setup {
         if rng.random() {
             self.store.write_bytes = spread(500..10_000, rng) as usize;
         }
-        if rng.random() {
+        if rng.random() || self.is_cramped() {
             // A node that falls behind then heals, and a lagging peer has old roots to heal it to.
             self.store.retained_roots = self.store.retained_roots.max(32);
             for peer in &mut self.peers {
@@ -46,10 +53,32 @@ impl Setup {
             }
         }
         let mut at = self.joiners[0] + self.root_interval * rng.random_range(3..12);
+        if self.is_cramped() {
+            at = self.add_cramped_heal(at, rng);
+        }
         for _ in 0..rng.random_range(1..4) {
             at = self.add_lonely_time(at, rng) + self.root_interval * rng.random_range(1..6);
         }
         self.calm = self.calm.max(at);
+    }
+
+    /// Has a node that has only followed give up its root for a heal, for lack of room, and then lose its peers. Its
+    /// validator's first blocks cannot be checked. Returns when the peers are back.
+    fn add_cramped_heal(&mut self, from: Duration, rng: &mut SeededRng) -> Duration {
+        let interval = self.root_interval;
+        self.store.heal_bytes = spread(200..2_000, rng) as usize;
+        let mut add = |kind, at, lasts| self.faults.push(Fault { at, lasts, joiner: 0, kind });
+        let (away, lasts) =
+            (interval * rng.random_range(4..16), interval * rng.random_range(12..24));
+        add(Kind::ValidatorAway, Duration::ZERO, from + away + lasts / 2);
+        add(Kind::Kill, from, away);
+        add(
+            Kind::NearlyFull(spread(3_000..60_000, rng).into()),
+            from + away / 2,
+            (away + lasts) / 2,
+        );
+        add(Kind::HonestDownInHeal, from + away, lasts);
+        self.add_local_faults(from + away + lasts / 2, lasts / 2, rng)
     }
 
     /// Adds a time without a useful peer, and faults within it. Returns when it ends.
@@ -69,9 +98,21 @@ impl Setup {
                 add(Kind::HonestDownInHeal, from, lasts);
             }
         }
+        self.add_local_faults(from, lasts, rng)
+    }
+
+    /// Adds a few within a time, and returns its end.
+    fn add_local_faults(
+        &mut self,
+        from: Duration,
+        lasts: Duration,
+        rng: &mut SeededRng,
+    ) -> Duration {
         for _ in 0..rng.random_range(0..6) {
             let at = from + lasts.mul_f64(rng.random());
-            add(local_fault(rng), at, millis(10..4_000, rng).min(from + lasts - at));
+            let kind = local_fault(rng);
+            let lasts = millis(10..4_000, rng).min(from + lasts - at);
+            self.faults.push(Fault { at, lasts, joiner: 0, kind });
         }
         from + lasts
     }

@@ -180,7 +180,8 @@ impl World {
         let Fault { at, lasts, joiner, kind } = self.setup.faults[index];
         kind == Kind::HonestDownInHeal
             && self.now() < at + lasts / 2
-            && !self.joiners[joiner].is_half_healed()
+            && !(self.joiners[joiner].is_half_healed()
+                && (!self.setup.is_cramped() || self.joiners[joiner].has_lost_its_base()))
     }
 
     fn reachable_from(&self, end: End) -> Duration {

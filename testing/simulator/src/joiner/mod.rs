@@ -118,6 +118,10 @@ impl Joiner {
         self.store().is_some_and(|store| store.base().is_some() && store.head().is_none())
     }
 
+    pub(crate) fn has_lost_its_base(&self) -> bool {
+        self.store().is_some_and(|store| !store.has_base())
+    }
+
     fn has_validator(&self, setup: &Setup) -> bool {
         setup.submits && self.index == 0
     }
