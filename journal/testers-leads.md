@@ -81,6 +81,7 @@ Testers' leads, judged at `8ad7a9d9`. "Ran" means real nodes. "Read" means only 
 Of 118 cases from before 0.2.0, none showed its bug at `8ad7a9d9`, and 12 could not stage it. The tester traced 11 of those, and every refusal was right.
 Ten signed one number twice, which `KEY.signed` now refuses, and passed with a copy of the key. One of them also needed a small disk, since a heal now keeps its root.
 The other submitted a rival handover, and passed when a peer showed that instead. Each copy ran once, and none against a build that has its bug.
+The twelfth passed unchanged in a network namespace of its own. It uses fixed ports, which another run was using too.
 
 ## The simulator wrote next to no unchecked block
 
