@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use larkspur_wire::{Allowance, Baseline, Host, Reputation, Subnet, wait_after_lies};
 
-use super::HEADERS_AT_ONCE;
+use super::allowances::HEADERS_AT_ONCE;
 use super::table::Table;
 use crate::census::{Census, MAX_ADDRESSES};
 

@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 
+use larkspur_wire::Reputation::{Liar, Unknown, Useful, Useless};
+
 use self::world::{STEP, World, contact, discovered};
-use super::Reputation::{Liar, Unknown, Useful, Useless};
 use super::*;
 use crate::census::MAX_NODES;
 
