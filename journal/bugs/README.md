@@ -382,6 +382,7 @@ Peer slots, dialling, and what a connection may cost.
 - [Far peers threw each other out a second after they had come](connections/slow-dials-throw-each-other-out.md)
 - [A joiner that asked for very small codes was read as slowly as a flood](connections/small-codes-pass-for-a-flood.md)
 - [Sybils that queued could rotate out a follower's only source of blocks](connections/source-rotated-out.md)
+- [Static peers that were down were dialled past the limit](connections/static-peers-pass-the-dial-limit.md)
 - [Sybils that kept asking could keep a joiner out of a server for good](connections/sybils-that-keep-asking.md)
 - [A throttle held fast joiners to slow readers' rate, and outlasted a slow link](connections/throttle-outlasts-its-cause.md)
 - [Two bad nodes could take every dial of a node that was behind](connections/turned-away-on-purpose.md)

@@ -16,6 +16,7 @@ use larkspur_wire::{Host, Subnet};
 
 use super::FEW_ROUND_TRIPS;
 use super::bans::Banned;
+use super::dial_rate::{DIAL_INTERVAL, DialRate};
 use super::draw::Draw;
 use super::node::Node;
 use super::pools::{Demand, Pool};
@@ -25,9 +26,6 @@ use crate::census::{Census, Share};
 use crate::descriptors::SocketLimits;
 use crate::identity::Contact;
 use crate::order::FIRST_FEW;
-
-/// The time between dials once a burst is spent. Each costs both sides a handshake.
-const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A dial to a joiner keeps its slot for this long. Handshakes are slow while a crowd starts, and more dials
 /// make them slower.
@@ -80,17 +78,19 @@ pub(super) struct DialScheduler {
     /// How many sockets dials may hold. A static peer has its own.
     pub(super) max_dials: usize,
     dials: u64,
-    /// When all dials so far would have been made, at one in each [`DIAL_INTERVAL`].
-    paid_until: Duration,
+    rate: DialRate,
 }
 
 impl DialScheduler {
     pub(super) fn new() -> Self {
-        Self { max_dials: SocketLimits::AMPLE.dials, dials: 0, paid_until: Duration::ZERO }
+        Self { max_dials: SocketLimits::AMPLE.dials, dials: 0, rate: DialRate::default() }
     }
 
     /// The nodes to dial now.
     pub(super) fn choose(&mut self, mut round: Round) -> Vec<Contact> {
+        self.rate.advance(round.now);
+        let static_burst =
+            MIN_BURST + round.table.nodes().filter(|(_, node)| node.is_static()).count();
         let mut under_way = round.reserve_for_dials_under_way();
         let mut candidates = round.candidates(self.may_dial(&round));
         let mut chosen = Vec::new();
@@ -99,14 +99,17 @@ impl DialScheduler {
             let reserved = if turn.subnet == 0 { 0 } else { self.max_dials / RESERVED_DIVISOR };
             let has_socket = under_way + reserved < self.max_dials;
             let is_static = newcomer.node.is_static();
-            if (is_static || (has_socket && self.may_dial(&round)))
-                && let Some(room) = round.slots.room(newcomer)
-            {
+            let is_allowed = if is_static {
+                self.rate.allows(true, static_burst)
+            } else {
+                has_socket && self.may_dial(&round)
+            };
+            if is_allowed && let Some(room) = round.slots.room(newcomer) {
                 round.slots.reserve(newcomer.host, room);
                 chosen.push(contact);
+                self.rate.pay(is_static);
                 if !is_static {
                     under_way += 1;
-                    self.paid_until = self.paid_until.max(round.now) + DIAL_INTERVAL;
                     self.dials += 1;
                     self.promote_longest_waiting(&round, &mut candidates);
                 }
@@ -116,10 +119,10 @@ impl DialScheduler {
     }
 
     /// A joiner's burst fills its slots at once even if half of its dials fail.
-    fn may_dial(&self, Round { now, demand, .. }: &Round) -> bool {
+    fn may_dial(&self, Round { demand, .. }: &Round) -> bool {
         let servers = demand.size(Pool::Servers).most;
         let burst = if demand.has_synced { servers } else { MIN_BURST.max(2 * servers) };
-        self.paid_until < *now + DIAL_INTERVAL * burst as u32
+        self.rate.allows(false, burst)
     }
 
     /// If the next dial is the [`FAIR_TURN`], puts the node that gets it first. A bootnode that was passed over
@@ -132,6 +135,7 @@ impl DialScheduler {
             |it: &Candidate| round.now >= it.due + PASSED_OVER && it.newcomer.node.holds_state();
         let waiting = candidates.iter().enumerate().filter(|(_, it)| {
             (it.newcomer.node.failures() > 0 || is_passed_over(it))
+                && !it.newcomer.node.is_static()
                 && round.slots.room(it.newcomer).is_some()
         });
         let patience = if round.starving { STARVING_PASSED_OVER } else { PASSED_OVER };
@@ -169,6 +173,9 @@ impl<'a> Round<'a> {
         if !candidates.is_empty() {
             self.take_turns(&mut candidates);
         }
+        // Static peers come first. Among them it is one that has just been lost, and then the one that has waited longest.
+        let statics = candidates.partition_point(|it| it.newcomer.node.is_static());
+        candidates[..statics].sort_by_key(|it| (it.newcomer.node.failures() > 0, it.due));
         candidates.reverse();
         candidates
     }

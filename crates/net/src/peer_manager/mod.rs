@@ -16,6 +16,7 @@ mod admission;
 mod allowances;
 mod bans;
 mod callers;
+mod dial_rate;
 mod dialling;
 mod draw;
 mod node;

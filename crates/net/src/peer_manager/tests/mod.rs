@@ -239,6 +239,23 @@ fn static_and_invited_peers_get_a_slot_even_when_there_is_none() {
 }
 
 #[test]
+fn static_peers_that_are_down_share_the_rate_of_dials_with_each_other_and_with_the_rest() {
+    for others in [0, 100] {
+        let mut world = World::new(50, true);
+        (0..40).for_each(|n| world.manager.add_static(contact(n)));
+        world.discover(100..100 + others, true);
+        world.run(1, |_| None);
+        assert!((0..40).all(|n| world.dials_of(n) > 0));
+        world.run(60, |_| None);
+        world.dials.clear();
+        world.run(100, |_| None);
+        assert!((395..=402).contains(&world.dials.len()), "{} dials", world.dials.len());
+        assert!((0..40).all(|n| world.dials_of(n) >= 4));
+        assert!((100..100 + others).all(|n| world.dials_of(n) > 0));
+    }
+}
+
+#[test]
 fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
     for (first_at_0, first_at_1) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         // Each connection is named by the node that dialled it.
