@@ -32,7 +32,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
-| [A node with two slots begins its search anew at each start](connections/two-slots-among-many.md) | `known_issue_a_restart_does_not_begin_that_round_anew` |
 | [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_a_flood_has_a_link_of_3_mbit_for_nine_seconds` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
@@ -379,6 +378,7 @@ Peer slots, dialling, and what a connection may cost.
 - [A node with two slots dropped the prompt peer in the moment that it had found it](connections/prompt-peer-dropped-at-once.md)
 - [One burst of dials could make a joiner wait for hours](connections/queue-outlasts-a-burst.md)
 - [A redraw took a follower's only server](connections/redraw-takes-the-only-server.md)
+- [A node with two slots began its search anew at each start](connections/restart-begins-the-search-anew.md)
 - [Far peers threw each other out a second after they had come](connections/slow-dials-throw-each-other-out.md)
 - [A joiner that asked for very small codes was read as slowly as a flood](connections/small-codes-pass-for-a-flood.md)
 - [Sybils that queued could rotate out a follower's only source of blocks](connections/source-rotated-out.md)

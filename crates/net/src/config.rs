@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, eth};
+use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, Subnet, eth};
 use secp256k1::SecretKey;
 
 use crate::identity::Enr;
@@ -34,6 +34,8 @@ pub struct Config {
     /// What [`NetworkHandle::known_peers`](crate::NetworkHandle::known_peers) gave in the last run. One
     /// that cannot be parsed is skipped.
     pub known_peers: Vec<String>,
+    /// What [`NetworkHandle::tried_subnets`](crate::NetworkHandle::tried_subnets) gave in the last run.
+    pub tried_subnets: Vec<Subnet>,
     /// Our last record of an earlier run. This run's are numbered after it, whatever the clock says.
     pub last_record: Option<Enr>,
     /// If set, the ENRs of the only nodes that discovery tells others of.
@@ -83,6 +85,7 @@ impl Config {
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
             known_peers: Vec::new(),
+            tried_subnets: Vec::new(),
             last_record: None,
             recommend_only: None,
             download_rate: None,

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use larkspur_queue::{Class, Service};
-use larkspur_wire::{Answer, Encoding, PeerId, Raw, Reputation, Request, eth};
+use larkspur_wire::{Answer, Encoding, PeerId, Raw, Reputation, Request, Subnet, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::mpsc;
@@ -316,6 +316,11 @@ impl NetworkHandle {
     /// The records of the best nodes that we know, to start the next run with.
     pub fn known_peers(&self) -> Vec<String> {
         self.hub.inspect(PeerManager::known_peers)
+    }
+
+    /// How far a node with few slots has got in trying every subnet, for [`Config::tried_subnets`].
+    pub fn tried_subnets(&self) -> Vec<Subnet> {
+        self.hub.inspect(PeerManager::tried_subnets)
     }
 
     /// The address that we listen on.

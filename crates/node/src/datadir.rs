@@ -82,6 +82,11 @@ impl DataDir {
         self.0.join("peers.txt")
     }
 
+    /// Where a node with few slots lists the subnets that it has dialled, so that the next start tries others first.
+    pub(crate) fn tried_subnets(&self) -> PathBuf {
+        self.0.join("subnets.larkspur-tried")
+    }
+
     /// Where the node's own last record is kept, so that the next start can sign a newer one.
     pub(crate) fn own_record(&self) -> PathBuf {
         self.0.join("node.larkspur-enr")

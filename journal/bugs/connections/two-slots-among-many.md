@@ -15,7 +15,7 @@ and a near peer won that with one reply of a few hundred bytes.
 
 **It drew at random,** every 6 s, so that no time was sure to be enough.
 
-**What is left.** A round of 44 subnets takes over four minutes, and a restart begins it anew. The far peer can also lose its turn: its dial takes a second, and a peer that dials us can take the slot meanwhile.
+**What is left.** A round of 44 subnets takes over four minutes, but [goes on over a restart](restart-begins-the-search-anew.md). The far peer can also lose its turn: its dial takes a second, and a peer that dials us can take the slot meanwhile.
 That counts as a failed dial, and the next came five minutes later. To give it another at once would let a gang earn dials by refusing its own members the slot.
 
 ## Fix

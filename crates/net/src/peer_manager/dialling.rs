@@ -8,20 +8,20 @@
 //! In a large network the turns go round the first few in our [order](crate::order). A gang may have most of the
 //! nodes that we know, but only its share of those.
 
-use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use larkspur_wire::{Host, Subnet};
+use larkspur_wire::Host;
 
 use super::FEW_ROUND_TRIPS;
 use super::bans::Banned;
-use super::dial_rate::{DIAL_INTERVAL, DialRate};
+use super::dial_rate::DialRate;
 use super::draw::Draw;
 use super::node::Node;
 use super::pools::{Demand, Pool};
 use super::slots::{Newcomer, PeerSlots};
 use super::table::Table;
+use super::waits::Waits;
 use crate::census::{Census, Share};
 use crate::descriptors::SocketLimits;
 use crate::identity::Contact;
@@ -48,10 +48,6 @@ const PASSED_OVER: Duration = Duration::from_secs(600);
 /// The same for a bootnode while no peer is useful. To dial a table of dead records takes minutes.
 const STARVING_PASSED_OVER: Duration = Duration::from_secs(10);
 
-/// With at most this many slots a round of a small network takes minutes, and new subnets go to the back so that it
-/// ends. Elsewhere they do not, since a gang that is heard of first would have a whole round to itself.
-const FEW_SLOTS: usize = 3;
-
 /// A node whose back-off has ended.
 struct Candidate<'a> {
     contact: Contact,
@@ -71,6 +67,7 @@ pub(super) struct Round<'a> {
     pub(super) slots: PeerSlots<'a>,
     pub(super) banned: Banned,
     pub(super) draw: &'a Draw,
+    pub(super) waits: &'a Waits,
     pub(super) starving: bool,
 }
 
@@ -222,7 +219,7 @@ impl<'a> Round<'a> {
             (!node.is_static(), node.has_disappointed(), *turn, doubt)
         };
         candidates.sort_by_cached_key(|it| (merit(it), self.table.order().place(it.sponsor)));
-        let waits = self.waits();
+        let waits = self.waits.by_subnet(self.table);
         for few in candidates.chunks_mut(FIRST_FEW) {
             // The ticket is the subnet's, or the best of its many would put a crowded one first in every turn.
             few.sort_by_cached_key(|it| {
@@ -234,26 +231,6 @@ impl<'a> Round<'a> {
                 )
             });
         }
-    }
-
-    /// Since when each subnet has waited for a dial. Hearsay is left out, or others could use up its turns.
-    fn waits(&self) -> BTreeMap<Subnet, Duration> {
-        let mut subnets = BTreeMap::new();
-        for (_, node) in self.table.nodes().filter(|(_, node)| node.relay().is_none()) {
-            let Some(host) = node.host() else { continue };
-            let (heard_at, tried_at) =
-                subnets.entry(host.subnet()).or_insert((Duration::MAX, None));
-            *heard_at = node.known_since().min(*heard_at);
-            *tried_at = node.tried_at().max(*tried_at);
-        }
-        let new_go_last = self.demand.max_peers <= FEW_SLOTS && subnets.len() <= FIRST_FEW;
-        let since = |(heard_at, tried_at): (Duration, Option<Duration>)| match tried_at {
-            Some(at) => at + DIAL_INTERVAL,
-            // In whole minutes, so that a gang cannot arrange its order.
-            None if new_go_last => Duration::from_secs(heard_at.as_secs() / 60 * 60),
-            None => Duration::ZERO,
-        };
-        subnets.into_iter().map(|(subnet, times)| (subnet, since(times))).collect()
     }
 
     /// Reserves a slot for each dial that should succeed soon, and returns the number of all but those to static peers.

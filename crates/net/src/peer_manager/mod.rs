@@ -26,11 +26,12 @@ mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::net::IpAddr;
 use std::time::Duration;
 
-use larkspur_wire::{Baseline, Host, PeerId};
+use larkspur_wire::{Baseline, Host, PeerId, Subnet};
 
 use self::bans::Bans;
 use self::callers::Callers;
@@ -40,6 +41,7 @@ pub use self::node::Discovered;
 use self::pools::{Demand, Pool};
 use self::slots::PeerSlots;
 use self::table::Table;
+use self::waits::Waits;
 use crate::identity::{Contact, NodeId};
 use crate::order::SubnetOrder;
 use crate::rlpx::DisconnectReason;
@@ -86,6 +88,7 @@ pub struct PeerManager {
     head_since: Duration,
     callers: Callers,
     scheduler: DialScheduler,
+    waits: Waits,
     /// When we were last known not to have synced yet.
     joining_at: Duration,
     actions: Vec<Action>,
@@ -120,6 +123,7 @@ impl PeerManager {
             head_since: Duration::ZERO,
             callers: Callers::default(),
             scheduler: DialScheduler::new(),
+            waits: Waits::new(max_peers),
             joining_at: Duration::ZERO,
             actions: Vec::new(),
         }
@@ -231,6 +235,7 @@ impl PeerManager {
             slots: PeerSlots::new(now, self.demand, &self.table, &self.draw),
             banned: self.bans.banned(now, &self.table, false),
             draw: &self.draw,
+            waits: &self.waits,
             starving: self.is_starving(),
         };
         for contact in self.scheduler.choose(round) {
@@ -258,6 +263,16 @@ impl PeerManager {
     /// The records of the nodes that the next run should dial first.
     pub fn known_peers(&self) -> Vec<String> {
         self.table.known_peers()
+    }
+
+    /// The subnets that the next run should dial last.
+    pub fn tried_subnets(&self) -> Vec<Subnet> {
+        self.waits.tried(&self.table)
+    }
+
+    /// Takes in [those](Self::tried_subnets) of the last run.
+    pub fn set_tried_subnets(&mut self, subnets: &[Subnet]) {
+        self.waits.resume(subnets);
     }
 
     pub(crate) fn is_bootnode(&self, id: NodeId) -> bool {

@@ -10,8 +10,10 @@ use std::{fs, thread};
 
 use larkspur_net::{Enr, NetworkHandle};
 use larkspur_store::OsFileSystem;
+use larkspur_wire::Subnet;
 
 use super::shared::Shared;
+use crate::datadir::DataDir;
 use crate::durable::replace_durably;
 
 /// The first peers are connected by then, so even a node that is killed early has a list.
@@ -29,16 +31,20 @@ pub(super) fn load_own(path: &Path) -> Option<Enr> {
     load(path).first()?.parse().ok()
 }
 
-/// Saves the list and our own record whenever they have changed, until the node stops and unparks this thread.
-pub(super) fn save_periodically(
-    path: &Path,
-    own_path: &Path,
-    shared: &Shared,
-    net: &NetworkHandle,
-) {
+pub(super) fn load_subnets(path: &Path) -> Vec<Subnet> {
+    let first_address = |line: &String| line.split_once('/')?.0.parse().ok();
+    load(path).iter().filter_map(first_address).map(Subnet::of).collect()
+}
+
+/// Saves the lists and our own record whenever they have changed, until the node stops and unparks this thread.
+pub(super) fn save_periodically(datadir: &DataDir, shared: &Shared, net: &NetworkHandle) {
+    let path = &datadir.peers();
+    let own_path = &datadir.own_record();
+    let subnets_path = &datadir.tried_subnets();
     let mut pause = FIRST_PAUSE;
     let mut saved = load(path);
     let mut saved_own = load(own_path);
+    let mut saved_subnets = load(subnets_path);
     loop {
         thread::park_timeout(pause);
         save(own_path, vec![net.enr()], &mut saved_own);
@@ -47,6 +53,8 @@ pub(super) fn save_periodically(
         }
         pause = (2 * pause).min(MAX_PAUSE);
         save(path, topped_up(net.known_peers(), &saved), &mut saved);
+        let subnets = net.tried_subnets().iter().map(Subnet::to_string).collect();
+        save(subnets_path, subnets, &mut saved_subnets);
     }
 }
 

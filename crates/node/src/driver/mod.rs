@@ -190,6 +190,7 @@ impl Node {
             needs_peers,
             advertise,
             known_peers: known_peers::load(&datadir.peers()),
+            tried_subnets: known_peers::load_subnets(&datadir.tried_subnets()),
             last_record: known_peers::load_own(&datadir.own_record()),
             ..config::net(&network, &settings, key)
         };
@@ -223,10 +224,9 @@ impl Node {
         node.spawn(SYNC_LOOP, move |shared, net| {
             sync_loop::run(&shared, &net, engine, &trust, &saver, vote_lock)
         })?;
-        let peers = datadir.peers();
-        let own_record = datadir.own_record();
+        let folder = datadir.clone();
         node.spawn("peers", move |shared, net| {
-            known_peers::save_periodically(&peers, &own_record, &shared, &net)
+            known_peers::save_periodically(&folder, &shared, &net)
         })?;
         for role in server::threads() {
             let server = node.server.clone();

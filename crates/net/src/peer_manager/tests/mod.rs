@@ -8,9 +8,8 @@ mod world;
 
 use std::collections::BTreeSet;
 
-use proptest::prelude::*;
-
 use larkspur_wire::Reputation::{Liar, Unknown, Useful, Useless};
+use proptest::prelude::*;
 
 use self::world::{STEP, World, contact, discovered};
 use super::*;
