@@ -740,8 +740,10 @@ In `upgrade-heard` and `no-room-heard` the peer comes back after the refusal, wi
 `upgrade-chunks` had been put behind `-long`, since a released node's wait of 90 s made it fail at times. That left blocks in chunks between the versions unchecked in CI.
 To excuse every failure of the story would have hidden as much, and the wait cannot be sat out: the standing chain is stale after 32 s.
 
-So when a block has not reached everyone within an interval, the check looks for gaps: a node that restarted in the last 95 s and has no connection to the released node that it dials.
+So when a block has not reached everyone within an interval, the check looks for gaps: a node that was killed or lost power in the last 95 s and has no connection to the released node that it dials.
 If there are two or more, it records the known issue and submits the block once on the far side of each. Every node must still be synced at that block. One gap excuses nothing.
 A review noted that this also excused a caller that never dials again, so the ring must be closed at the end.
+At first a clean stop was excused too. It no longer is: two plain runs passed so, one with each release, and two of a copy that only stops nodes cleanly.
+The excuse for crashes has to stay. The wait is the released node's own, and a caller that is killed can do nothing about it.
 
 Six plain runs, three with each release, at a load of 100 to 250, passed and met no such gaps. A copy that killed two callers in the middle of their replies recorded the issue 16 times with 0.1.0 and 5 times with 0.2.0, and all else held.

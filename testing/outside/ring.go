@@ -16,13 +16,19 @@ const (
 
 // In a ring each node dials the next.
 type ring struct {
-	nodes       []*node
-	restartedMs map[*node]int64
+	nodes     []*node
+	crashedMs map[*node]int64
 }
 
 func (r ring) restart(n *node) {
-	n.restart()
-	r.restartedMs[n] = now()
+	crashBy := func(end func()) func() {
+		return func() {
+			end()
+			r.crashedMs[n] = now()
+		}
+	}
+	pick(crashBy(n.losePower), crashBy(n.kill), n.terminate)()
+	n.start()
 }
 
 // reaches waits until every node is synced at the head of c.
@@ -47,7 +53,8 @@ func (r ring) bridge(c *chain) {
 	var gaps []gap
 	for i, caller := range r.nodes {
 		next := r.nodes[(i+1)%len(r.nodes)]
-		if next.isOlder.Load() && now() < r.restartedMs[caller]+turnedAwayMs && caller.lacksPeer(next) {
+		crashedMs, hasCrashed := r.crashedMs[caller]
+		if next.isOlder.Load() && hasCrashed && now() < crashedMs+turnedAwayMs && caller.lacksPeer(next) {
 			gaps = append(gaps, gap{caller, next})
 		}
 	}
