@@ -379,6 +379,7 @@ Peer slots, dialling, and what a connection may cost.
 - [One burst of dials could make a joiner wait for hours](connections/queue-outlasts-a-burst.md)
 - [A redraw took a follower's only server](connections/redraw-takes-the-only-server.md)
 - [A node with two slots began its search anew at each start](connections/restart-begins-the-search-anew.md)
+- [A follower with two slots dropped its honest server for an empty slot](connections/second-server-dropped-for-nobody.md)
 - [Far peers threw each other out a second after they had come](connections/slow-dials-throw-each-other-out.md)
 - [A joiner that asked for very small codes was read as slowly as a flood](connections/small-codes-pass-for-a-flood.md)
 - [Sybils that queued could rotate out a follower's only source of blocks](connections/source-rotated-out.md)

@@ -166,12 +166,14 @@ impl<'a> PeerSlots<'a> {
                 before.add(host, 1);
                 (!slot.is(Reputation::Useless), Reverse(before.share(host)), self.draw.ticket(peer))
             });
-            let extra = if pool == Pool::Servers && self.is_probation_running() {
-                EXTRA_SERVERS
-            } else {
-                0
+            let most = self.demand.size(pool).most;
+            let staying = match pool {
+                Pool::Servers if self.is_probation_running() => most + EXTRA_SERVERS,
+                // A lone server could withhold a block. So a second stays until a caller claims its slot.
+                Pool::Servers if may_go.iter().all(|it| it.is(Reputation::Useful)) => most.max(2),
+                _ => most,
             };
-            may_go.truncate(self.count(pool).saturating_sub(self.demand.size(pool).most + extra));
+            may_go.truncate(self.count(pool).saturating_sub(staying));
             surplus.extend(may_go.iter().map(|slot| slot.connection.peer));
         }
         surplus

@@ -32,9 +32,10 @@ impl<'a> PeerSlots<'a> {
     fn replace_server(&self, newcomer: Newcomer) -> Option<Room> {
         let pool = Pool::Servers;
         let node = newcomer.node;
-        let is_on_probation =
-            self.count(pool) > self.demand.size(pool).most && self.is_probation_running();
-        if is_on_probation || !(node.holds_state() || self.starving) {
+        // A newcomer would begin a probation, during which no caller can claim the slot.
+        let has_surplus =
+            self.count(pool) > self.demand.size(pool).most && !self.demand.needs_peers;
+        if has_surplus || !(node.holds_state() || self.starving) {
             return None;
         }
         // Coming back restores what was lost and no more, so a gang gains no slot by leaving.
