@@ -15,6 +15,17 @@ A peer sends its newest headers and a `Holding` on every new connection. Those a
 A connection that ends owing no more than a greeting, which is six headers and 1 KiB, leaves no debt. A flood can look the same, and headers can be large, so all addresses together are let off
 eight such greetings a second, and eighty at once. Beyond that the debt goes to the address as before, so a flood of connections can still make a peer in a crash loop wait.
 
+## What is left
+
+`known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` has 240 subnets that each greet 0.4 times a second, and the honest peer, which greets four times a second. It first waits after 30 starts or more, and never for over 3 s.
+Three ways were weighed, and none was built.
+
+- *Share the forgiven greetings by subnet.* The honest peer is the heaviest of all, and would get one in 30 s.
+- *Have a host that owes nothing pay for its own greeting.* That would pass the test. The same flood from 60 subnets would be as before.
+- *Forgive every host its greetings.* A flood of 240 subnets could then send 240 times as much as a crash loop.
+
+Each host of a flood can do exactly what the crash loop does. So whatever bounds their bytes together must make that peer wait too.
+
 ## Cost
 
 Strangers can make a node read that much more: 22 kB a second with headers of 300 bytes.

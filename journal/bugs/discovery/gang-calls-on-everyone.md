@@ -26,6 +26,11 @@ A list has 1,024 places, and cannot tell a caller of the gang from an honest one
 
 None for that case. Keeping half of each list for the nodes that we have queried [was built, and did not help enough](../../first-subnets.md#left). A longer list would hold more of the gang, and no more honest nodes than its owner has met.
 
+A longer search was tried in the model. With a burst of 6,000 queries in place of 600, the gang had 83% of two joiners' peers after 30 s, against 82%.
+
+By arithmetic, no choice among the answers can help. Each honest node has then met 13,300 of the gang and 400 others. The joiner would hear the same in a network of 13,300 honest subnets
+that all know each other, where the seldom-named nodes are the gang. A rule that prefers those in one network prefers them in the other.
+
 ## Cost
 
 None.

@@ -17,6 +17,9 @@ None is possible. A reporter that relays our packets looks exactly like a router
 when the two change places, and then for good. `--advertise` avoids it, and so does [`--map-port`](../../port-mapping.md) if the router answers.
 The test below and `one_liar_cannot_keep_a_new_node_behind_nat_at_a_wrong_address` are mirror images. Only a rule such as "the lower address wins" passes both, and a liar would then name a lower one.
 
+Two ways to get more evidence were weighed, and not built. Asking both to dial back gives the same tie, since each says that only its own address is open.
+Sending a packet to each address ourselves proves the true one only on routers that turn such packets round. The liar can forward that packet too, and so would win on all the others.
+
 ## Cost
 
 None.
