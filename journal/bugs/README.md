@@ -26,7 +26,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Unchecked blocks that are larger than the slack pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
-| [A crowd that restarts without its server does not finish, though it has every leaf](sync/crowd-is-stranded.md#not-chosen) | `known_issue_a_crowd_finishes_without_its_server_after_a_restart` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [Nodes that all heal at once are slow to come back](../heals-on-a-full-processor.md) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
@@ -158,6 +157,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [Chosen keys made a joiner say that the state would not fit its disk](sync/chosen-keys-seem-endless.md)
 - [A crowd that had every code never finished, if there were a few thousand](sync/crowd-forgets-its-codes.md)
 - [A crowd that had every leaf never finished without its server](sync/crowd-is-stranded.md)
+- [Nor did one that had restarted](sync/restarted-crowd.md)
 - [One large code stalled a crowd for a minute](sync/large-code-stalls-a-crowd.md)
 - [Joiners that had met stalled on codes of over 64 KiB](sync/crowd-stalls-on-large-codes.md)
 - [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)

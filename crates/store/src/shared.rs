@@ -10,6 +10,7 @@ use crate::block_log::BlockLog;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
+use crate::proof_log::ProofLog;
 use crate::{Options, Result};
 
 /// So many codes take 11 MB in a list. Each list costs a pass over the places of all.
@@ -25,6 +26,7 @@ const ROUND_PAGES: usize = 64 * READ_TOGETHER;
 pub(crate) struct Shared {
     pub log: Log,
     pub blocks: BlockLog,
+    pub proofs: ProofLog,
     /// Only the writer changes it, for microseconds at a time and never across a call to the disk.
     pub index: RwLock<Index>,
 }

@@ -2,7 +2,9 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_store::{ChainNotes, Debt, Gaps, OldBlocks, Result, SavedBlock, Store, Submitted};
+use larkspur_store::{
+    ChainNotes, Debt, Gaps, OldBlocks, Proofs, Result, SavedBlock, Store, Submitted,
+};
 
 use crate::held::Held;
 
@@ -28,6 +30,7 @@ pub struct Resume {
     pub(crate) lost: Vec<TrustedHeader>,
     pub(crate) notes: Box<ChainNotes>,
     pub(crate) submitted: Option<Submitted>,
+    pub(crate) proofs: Option<Box<Proofs>>,
 }
 
 impl Resume {
@@ -59,6 +62,7 @@ impl Resume {
             lost: store.lost_base().into_iter().chain(lost_chains).collect(),
             notes: Box::new(store.reader().chain_notes()),
             submitted: store.submitted()?,
+            proofs: store.saved_proofs().map(Box::new),
         })
     }
 }

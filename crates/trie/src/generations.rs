@@ -20,15 +20,17 @@ impl<K, V, const GENERATION_BYTES: usize> Default for Generations<K, V, GENERATI
 }
 
 impl<K: Eq + Hash, V, const GENERATION_BYTES: usize> Generations<K, V, GENERATION_BYTES> {
-    /// Adds or renews an entry that takes `bytes` of memory.
-    pub fn insert(&mut self, key: K, value: V, bytes: usize) {
+    /// Adds or renews an entry that takes `bytes` of memory. Returns whether it is new to the newer generation.
+    pub fn insert(&mut self, key: K, value: V, bytes: usize) -> bool {
         if self.newer_bytes >= GENERATION_BYTES {
             self.older = std::mem::take(&mut self.newer);
             self.newer_bytes = 0;
         }
-        if self.newer.insert(key, value).is_none() {
+        let is_new = self.newer.insert(key, value).is_none();
+        if is_new {
             self.newer_bytes += bytes;
         }
+        is_new
     }
 
     /// Looks an entry up, which does not renew it.

@@ -1,5 +1,6 @@
 //! Nodes that are named by their hashes, so that whoever has one can pass it on, under any root.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use alloy_primitives::{B256, Bytes, keccak256};
@@ -12,6 +13,9 @@ const GENERATION_BYTES: usize = 8 << 20;
 
 /// What a node takes besides its encoding: its hash, its place in the map and its allocation.
 const NODE_OVERHEAD_BYTES: usize = 128;
+
+/// The most nodes that wait to be saved: about a generation of full branches.
+const MAX_UNSAVED: usize = GENERATION_BYTES / (532 + NODE_OVERHEAD_BYTES);
 
 /// A node's hash, and where to look for it. The hash does not depend on the tree or on the path's nibbles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,7 +82,14 @@ impl Anchor {
 ///
 /// They are found by hash, from a trusted one down, so a node of another root is never taken for one of this.
 #[derive(Clone, Default)]
-pub struct VerifiedNodes(Arc<RwLock<Generations<B256, Bytes, GENERATION_BYTES>>>);
+pub struct VerifiedNodes(Arc<RwLock<Verified>>);
+
+#[derive(Default)]
+struct Verified {
+    nodes: Generations<B256, Bytes, GENERATION_BYTES>,
+    /// The hashes of those that have been added or renewed since the last were taken to be saved, oldest first.
+    unsaved: VecDeque<B256>,
+}
 
 impl std::fmt::Debug for VerifiedNodes {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -91,14 +102,40 @@ impl VerifiedNodes {
     pub fn insert(&self, nodes: &ProvenNodes) {
         let mut all = self.0.write().unwrap_or_else(PoisonError::into_inner);
         for (hash, node) in nodes.iter() {
-            all.insert(*hash, node.clone(), node.len() + NODE_OVERHEAD_BYTES);
+            if all.nodes.insert(*hash, node.clone(), node.len() + NODE_OVERHEAD_BYTES) {
+                if all.unsaved.len() == MAX_UNSAVED {
+                    all.unsaved.pop_front();
+                }
+                all.unsaved.push_back(*hash);
+            }
         }
+    }
+
+    /// Adds nodes that an earlier run has saved. A damaged one has another hash, which nothing trusted leads to.
+    pub fn restore(&self, nodes: Vec<Bytes>) {
+        let mut all = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        for node in nodes {
+            let bytes = node.len() + NODE_OVERHEAD_BYTES;
+            all.nodes.insert(keccak256(&node), node, bytes);
+        }
+    }
+
+    /// Whether any have been inserted since the last call of [`Self::take_unsaved`].
+    pub fn has_unsaved(&self) -> bool {
+        !self.0.read().unwrap_or_else(PoisonError::into_inner).unsaved.is_empty()
+    }
+
+    /// The newest of those, oldest first.
+    pub fn take_unsaved(&self) -> Vec<Bytes> {
+        let mut all = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        let hashes = std::mem::take(&mut all.unsaved);
+        hashes.iter().filter_map(|hash| all.nodes.get(hash).cloned()).collect()
     }
 
     /// The node with this hash. One that has been damaged in memory is not found.
     pub fn get(&self, hash: &B256) -> Option<Bytes> {
         let all = self.0.read().unwrap_or_else(PoisonError::into_inner);
-        let node = all.get(hash)?.clone();
+        let node = all.nodes.get(hash)?.clone();
         drop(all);
         (keccak256(&node) == *hash).then_some(node)
     }
@@ -164,14 +201,14 @@ mod tests {
             }
             assert!(nodes.get(&keccak256(renewed)).is_some());
             let all = nodes.0.read().unwrap();
-            assert!(all.entry_count() * renewed.len() < 2 * GENERATION_BYTES);
+            assert!(all.nodes.entry_count() * renewed.len() < 2 * GENERATION_BYTES);
         }
     }
 
     #[test]
     fn a_node_that_is_damaged_in_memory_is_not_passed_on() {
         let (nodes, hash) = (VerifiedNodes::default(), keccak256([7; 40]));
-        nodes.0.write().unwrap().insert(hash, [6; 40].into(), 40);
+        nodes.0.write().unwrap().nodes.insert(hash, [6; 40].into(), 40);
         assert_eq!(nodes.get(&hash), None);
     }
 }

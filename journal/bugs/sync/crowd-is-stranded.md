@@ -28,7 +28,7 @@ None of seeds 1 to 400 sticks now, in any of the three networks.
 
 ## Not chosen
 
-- *Rebuilding the pivot's nodes from outlines,* as damaged nodes do. It would also cover a holder that has restarted. But it is all or nothing, among four peers, and an account's storage root would have to be rebuilt too.
+- *Rebuilding the pivot's nodes from outlines,* as damaged nodes do. It would also cover a holder that has restarted, which was [fixed in another way](restarted-crowd.md). But it is all or nothing, among four peers, and an account's storage root would have to be rebuilt too.
 - *Moving on with the chain while stranded.* Each move drops the views that ranges are proven from.
 - *Staying stranded until a server comes.* Joiners that merely had no slot at the server then guessed throughout their join.
 - *Keeping views of seven pivots in the store.* That seemed needed, and was built. With two, none of 600 runs stuck either.

@@ -225,7 +225,7 @@ fn after_a_roll_a_joiner_serves_the_old_pivot_and_of_the_new_all_but_its_owed_ac
     let mut first = Joiner::sharing(&world, old_root);
     first.all_accounts(&world, old_root, ROOMY);
     let block = world.advance();
-    first.store.reader().leave_pivots_before(1);
+    first.store.leave_pivots_before(1);
     first.store.roll_forward(&[block], Default::default()).unwrap();
     Joiner::sharing(&first, old_root).all_accounts(&first, old_root, ROOMY);
 
@@ -247,7 +247,7 @@ fn after_a_roll_a_joiner_serves_the_old_pivot_and_of_the_new_all_but_its_owed_ac
 fn a_view_of_an_old_pivot_does_not_keep_the_store_from_being_mended() {
     let mut joiner = Joiner::alone();
     joiner.store.reader().share(0, VerifiedNodes::default());
-    joiner.store.reader().leave_pivots_before(1);
+    joiner.store.leave_pivots_before(1);
     assert_ne!(joiner.store.mend().err(), Some(larkspur_store::Error::Locked));
 }
 

@@ -37,6 +37,9 @@ pub(crate) enum Name {
     BlockLog(u32),
     /// The same for the undo log.
     Undo(u32),
+    /// The newer half of the proof log.
+    Proofs,
+    OlderProofs,
     /// In format 10, blocks that waited to be applied.
     Blocks,
     BlocksDraft,
@@ -68,6 +71,8 @@ impl Name {
             "mark.draft" => Self::MarkDraft,
             "base.index" => Self::BaseSnapshot,
             "base.mark" => Self::BaseMark,
+            "proofs" => Self::Proofs,
+            "proofs.older" => Self::OlderProofs,
             "reserve" => Self::Reserve,
             "blocks" => Self::Blocks,
             "blocks.draft" => Self::BlocksDraft,
@@ -95,6 +100,8 @@ impl fmt::Display for Name {
             Self::MarkDraft => f.write_str("mark.draft"),
             Self::BaseSnapshot => f.write_str("base.index"),
             Self::BaseMark => f.write_str("base.mark"),
+            Self::Proofs => f.write_str("proofs"),
+            Self::OlderProofs => f.write_str("proofs.older"),
             Self::Reserve => f.write_str("reserve"),
             Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
             Self::Undo(number) => write!(f, "undo.{number:08}"),

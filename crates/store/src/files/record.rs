@@ -106,6 +106,8 @@ pub(crate) enum RecordKind {
     Floor,
     /// In the undo log, what it takes to undo one write.
     Undo,
+    /// In the proof log, a download's pivots, and the blocks and trie nodes that are new.
+    Proofs,
     /// All deletions up to some position. Only a replay without a snapshot needs it.
     Deletions = 32,
 }
@@ -131,6 +133,7 @@ impl RecordKind {
             UncheckedBlock,
             Floor,
             Undo,
+            Proofs,
             Deletions,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)

@@ -29,6 +29,7 @@ impl Maintenance {
         }
         let other_bytes = self.reserve.bytes()
             + writer.shared().blocks.bytes()
+            + writer.shared().proofs.bytes()
             + writer.shared().log.mark_bytes();
         DiskUse {
             bytes: log_bytes + index_bytes + other_bytes,

@@ -17,7 +17,9 @@ use crate::files::{LogPosition, Name};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
-use crate::{ChainNotes, DiskUse, Options, Packed, Result, SavedBlock, SourceNotes};
+use crate::{
+    ChainNotes, DiskUse, Options, Packed, Proofs, Result, SavedBlock, SourceNotes, proof_log,
+};
 
 /// Pages that are measured under one lock of the index.
 const MEASURED_TOGETHER: usize = 192;
@@ -155,14 +157,32 @@ impl Reader {
         self.published.write().sharing.add(pivot, nodes);
     }
 
-    /// Keeps the local tree as it is now for the shared pivots before `number`, unless they have been left
-    /// before. The writer calls it before it changes leaves to those of that root.
-    pub fn leave_pivots_before(&self, number: u64) {
+    /// See [`Store::leave_pivots_before`](crate::Store::leave_pivots_before). Returns the newest that is left.
+    pub(crate) fn leave_pivots_before(&self, number: u64) -> Option<u64> {
         let Published { working, sharing, .. } = &mut *self.published.write();
-        sharing.leave_pivots_before(number, working);
+        sharing.drop_unless_shared();
+        sharing.leave_pivots_before(number, working)
     }
 
-    /// Has the local tree kept once more when it next [leaves](Self::leave_pivots_before) the shared `pivot`.
+    /// Keeps the working view as one of `pivot`.
+    pub(crate) fn restore_pivot_view(&self, pivot: u64) {
+        let Published { working, sharing, .. } = &mut *self.published.write();
+        sharing.restore(pivot, working);
+    }
+
+    /// Adds `proofs` to those that the next opening [finds](crate::Store::saved_proofs), as far as the disk allows.
+    pub fn save_proofs(&self, proofs: &Proofs) {
+        self.shared.proofs.append(&self.shared.log, proofs, &self.options);
+    }
+
+    /// Has those, and the tree at earlier pivots, outlast a power cut. Call it after a [checkpoint](Self::checkpoint).
+    pub fn sync_proofs(&self) {
+        if self.shared.proofs.bytes() > 0 {
+            proof_log::sync(self.shared.log.folder());
+        }
+    }
+
+    /// Has the local tree kept once more when it next [leaves](crate::Store::leave_pivots_before) the shared `pivot`.
     pub fn return_to_pivot(&self, pivot: u64) {
         self.published.write().sharing.return_to(pivot);
     }

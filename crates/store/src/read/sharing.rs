@@ -46,6 +46,17 @@ struct Pivot {
 impl Sharing {
     pub(super) fn add(&mut self, number: u64, nodes: VerifiedNodes) {
         self.nodes = Some(nodes);
+        self.add_pivot(number);
+    }
+
+    /// Takes in a `view` that an earlier run had of pivot `number`.
+    pub(super) fn restore(&mut self, number: u64, view: &View) {
+        self.add_pivot(number);
+        self.return_to(number);
+        self.leave_pivots_before(u64::MAX, view);
+    }
+
+    fn add_pivot(&mut self, number: u64) {
         if self.pivots.iter().all(|pivot| pivot.number != number) {
             if self.pivots.len() == PIVOTS {
                 self.pivots.pop_front();
@@ -60,7 +71,9 @@ impl Sharing {
         }
     }
 
-    pub(super) fn leave_pivots_before(&mut self, next: u64, working: &View) {
+    /// Returns the newest pivot that `working` has become a view of.
+    pub(super) fn leave_pivots_before(&mut self, next: u64, working: &View) -> Option<u64> {
+        let mut newest = None;
         for pivot in self.pivots.iter_mut().filter(|it| it.number < next && it.is_present) {
             pivot.is_present = false;
             // The first has nearly all that there was of this pivot.
@@ -68,6 +81,15 @@ impl Sharing {
                 pivot.views.remove(1);
             }
             pivot.views.push(working.clone());
+            newest = newest.max(Some(pivot.number));
+        }
+        newest
+    }
+
+    /// Drops the views of an earlier run, unless this one shares too. Nothing else would replace them.
+    pub(super) fn drop_unless_shared(&mut self) {
+        if self.nodes.is_none() {
+            self.pivots.clear();
         }
     }
 

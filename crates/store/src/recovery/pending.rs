@@ -71,6 +71,7 @@ impl Logged {
             | RecordKind::UncheckedBlock
             | RecordKind::Floor
             | RecordKind::Undo
+            | RecordKind::Proofs
             | RecordKind::Note => return Err(Malformed),
         }))
     }

@@ -8,7 +8,7 @@ use super::blocks::BlockCost;
 use super::unchecked::Unchecked;
 use crate::files::{Folder, Frozen};
 use crate::recovery::{self, Opened, Provisional, Unfinished};
-use crate::write::Layout;
+use crate::write::{Layout, Restored};
 use crate::{Error, FileSystem, Options, OsFileSystem, Reader, Result};
 
 impl Store {
@@ -34,16 +34,22 @@ impl Store {
         } = recovery::open(&folder, options)?;
         // A full disk must still open, to be compacted.
         writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
-        let mut earlier_roots = Vec::new();
+        let mut earlier = Vec::new();
         if !writer.options().read_only {
-            earlier_roots = writer.restore_history()?;
+            writer.shared().proofs.measure(&folder);
+            earlier = writer.restore_history()?;
             recovery::list_unlisted_debts(&mut writer)?;
         }
         let reader = Reader::new(writer.shared().clone(), writer.view(), writer.options().clone());
-        for (header, view, flat_bytes) in earlier_roots {
-            maintenance.recall_flat_size(header.number, flat_bytes);
+        for (restored, view) in earlier {
             reader.publish(view);
-            reader.hold(header, writer.options().retained_roots);
+            match restored {
+                Restored::Root { header, flat_bytes } => {
+                    maintenance.recall_flat_size(header.number, flat_bytes);
+                    reader.hold(header, writer.options().retained_roots);
+                }
+                Restored::Pivot(pivot) => reader.restore_pivot_view(pivot),
+            }
         }
         reader.publish(writer.view());
         let mut store = Self {

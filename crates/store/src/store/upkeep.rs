@@ -30,12 +30,20 @@ impl Store {
 
     /// Gives the undo log the room that is left, and tells readers what all files take.
     pub(super) fn publish_disk_use(&mut self) {
+        if self.position().base().is_some() {
+            self.remove_proofs();
+        }
         self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
         let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
         self.writer.shared().log.set_kept_base(self.unheld_base().map(|_| self.base_end()));
         let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
         let bytes = bytes + self.writer.undo_log().bytes();
         self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root });
+    }
+
+    fn remove_proofs(&self) {
+        let shared = self.writer.shared();
+        shared.proofs.remove(shared.log.folder());
     }
 
     /// Frees all the room on disk that it can. It needs none to begin with, as it keeps a reserve.
@@ -46,6 +54,7 @@ impl Store {
 
     fn reclaim_while(&mut self, go_on: &dyn Fn() -> bool) -> Result<()> {
         self.reader.drop_pivot_views();
+        self.remove_proofs();
         if !self.maintenance.has_disk_for(&self.writer, 0) {
             self.reader.drop_roots_before(Version::MAX);
         }

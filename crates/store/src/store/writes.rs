@@ -11,7 +11,7 @@ use crate::recovery::{self, Provisional};
 use crate::write::{
     Changes, Durability, Portions, StorageRoots, WriteSet, plan_piece, plan_portions,
 };
-use crate::{DebtChange, Error, Packed, Result};
+use crate::{DebtChange, Error, Packed, Proofs, Result, proof_log};
 
 impl Store {
     /// Makes the local tree agree with `proven` in the spans that it covers.
@@ -43,6 +43,19 @@ impl Store {
             false,
             Goal::Toward(pivot),
         )
+    }
+
+    /// Keeps the local tree as it is now for the [shared](crate::Reader::share) pivots before `number`, unless they have
+    /// been left before. Call it before leaves are changed to those of that root.
+    pub fn leave_pivots_before(&mut self, number: u64) {
+        if let Some(pivot) = self.reader.leave_pivots_before(number) {
+            self.writer.note_pivot_view(pivot);
+        }
+    }
+
+    /// What earlier openings have [saved](crate::Reader::save_proofs) of a download that is not complete yet.
+    pub fn saved_proofs(&self) -> Option<Proofs> {
+        self.position().base().is_none().then(|| proof_log::read(&self.writer.shared().log))?
     }
 
     /// Makes a write whose resulting root is not compared with any header's. With `keeps_base` it

@@ -40,5 +40,5 @@ pub(crate) use self::portions::Portions;
 pub(crate) use self::root::{root_after, root_of_pages_after};
 pub(crate) use self::set::{Batch, Layout, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};
-pub(crate) use self::undo_log::UndoLog;
+pub(crate) use self::undo_log::{Restored, UndoLog};
 pub(crate) use self::writer::{Durability, Writer};

@@ -16,7 +16,7 @@ use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
 use super::holes::HoledTrees;
 use super::space::Space;
-use super::undo_log::{LoggedWrite, UndoLog};
+use super::undo_log::{LoggedWrite, Restored, UndoLog};
 use crate::debts::Debts;
 use crate::files::{Cache, LogPosition, Note};
 use crate::index::{Cell, Undo, Version, pages_under};
@@ -164,18 +164,19 @@ impl Writer {
         View::new(self.shared.clone(), self.newest().clone())
     }
 
-    /// Takes in the undo log of a store that has just been opened. Returns the roots before its head
-    /// that can be read again, oldest first, each with its flat size.
-    pub(crate) fn restore_history(&mut self) -> Result<Vec<(TrustedHeader, View, u64)>> {
-        let roots = self.undo_log.restore(&self.shared, &self.space, &self.meta, &self.options)?;
+    /// Takes in the undo log of a store that has just been opened. Returns the earlier versions
+    /// that can be read again, oldest first.
+    pub(crate) fn restore_history(&mut self) -> Result<Vec<(Restored, View)>> {
+        let earlier =
+            self.undo_log.restore(&self.shared, &self.space, &self.meta, &self.options)?;
         let index = self.shared.index.read();
         let mut views = Vec::new();
         if index.version() != self.version() {
             index.held_pages(|page| self.space.add_page(page.stored));
             self.versions.clear();
-            for root in roots {
-                self.versions.push_back(Arc::new(root.version));
-                views.push((root.header, self.view(), root.flat_bytes));
+            for (version, restored) in earlier {
+                self.versions.push_back(Arc::new(version));
+                views.push((restored, self.view()));
             }
             self.versions.push_back(Arc::new(index.version()));
             drop(index);
@@ -183,6 +184,11 @@ impl Writer {
             self.expire_index();
         }
         Ok(views)
+    }
+
+    /// Has the newest version outlast the process, as a download's tree at `pivot`.
+    pub(crate) fn note_pivot_view(&mut self, pivot: u64) {
+        self.undo_log.note_pivot_view(pivot, self.version());
     }
 
     pub(crate) fn undo_log(&self) -> &UndoLog {

@@ -203,6 +203,17 @@ impl Chain {
         }
     }
 
+    /// Checks and takes in the header of a download's last pivot.
+    pub(crate) fn restore_header(&mut self, signed: SignedHeader) -> Option<TrustedHeader> {
+        let header = self.known.validators.verify(signed, self.known.unix_ms).ok()?;
+        if self.would_distrust(&header) || self.is_abandoned(&header) || self.is_impossible(&header)
+        {
+            return None;
+        }
+        self.insert_own(header.clone(), Bytes::new());
+        Some(header)
+    }
+
     fn restore_list(&mut self, SavedBlock { signed, block }: SavedBlock) {
         if let Some(header) = self.headers().with_list(signed.header.number)
             && header.block_hash == keccak256(&block)

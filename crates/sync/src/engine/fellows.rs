@@ -65,6 +65,9 @@ impl Engine {
             && self.peers.all().any(|peer| peer.is_joining() || is_at_pivot(peer))
             && !syncer.is_better_alone(&self.peers, now);
         syncer.set_sharing(is_sharing, &self.peers, now);
+        if let Some(pivot) = syncer.resume_sharing(&mut self.chain, &self.peers, now) {
+            self.actions.push(Action::Share { pivot, nodes: self.requests.nodes().clone() });
+        }
         if !is_sharing || !self.hints.are_due(now) {
             return;
         }

@@ -3,8 +3,8 @@
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
-    Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Reader, Result, SavedBlock, Sender,
-    Store, Submitted, Written, decode_block,
+    Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Proofs, Reader, Result, SavedBlock,
+    Sender, Store, Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -136,7 +136,7 @@ impl Write {
     /// Has to come before [`Self::run`], and can take minutes before a heal. Returns false if `go_on` has cut it short.
     pub fn make_room(&self, store: &mut Store, go_on: impl Fn() -> bool) -> Result<bool> {
         if let Some(number) = self.change.leads_to() {
-            store.reader().leave_pivots_before(number);
+            store.leave_pivots_before(number);
         }
         match self.change {
             Change::Healed(_, pivot) => store.make_room_to_heal_to(pivot, go_on),
@@ -254,12 +254,18 @@ pub struct Checkpoint {
     pub(crate) blocks: Option<Vec<SavedBlock>>,
     /// The same for what is known of the chain.
     pub(crate) notes: Option<Box<ChainNotes>>,
+    /// What to add to the saved proofs of a shared download.
+    pub(crate) proofs: Option<Box<Proofs>>,
 }
 
 impl Checkpoint {
     /// Returns when those writes are durable. After an error the store must be opened again.
     pub fn run(self, reader: &Reader) -> Result<()> {
+        if let Some(proofs) = &self.proofs {
+            reader.save_proofs(proofs);
+        }
         reader.checkpoint()?;
+        reader.sync_proofs();
         if let Some(notes) = self.notes {
             reader.save_chain_notes(*notes)?;
         }

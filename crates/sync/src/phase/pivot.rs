@@ -150,7 +150,7 @@ impl PivotSelector {
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
         if self.needs_recent_head {
-            if !self.may_resume_at(inputs.headers.newest()?, inputs) {
+            if inputs.pivot.is_none() && !self.may_resume_at(inputs.headers.newest()?, inputs) {
                 return None;
             }
             self.needs_recent_head = false;

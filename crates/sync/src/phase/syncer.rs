@@ -4,6 +4,7 @@
 mod download;
 mod fellows;
 mod next_root;
+mod proofs;
 mod replies;
 mod rewind;
 mod writes;
@@ -15,6 +16,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::Reputation;
 
+use self::proofs::SavedProofs;
 use super::block_pace::BlockPace;
 use super::follower::Follower;
 use super::patience::SHORT_PATIENCE;
@@ -113,6 +115,7 @@ pub(crate) struct Syncer {
     outbox: Outbox,
     /// The last pivot at which pieces have been opened to fellows. They may finish it after it has left the window.
     shared_pivot: Option<TrustedHeader>,
+    saved_proofs: SavedProofs,
     /// The Unix time of its first step.
     started_ms: Option<u64>,
     lots: Lots,
@@ -126,7 +129,7 @@ impl Syncer {
         chain: &Chain,
         nodes: VerifiedNodes,
     ) -> Self {
-        let Resume { root, held, gaps, debts, stored_bytes, saved_blocks, .. } = resume;
+        let Resume { root, held, gaps, debts, stored_bytes, saved_blocks, proofs, .. } = resume;
         let tip = held.tip.clone().filter(|tip| chain.accepts_tip(tip));
         let rolls = config.roll_forward == RollForward::Always;
         let mut pivot =
@@ -168,6 +171,7 @@ impl Syncer {
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
             shared_pivot: None,
+            saved_proofs: SavedProofs::new(proofs),
             started_ms: None,
             lots: Lots(config.seed),
         }

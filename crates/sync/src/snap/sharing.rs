@@ -9,6 +9,8 @@
 //!
 //! Ranges of the earlier pivot that came after step 1 go through the same steps again.
 
+mod saving;
+
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -72,6 +74,8 @@ pub(super) struct Sharing {
     /// The blocks that have been applied since those. Such ranges may come after they have left the window.
     rolled: Vec<(TrustedHeader, Bytes)>,
     max_rolled_bytes: usize,
+    /// The first of them that may not have been saved.
+    first_unsaved: u64,
     /// Whether a far peer has been left idle for near fellows' sake since the last offer, and before how many others.
     is_waiting: bool,
     offers_waited: u32,
@@ -109,6 +113,7 @@ impl Sharing {
             lacked_block: None,
             rolled: Vec::new(),
             max_rolled_bytes: config.block_lookahead_bytes(),
+            first_unsaved: 0,
             is_waiting: false,
             offers_waited: 0,
             offered: None,
@@ -179,6 +184,7 @@ impl Sharing {
     pub(super) fn on_skipped_block(&mut self, block: (TrustedHeader, Bytes)) {
         let number = block.0.number;
         self.rolled.insert(self.rolled.partition_point(|it| it.0.number < number), block);
+        self.first_unsaved = self.first_unsaved.min(number);
         self.roll_again_from(number);
         self.trim_rolled();
     }

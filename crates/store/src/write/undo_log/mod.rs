@@ -5,6 +5,8 @@
 //! lead. So a record that is lost, damaged, left from a write that was rolled back, or another store's costs only the
 //! roots before it, and no failure here is an error of the store.
 //!
+//! A download's views of earlier pivots outlast the process in the same way, and each of its checkpoints syncs the files.
+//!
 //! The files lie in room that is kept free for other writes, and make way before any of those needs it.
 
 mod record;
@@ -16,6 +18,7 @@ use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 use self::record::{Summary, Undoing};
+pub(crate) use self::restore::Restored;
 use crate::files::{
     File, Folder, HEADER_BYTES, Header, Log, LogPosition, Name, RecordKind, Records,
 };
@@ -40,6 +43,8 @@ pub(crate) struct UndoLog {
     head: Option<Arc<dyn File>>,
     /// The number of each root that can be read, oldest first, with the last version that has it.
     roots: VecDeque<(u64, Version)>,
+    /// The same for the newest view of a download's pivot.
+    pivot_view: Option<(u64, Version)>,
     /// What these files and those of the log of pages may take together.
     limit_bytes: u64,
 }
@@ -71,6 +76,7 @@ impl UndoLog {
             files: VecDeque::new(),
             head: None,
             roots: VecDeque::new(),
+            pivot_view: None,
             limit_bytes: 0,
         }
     }
@@ -110,7 +116,7 @@ impl UndoLog {
         self.files.pop_front().map(|file| file.bytes)
     }
 
-    /// Keeps what it takes to undo `write`, if a root from before it is among the versions from `oldest` on.
+    /// Keeps what it takes to undo `write`, if a root or a view from before it is among the versions from `oldest` on.
     pub(crate) fn append(
         &mut self,
         index: &Index,
@@ -128,7 +134,13 @@ impl UndoLog {
         if !commit.meta.position.has_base() || !before.orphans.is_empty() {
             self.roots.clear();
         }
-        let Some(&(oldest_number, _)) = self.roots.front() else { return self.clear() };
+        let is_download = before.position.base().is_none() && before.orphans.is_empty();
+        self.pivot_view.take_if(|(_, version)| *version < oldest || !is_download);
+        let oldest_number = match (self.roots.front(), self.pivot_view) {
+            (Some((number, _)), _) => *number,
+            (None, Some(_)) => 0,
+            (None, None) => return self.clear(),
+        };
         while self.files.front().is_some_and(|file| file.last_version <= oldest)
             && self.files.len() > 1
             && self.remove_oldest().is_some()
@@ -139,12 +151,14 @@ impl UndoLog {
 
         let Some(undoing) = Undoing::of(index, changes, start) else { return self.clear() };
         let left = head.filter(|head| commit.meta.position.head() != Some(head));
+        let viewed = self.pivot_view.filter(|(_, version)| *version == index.version());
         let summary = Summary {
             before: fingerprint(index.pages_digest(), index.codes_digest(), before),
             after: fingerprint(undoing.pages_digest, commit.codes_digest, &commit.meta),
             oldest: oldest_number,
             left: left.cloned(),
             left_flat_bytes: left.map(|_| before.least_flat_bytes()),
+            after_pivot: viewed.map(|(pivot, _)| pivot.saturating_add(1)),
         };
         let mut records = Records::default();
         records.push(RecordKind::Undo, |out| undoing.put(&summary, out));
@@ -156,6 +170,11 @@ impl UndoLog {
             self.head = None;
             self.clear();
         }
+    }
+
+    /// Notes that a download keeps `version` readable, as its tree at `pivot`.
+    pub(crate) fn note_pivot_view(&mut self, pivot: u64, version: Version) {
+        self.pivot_view = Some((pivot, version));
     }
 
     fn note_root(&mut self, number: u64, version: Version) {

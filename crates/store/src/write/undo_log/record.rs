@@ -49,6 +49,8 @@ pub(super) struct Summary {
     pub left: Option<TrustedHeader>,
     /// The least flat size of that header's state, from format 12 on.
     pub left_flat_bytes: Option<u64>,
+    /// One more than the number of a pivot, if a download keeps the tree before the write readable for that.
+    pub after_pivot: Option<u64>,
 }
 
 /// The changes of one write, encoded.

@@ -16,41 +16,47 @@ use crate::shared::Shared;
 use crate::write::space::Space;
 use crate::{Options, Result};
 
-/// A root before the head that can be read again.
-pub(crate) struct EarlierRoot {
-    pub header: TrustedHeader,
-    pub version: Version,
-    pub flat_bytes: u64,
+/// What an earlier version is, that can be read again.
+pub(crate) enum Restored {
+    /// A root before the head.
+    Root { header: TrustedHeader, flat_bytes: u64 },
+    /// A download's tree as it was when it left the pivot with this number.
+    Pivot(u64),
 }
 
 impl UndoLog {
     /// Finds its files, and gives the index the history that they have. It must not have had a write. Returns the
-    /// roots before the head that can be read again, oldest first.
+    /// earlier versions that can be read again, oldest first.
     pub(crate) fn restore(
         &mut self,
         shared: &Shared,
         space: &Space,
         meta: &Meta,
         options: &Options,
-    ) -> Result<Vec<EarlierRoot>> {
+    ) -> Result<Vec<(Version, Restored)>> {
         for number in numbers_in(&self.folder)? {
             let file = self.folder.open(Name::Undo(number)).ok().flatten();
             let bytes = file.and_then(|file| file.size().ok()).unwrap_or(self.file_bytes);
             self.files.push_back(UndoFile { number, bytes, last_version: 0 });
         }
         let mut index = shared.index.write();
-        let Some(head) = meta.position.head().filter(|_| meta.orphans.is_empty()) else {
+        let head = meta.position.head().map(|head| head.number);
+        // A new store has had its first write by now.
+        let is_download = meta.position.base().is_none() && meta.root != EMPTY_ROOT;
+        if (head.is_none() && !is_download) || !meta.orphans.is_empty() {
             return Ok(Vec::new());
-        };
+        }
         let mut restoring = Restoring {
             log: &shared.log,
             space,
             state: fingerprint(index.pages_digest(), index.codes_digest(), meta),
             rewind: Rewind::new(&mut index),
             copies: BTreeMap::new(),
-            roots: Vec::new(),
-            reached: head.number,
-            oldest: head.number.saturating_sub(options.retained_roots.saturating_sub(1).into()),
+            versions: Vec::new(),
+            reached: head.unwrap_or(u64::MAX),
+            oldest: head
+                .unwrap_or(0)
+                .saturating_sub(options.retained_roots.saturating_sub(1).into()),
             room_bytes: options.history_bytes,
         };
         for file in self.files.iter_mut().rev() {
@@ -60,19 +66,27 @@ impl UndoLog {
                 break;
             }
         }
-        let mut roots = std::mem::take(&mut restoring.roots);
+        let mut versions = std::mem::take(&mut restoring.versions);
         drop(restoring);
         // Copies of pages that have failed their check are not in the index.
         shared.log.take_suspects();
 
-        let is_right = |root: &&EarlierRoot| has_root(&index, root.version, &root.header);
-        roots.truncate(roots.iter().take_while(is_right).count());
-        roots.reverse();
-        for root in &roots {
-            self.note_root(root.header.number, root.version);
+        let is_right = |(version, restored): &&(Version, Restored)| match restored {
+            Restored::Root { header, .. } => head.is_some() && has_root(&index, *version, header),
+            Restored::Pivot(_) => head.is_none(),
+        };
+        versions.truncate(versions.iter().take_while(is_right).count());
+        versions.reverse();
+        for (version, restored) in &versions {
+            match restored {
+                Restored::Root { header, .. } => self.note_root(header.number, *version),
+                Restored::Pivot(pivot) => self.note_pivot_view(*pivot, *version),
+            }
         }
-        self.note_root(head.number, index.version());
-        Ok(roots)
+        if let Some(head) = head {
+            self.note_root(head, index.version());
+        }
+        Ok(versions)
     }
 }
 
@@ -91,7 +105,7 @@ struct Restoring<'a> {
     /// Where compaction has since put each held page, by where its base and its delta were.
     copies: BTreeMap<(Location, Option<Location>), Stored>,
     /// Newest first.
-    roots: Vec<EarlierRoot>,
+    versions: Vec<(Version, Restored)>,
     /// The numbers of the oldest root so far, and of the oldest that may be held.
     reached: u64,
     oldest: u64,
@@ -144,8 +158,10 @@ impl Restoring<'_> {
             self.reached = self.reached.min(header.number);
             if header.number >= self.oldest {
                 let flat_bytes = record.summary.left_flat_bytes.unwrap_or(0);
-                self.roots.push(EarlierRoot { header, version: self.rewind.version(), flat_bytes });
+                self.versions.push((self.rewind.version(), Restored::Root { header, flat_bytes }));
             }
+        } else if let Some(after) = record.summary.after_pivot {
+            self.versions.push((self.rewind.version(), Restored::Pivot(after.saturating_sub(1))));
         }
         Ok(())
     }

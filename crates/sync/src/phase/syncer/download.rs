@@ -91,7 +91,7 @@ impl Syncer {
         }
     }
 
-    fn set_pivot(&mut self, pivot: Option<Pivot>, now: Duration) {
+    pub(super) fn set_pivot(&mut self, pivot: Option<Pivot>, now: Duration) {
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
         }

@@ -123,7 +123,9 @@ impl Syncer {
     /// left for a while to whichever of the nearest fellows has drawn a better lot.
     pub(super) fn blocks_to_share(&self, context: Context<'_>) -> Option<Range<u64>> {
         let Context { chain, peers, now, .. } = context;
-        let pivot = self.snap.pivot().filter(|_| self.snap.is_sharing() && self.roller.is_on())?;
+        // They must not expire while a restarted joiner waits to see whether a server comes.
+        let pivot = self.snap.pivot().or(self.saved_proofs.found_pivot());
+        let pivot = pivot.filter(|_| self.snap.is_sharing() && self.roller.is_on())?;
         let head = chain.headers().newest()?.number;
         let is_due = chain.blocks().has_come(head) || self.is_turn_for_block(head, context);
         // Peers announce only the newest headers. That of the fellows' pivot comes with its block.

@@ -39,12 +39,14 @@ impl Syncer {
         self.waiting_blocks.review(&self.held, oldest, self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
         let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
-        if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due || notes.is_some()) {
+        let is_due = self.are_proofs_due(now) || blocks_are_due || notes.is_some();
+        if !self.backlog.begin_checkpoint(now, replies_wait, is_due) {
             return None;
         }
         Some(Checkpoint {
             blocks: blocks_are_due.then(|| self.waiting_blocks.take()),
             notes: notes.map(Box::new),
+            proofs: self.take_unsaved_proofs().map(Box::new),
         })
     }
 
@@ -62,6 +64,7 @@ impl Syncer {
     /// Takes in the result of the oldest write.
     pub(crate) fn on_written(&mut self, WriteResult { outcome, held }: WriteResult, now: Duration) {
         self.held = held;
+        self.on_tree_changed(now);
         if self.held.newest.is_none() {
             self.follower.on_rootless(now);
         }

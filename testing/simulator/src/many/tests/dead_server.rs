@@ -142,26 +142,42 @@ fn a_crowd_finishes_without_its_server_whichever_pivots_its_pieces_came_from() {
     }
 }
 
-/// The proofs of their ranges are only in memory.
+/// Kills the server, and then has the `restarted` ones of four joiners meet `fault`.
+fn restart_without_the_server(world: &mut World, restarted: Range<usize>, fault: Fault) {
+    world.strike(0, Fault::Kill, None);
+    // All that they have becomes durable meanwhile.
+    (1..5).for_each(|place| world.strike(place, Fault::Cut, Some(seconds(5))));
+    restarted.for_each(|place| world.strike(place, fault, Some(seconds(1))));
+}
+
 #[test]
-#[should_panic = "the restarted crowd waits for its server"]
-fn known_issue_a_crowd_finishes_without_its_server_after_a_restart() {
-    let mut finished_alone = 0;
-    run(far_plan(1, Duration::from_millis(400), 0.0), |world| {
-        run_until_the_crowd_has_all(world, seconds(300));
-        world.strike(0, Fault::Kill, None);
-        let stored = |world: &World| {
-            [1, 2, 3, 4].map(|place| world.status(place).unwrap().report.progress.stored_bytes)
-        };
-        let before = stored(world);
-        // All that they have becomes durable meanwhile.
-        (1..5).for_each(|place| world.strike(place, Fault::Cut, Some(seconds(5))));
-        (1..5).for_each(|place| world.strike(place, Fault::Kill, Some(seconds(1))));
-        world.run_until(world.now() + seconds(89));
-        finished_alone = synced(world, 1..5);
-        let after = stored(world);
-        let has_kept = before.iter().zip(&after).all(|(before, after)| before <= after);
-        assert!(has_kept, "it is worse: {before:?} bytes have become {after:?}");
-    });
-    assert_eq!(finished_alone, 4, "the restarted crowd waits for its server");
+fn a_crowd_finishes_without_its_server_after_a_restart() {
+    for (restarted, fault) in [(1..5, Fault::Kill), (1..3, Fault::Kill), (1..5, Fault::PowerLoss)] {
+        for seed in [1, 4, 16, 29] {
+            run(far_plan(seed, Duration::from_millis(400), 0.0), |world| {
+                run_until_the_crowd_has_all(world, seconds(300));
+                restart_without_the_server(world, restarted.clone(), fault);
+                world.run_until(world.now() + seconds(89));
+                assert_eq!(synced(world, 1..5), 4, "seed {seed}, {fault:?} of {restarted:?}");
+            });
+        }
+    }
+}
+
+/// No root is fresh, and nobody but the joiners has a header.
+#[test]
+fn so_it_does_if_the_chain_has_halted_with_that_server() {
+    for seed in [1, 4, 16, 29] {
+        let plan = far_plan(seed, Duration::from_millis(400), 0.0);
+        let feed = plan.feed();
+        run(plan, |world| {
+            run_until_the_crowd_has_all(world, seconds(300));
+            world.strike(feed, Fault::Kill, None);
+            restart_without_the_server(world, 1..5, Fault::Kill);
+            world.run_until(world.now() + seconds(89));
+            let is_complete = |place| store(world, place).unwrap().latest().is_some();
+            assert!((1..5).all(is_complete), "seed {seed}");
+            assert_eq!(synced(world, 1..5), 0, "a stale root is read");
+        });
+    }
 }
