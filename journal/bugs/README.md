@@ -26,6 +26,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Unchecked blocks that are larger than the slack pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
+| [A late peer can cost a join four slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [Nodes that all heal at once are slow to come back](../heals-on-a-full-processor.md) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
@@ -183,6 +184,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [With `--roll-forward never`, a very old root wiped a resumed download after a window](sync/no-floor-without-rolling.md)
 - [After a restart, one very old root wiped a download](sync/old-root-wipes-a-download.md)
 - [One snap/1 peer that never delivered could keep a join from ending](sync/pivot-waits-for-a-silent-peer.md)
+- [A late peer that had failed was waited for, and never asked](sync/awaited-peer-never-asked.md)
 - [A node never joined from snap/1 peers that were two roots behind](sync/refusal-of-a-new-root.md)
 - [A saved block was dropped when the block that it waited for left the window](sync/saved-block-dropped.md)
 - [A sketch from an earlier opening made an honest peer a liar](sync/sketch-of-an-earlier-opening.md)

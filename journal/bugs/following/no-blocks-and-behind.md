@@ -1,6 +1,8 @@
 # Some nodes whose honest peers have no blocks do not settle near the head
 
-Open for seed 110129542, whose node has three slots among 21 peers of which 20 are bad. In its trace all three go to a gang that is six roots late. The other two pass since there is [one rule for healing](../../one-rule-for-healing.md).
+No longer seen. Two seeds pass since there is [one rule for healing](../../one-rule-for-healing.md), and 110129542 has passed since 0.2.0. Its node has three slots among 21 peers of which 20 are bad,
+and in the failing trace all three went to a gang that is six roots late. That is [a node with few slots among many bad peers](../connections/two-slots-among-many.md), and the known issues list it as that.
+Seed 1000110031245 still fails, and is [a heal through a thin link](../sync/heal-through-a-thin-link.md).
 
 ## How it showed
 

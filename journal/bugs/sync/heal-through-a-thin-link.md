@@ -8,7 +8,7 @@ In seed 1000000001074 two nodes heal by snap/1's trie nodes. One peer is of use:
 Roots are 504 ms apart, and fresh for eight intervals. The simulator asks that both be synced at three roots in a row, and they are not. No wrong answer is given.
 
 Seeds 1000030013144 and 1000070052134 were like it, and pass now. Seed 1000100035949 fails: its one useful peer is two roots late and sends 31 kB a second, and 149 passes took nearly all of the ten minutes.
-So do 1000105040603 and 1000105203428, in which a join had not ended after ten minutes. Their honest peer sends about 32 kB a second, is 290 or 466 ms away, and has each root 1.1 or 1.3 s late.
+So do 730003349 and 1000110031245. Seed 1000105203428 passes now, and 1000105040603 had [another cause](awaited-peer-never-asked.md), which is fixed.
 
 ## Cause
 
@@ -37,6 +37,17 @@ kept their far peer, and made 177 passes or more. With other draws 4 of 6 runs s
 
 So the second cause still is one. Such a heal [leaves the root on the disk](../room/large-heal-costs-the-root.md), but to read that root takes memory to undo the heal, and these two nodes are given 4 and 6 kB for that in all.
 To keep the undo data on the disk would take a new format, and was not tried.
+
+**Little work is thrown away.** These are from 200 s in the middle of each trace, for the first joiner. The last column is the share of its reply bytes that were for a trie node which it had already been sent under the same root.
+
+| seed | its best peer: round trip, lag | use of that link | fetched twice |
+|---|---|--:|--:|
+| 730003349 | 12 ms, 6 ms | 63% | 7% |
+| 1000000001074 | 213 ms, 786 ms | 52% | 6% |
+| 1000100035949 | 197 ms, 989 ms | 57% | 11% |
+| 1000110031245 | 323 ms, 1,010 ms | 34% | 7% |
+
+Those shares are upper bounds, since a reply that ends short counts for all that was asked. In the first seed 200 heals end, each seven roots behind. To save the copies would not bring that under three.
 
 ## Fix
 

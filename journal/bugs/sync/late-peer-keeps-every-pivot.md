@@ -22,7 +22,13 @@ It was not enough to stop waiting for such a peer, since its vote also kept the 
 ## Cost
 
 If the late peer is the honest one, and its heals are stale four times in a row, a majority that keeps one root can then cut that many passes short.
-A late peer can still cost a node four slow heals whenever it has lost a pass: the node of the test is synced after 235 s.
+
+## What is left
+
+A late peer can still cost a node four slow heals whenever it has lost a pass: the node of the test is synced after 235 s, where it needs 53 s alone. `known_issue_that_peer_does_not_double_the_time_of_a_join` bounds that.
+
+No fix was tried. Until its heals end, the node cannot tell that peer from [a slow honest one beside a majority that keeps one root](turns-starve-a-slow-peer.md), which needs several heals in a row.
+A shorter first turn only moves the cost to that case. To end the turn when a heal is no quicker than the last would not help either, since the peer decides how long each takes.
 
 ## Test
 

@@ -265,6 +265,16 @@ impl Peer {
         }
     }
 
+    /// Whether it offers root `number` without being credible, and has had no chance to serve that.
+    pub(crate) fn is_untried_at(&self, number: u64, now: Duration) -> bool {
+        self.holdings.has_root(number)
+            && !self.is_credible(now)
+            && !self.holdings.has_served_from(number)
+            && self.holdings.refused() != Some(number)
+            && !self.conduct.is_overdue(PATIENCE, now)
+            && !self.is_suspended
+    }
+
     pub(crate) fn on_lie(&mut self, now: Duration) {
         self.reputation = Reputation::Liar;
         self.conduct.on_failure(now, now);

@@ -253,12 +253,16 @@ impl PivotSelector {
         let header = headers.get(pivot.number).filter(|header| Pivot::of(header) == pivot);
         let oldest_fresh = headers.window().find(|it| self.freshness.admits(it, unix_ms));
         let oldest_fresh = oldest_fresh.map(|header| header.number);
-        let approaching =
-            peers.iter().filter(|(_, peer)| peer.is_approaching(pivot.number, oldest_fresh));
+        // One that is not credible has no vote when it gets there, and could never earn one.
+        let approaching = peers.iter().filter(|(id, peer)| {
+            peer.is_approaching(pivot.number, oldest_fresh)
+                || (self.waits.has_kept(pivot, *id) && peer.is_untried_at(pivot.number, inputs.now))
+        });
+        let approaching = Vec::from_iter(approaching.map(|(id, _)| id));
         !inputs.may_advance
             && pivot.number >= inputs.lowest
             && header.is_some_and(|header| self.is_young(header, unix_ms))
-            && self.waits.keeps(pivot, approaching.map(|(id, _)| id).collect())
+            && self.waits.keeps(pivot, approaching)
     }
 
     fn is_young(&self, header: &TrustedHeader, unix_ms: u64) -> bool {

@@ -57,6 +57,13 @@ impl Waits {
         true
     }
 
+    /// Whether `pivot` has been kept for `peer`.
+    pub(super) fn has_kept(&self, pivot: Pivot, peer: PeerId) -> bool {
+        self.current
+            .as_ref()
+            .is_some_and(|(kept, awaited)| *kept == pivot && awaited.contains(&peer))
+    }
+
     /// Notes that `pivot` is being left before the store is complete.
     pub(super) fn on_left(&mut self, pivot: Pivot, peers: &Peers) {
         self.pivots_left = self.pivots_left.saturating_sub(1);

@@ -114,18 +114,28 @@ fn a_snap_peer_that_refuses_everything_cannot_have_every_pivot_wait_for_it() {
     assert!(join_beside_a_snap_peer(Some(refuse)).is_some(), "not synced after ten minutes");
 }
 
-/// It holds each answer until its root is 18 roots old, and sends one trie node at a time.
+/// Holds each answer until its root is 18 roots old, and sends one trie node at a time.
+fn tease((due, exchange): &mut (Duration, Exchange), chain: &Chain) -> bool {
+    let header = chain.headers.iter().rfind(|it| Some(it.root) == exchange.request.root());
+    if header.is_some_and(|it| chain.head().number < it.number + 18) {
+        *due += TURN;
+    }
+    if let Response::TrieNodes(nodes) = &mut exchange.response {
+        nodes.truncate(1);
+    }
+    true
+}
+
 #[test]
 fn a_snap_peer_that_serves_a_little_of_each_pivot_late_cannot_have_every_pivot_wait_for_it() {
-    let tease: Answers = |(due, exchange), chain| {
-        let header = chain.headers.iter().rfind(|it| Some(it.root) == exchange.request.root());
-        if header.is_some_and(|it| chain.head().number < it.number + 18) {
-            *due += TURN;
-        }
-        if let Response::TrieNodes(nodes) = &mut exchange.response {
-            nodes.truncate(1);
-        }
-        true
-    };
     assert!(join_beside_a_snap_peer(Some(tease)).is_some(), "not synced after ten minutes");
+}
+
+/// The times are virtual.
+#[test]
+fn known_issue_that_peer_does_not_double_the_time_of_a_join() {
+    let alone = join_beside_a_snap_peer(None).unwrap();
+    let teased = join_beside_a_snap_peer(Some(tease)).unwrap();
+    assert!(teased < alone * 6, "it has become worse: {teased:?} against {alone:?}");
+    assert!(teased > alone * 2, "it is fixed: {teased:?} against {alone:?}");
 }
