@@ -152,7 +152,7 @@ impl ByteCodes {
 
     /// Code for `peer` to send.
     pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let (pivot, hashes) = super::first_held(&self.free.requestable, peer)?;
+        let (pivot, hashes) = super::tasks::first_held(&self.free.requestable, peer)?;
         let hashes = hashes.take(self.fit(peer).0).collect();
         Some(self.assign(hashes, pivot, peer))
     }

@@ -8,6 +8,8 @@
 //! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). For most of
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
+mod requests;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -21,26 +23,15 @@ use larkspur_wire::PeerId;
 use super::debts::DebtQueue;
 use super::frontier::{Frontier, ROOT};
 use super::known::KnownNodes;
-use super::picker::{Picker, without};
+use super::picker::without;
 use super::prefetch::{PrefetchResults, Prefetcher};
 use super::ranges::Ranges;
-use crate::crowd::{Item, Piece};
 use crate::ewma::Ewma;
 use crate::jobs::{Backlog, ReadSketches};
-use crate::task::{Assignment, Capacity, Dispute, HEAL_RANGE_BYTES, HealNode, Pivot, Place, Task};
-
-/// A server reads about four nodes for each diff, and 4,096 for one request. This leaves it room
-/// for denser changes, so that few sketches are sent in vain.
-const MAX_NODES: usize = 768;
-
-/// A guess for the first request: the top nodes are full branches in which every child differs.
-const NODE_BYTES: f64 = 500.0;
+use crate::task::{Dispute, Pivot, Place};
 
 /// A pass with more open nodes than this is limited by its bytes, and hurrying would add to them.
 const MAX_HURRIED_NODES: usize = 1024;
-
-/// Servers look up no more paths than this for one request. An answer that ends far short is a failure.
-const MAX_HURRIED_PATHS: usize = 1024;
 
 /// A branch with this many missing children has dozens of leaves or more. If we have none of them,
 /// ranges are cheaper.
@@ -378,85 +369,8 @@ impl Heal {
         }
     }
 
-    /// Nodes for `peer`. A pass that `is_hurried` spends what the peer has to spare on saving round trips.
-    /// It hands them out in small pieces, unless replies queue: more messages would then only add to the queue.
-    pub(super) fn take(&mut self, peer: &Capacity, is_hurried: bool) -> Option<Assignment> {
-        let pass = self.pass.as_mut()?;
-        let size = peer.urgent_bytes;
-        let may_waste = is_hurried && peer.spare_bytes > 0;
-        let piece = if may_waste { peer.hurried_bytes } else { size };
-        let (count, each) = fit(&self.node_bytes, peer, piece);
-        let mut nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
-        if nodes.is_empty() {
-            return if may_waste && peer.takes_prefetches {
-                self.take_prefetches(peer)
-            } else {
-                None
-            };
-        }
-        if may_waste {
-            hurry(&mut nodes);
-        }
-        let expected = nodes.len() * each;
-        let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
-        Some(Assignment::new(task, pass.pivot, expected, size))
-    }
-
-    /// Nodes that `picker` allows. A fellow has every node above the leaves that it offers.
-    pub(super) fn pick(&mut self, picker: &Picker<'_>, debts: &DebtQueue) -> Option<Assignment> {
-        let pass = self.pass.as_mut()?;
-        let size = picker.peer.urgent_bytes;
-        let pivot = pass.pivot;
-        let piece = |(tree, path): Place| -> Piece {
-            let tree = tree.account().map(|account| debts.item(&account, pivot));
-            tree.unwrap_or(Item::accounts(pivot.number)).piece(path.span())
-        };
-        let (count, each) = fit(&self.node_bytes, picker.peer, size);
-        let mut looks = 0..MAX_NODES;
-        let nodes = pass.frontier.take(count, |place| {
-            looks.next().is_some() && picker.allows_node(piece(*place), pivot)
-        });
-        if nodes.is_empty() {
-            return None;
-        }
-        let pieces = nodes.iter().map(|node| piece(node.place())).collect();
-        let expected = nodes.len() * each;
-        let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
-        Some(Assignment::new(task, pivot, expected, size).for_pieces(pieces))
-    }
-
-    fn take_prefetches(&mut self, peer: &Capacity) -> Option<Assignment> {
-        // They must not get to a peer before the root does, which is still being sketched.
-        let pass = self.pass.as_ref().filter(|pass| !pass.frontier.is_starting())?;
-        let size = peer.hurried_bytes.min(peer.spare_bytes);
-        let places = self.prefetcher.take(size.div_ceil(NODE_BYTES as usize));
-        if places.is_empty() {
-            return None;
-        }
-        let expected = places.len() * NODE_BYTES as usize;
-        let task = Task::Prefetch { pass: self.last_id, places };
-        Some(Assignment::new(task, pass.pivot, expected, peer.urgent_bytes))
-    }
-
     pub(super) fn take_prefetch_results(&mut self) -> PrefetchResults {
         self.prefetcher.take_results()
-    }
-
-    pub(super) fn release_prefetches(&mut self, pass: u64, places: &[Place]) {
-        if pass == self.last_id {
-            self.prefetcher.release(places);
-        }
-    }
-
-    pub(super) fn release(&mut self, pass: u64, nodes: &[HealNode]) {
-        if let Some(pass) = self.current(pass) {
-            nodes.iter().for_each(|node| pass.frontier.release(node));
-        }
-    }
-
-    /// Learns how large the answers for some nodes were.
-    pub(super) fn measure(&mut self, nodes: usize, bytes: usize) {
-        self.node_bytes.add(bytes as f64, nodes as f64);
     }
 
     /// Closes a node of pass `pass` if it is open, and opens what follows from it.
@@ -532,27 +446,10 @@ fn share_outside<'a>(paths: impl Iterator<Item = &'a Path>) -> f64 {
     1.0 - paths.map(|path| 16f64.powi(-(path.depth() as i32))).sum::<f64>()
 }
 
-/// How many nodes `peer` is asked for in about `bytes`, and the size of the answer for each.
-fn fit(node_bytes: &Ewma, peer: &Capacity, bytes: usize) -> (usize, usize) {
-    if peer.heals_by_ranges {
-        return (1, 2 * HEAL_RANGE_BYTES);
-    }
-    node_bytes.fit(bytes, NODE_BYTES, MAX_NODES)
-}
-
 /// The answer for `target`, if its node is among the `verified` ones.
 fn answer_from(verified: &VerifiedNodes, target: &Target) -> Option<ProvenDiff> {
     let node = [verified.get(&target.node.hash())?];
     target.verify_nodes(vec![target.path], &mut NodeSet::new(&node, 1).ok()?).ok()?
-}
-
-/// Hurries as many of the `nodes` as one request has room for.
-fn hurry(nodes: &mut [HealNode]) {
-    let mut paths: usize = nodes.iter().map(|node| node.target.paths().len()).sum();
-    for node in nodes {
-        paths += node.target.all_paths().len().saturating_sub(node.target.paths().len());
-        node.is_hurried = paths <= MAX_HURRIED_PATHS;
-    }
 }
 
 /// What accepted nodes call for outside the heal pass.

@@ -1,0 +1,93 @@
+//! Handing out work to peers, and freeing what they have not done.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::B256;
+
+use super::SnapSync;
+use super::stranded::NO_PASS;
+use crate::task::{Assignment, Capacity, Pivot, Task};
+
+impl SnapSync {
+    /// Work for `peer`. Accounts come last, so that debts stay few.
+    pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        self.take_offered(peer).or_else(|| self.take_by_hash(peer))
+    }
+
+    fn take_offered(&mut self, peer: &Capacity) -> Option<Assignment> {
+        if let Some(crowd) = peer.crowd.as_deref() {
+            // Nobody is offered anything after the last pass, so that can go by diffs.
+            let is_server = self.heal.pivot().is_some_and(|pivot| peer.holds(pivot));
+            let is_hurried = self.is_hurried();
+            let diffs = is_server.then(|| self.heal.take(peer, is_hurried)).flatten();
+            return diffs.or_else(|| self.take_piece(peer, crowd));
+        }
+        let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
+        // A heal opens debts faster than its turns let them be paid. At the limit it gets only the peers
+        // that can pay none. It cannot be stopped, since it is what confirms debts at a new pivot.
+        let is_heals_turn = self.is_heals_turn && !self.debt_limit.is_reached(self.debts.payable());
+        let is_hurried = self.is_hurried();
+        let heal = &mut self.heal;
+        let debts = &mut self.debts;
+        if is_hurried && !peer.sends_diffs {
+            heal.give_up_small_trees(debts);
+        }
+        let assignment = match is_heals_turn {
+            true => heal.take(peer, is_hurried).or_else(|| debts.take(peer)),
+            false => debts.take(peer).or_else(|| heal.take(peer, is_hurried)),
+        };
+        if let Some(assignment) = assignment {
+            self.is_heals_turn =
+                !matches!(assignment.task, Task::Heal { .. } | Task::Prefetch { .. });
+            return Some(assignment);
+        }
+        if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
+            return None;
+        }
+        let (span, expected) = self.accounts.take(peer.bytes)?;
+        Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
+    }
+
+    /// Notes that one of our `peers` has refused `task`.
+    pub(crate) fn on_refused(&mut self, task: &Task, peers: usize) {
+        if let Task::ByteCodes(hashes) = task {
+            self.debts.on_codes_refused(hashes, peers);
+        }
+    }
+
+    /// Frees what is still open of a task.
+    pub(crate) fn release(&mut self, task: &Task) {
+        match task {
+            Task::AccountRange(span) => {
+                self.accounts.release(*span);
+                self.sharing.on_not_brought(self.accounts.open_within(*span));
+            }
+            Task::StorageRanges { trees, span } => {
+                trees.iter().for_each(|(account, _)| self.debts.release_storage(*account, *span));
+            }
+            Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
+            Task::Heal { pass: NO_PASS, nodes, .. } => {
+                if let Some(stranded) = &mut self.sharing.stranded {
+                    stranded.release(nodes);
+                }
+            }
+            Task::Heal { pass, nodes, .. } => self.heal.release(*pass, nodes),
+            Task::Prefetch { pass, places } => self.heal.release_prefetches(*pass, places),
+            Task::Blocks(_) | Task::Handovers(_) => {}
+        }
+    }
+}
+
+/// Of work that is sorted by the pivot at which it can be asked for, that of the oldest pivot which
+/// `peer` holds. An old pivot's work goes first, since it would otherwise need confirming again.
+pub(super) fn first_held<'a>(
+    work: &'a BTreeSet<(Option<Pivot>, B256)>,
+    peer: &Capacity,
+) -> Option<(Pivot, impl Iterator<Item = B256> + Clone + use<'a>)> {
+    let mut starts = peer.earlier_roots.starts().chain([*peer.roots.as_ref()?.start()]);
+    starts.find_map(|number| {
+        let from_oldest = work.range((Some(Pivot { number, root: B256::ZERO }), B256::ZERO)..);
+        let pivot = from_oldest.clone().next()?.0.filter(|pivot| peer.holds(*pivot))?;
+        Some((pivot, from_oldest.take_while(move |key| key.0 == Some(pivot)).map(|key| key.1)))
+    })
+}
