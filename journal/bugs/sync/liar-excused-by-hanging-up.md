@@ -21,9 +21,15 @@ To refuse the excuse to any peer that has gone would have been shorter, but woul
 
 Blame for false chunks, diffs, headers and malformed messages goes by the connection's id alone, and the network remembers the addresses of closed connections. Those were sound.
 
+## A second cause
+
+With false accounts in place of storage, that tester's script still left 9 of 36 liars unlisted. In the two runs that noted sizes, each of those had sent over 64 KiB.
+When a peer hangs up, its messages that still wait for the engine are dropped if they come to more than that. Replies no longer count toward those bytes.
+`its_last_reply_is_handled_even_if_that_much_gossip_would_not_be`, in `crates/node/src/driver/inbox.rs`, fails without this.
+
 ## What is left
 
-- Messages that still wait for the engine when their peer hangs up are dropped unread, unless they are few. That guards against floods.
+- Messages that still wait for the engine when their peer hangs up are dropped unread, if they are more than four. That guards against floods.
 - A `snap/1` peer's three excuses are counted for each connection. Counting them by subnet would let a liar have its honest neighbour banned.
 
 ## Cost

@@ -31,6 +31,8 @@ These are the crowds that finished, of seeds 1 to 30. Each was run in three ways
 
 The three are one seed, which was not traced. Ranges that came after the last checkpoint outlast a kill, and their proofs do not.
 
+Four real joiners, killed three seconds after their server on a halted chain, were whole about 20 s later. They answered reads once that server, their only bootnode, was back. Without the fix they fetched nothing.
+
 ## What failed on the way
 
 - *Fetching no blocks until the pivot is back.* One of ten crowds finished at a root whose next block had left every window meanwhile.

@@ -17,14 +17,15 @@ use crossbeam_channel::Sender;
 use larkspur_net::{PeerInfo, Permit};
 use larkspur_queue::{FairQueue, Turn};
 use larkspur_sync::{Checkpoint, Connection, Event, OldNews, Ready, Resume, Write};
-use larkspur_wire::{Host, PeerId, Raw};
+use larkspur_wire::{Class, Host, PeerId, Raw};
 use parking_lot::{Condvar, Mutex};
 
 /// The engine acts only between batches, so a batch ends after this long however much waits.
 const BATCH_TIME: Duration = Duration::from_millis(5);
 
 /// The most that is still handled of a peer that has disconnected. It is room for two of the largest
-/// headers and the gossip around them, and too little for a flood to gain by reconnecting.
+/// headers and the gossip around them, and too little for a flood to gain by reconnecting. The size of a reply does
+/// not count: only one that was asked for is verified, and a false one must get its sender banned.
 const LAST_MESSAGES: usize = 4;
 const LAST_BYTES: usize = 64 << 10;
 
@@ -121,8 +122,10 @@ impl Inbox {
 
     /// Returns whether the engine must be woken.
     fn push_message(&self, peer: PeerId, raw: Raw, permit: Permit) -> bool {
+        let is_reply = matches!(raw.class(), Ok(Class::Response { .. }));
+        let gossip_bytes = if is_reply { 0 } else { raw.payload.len() };
         let mut waiting = self.waiting.lock();
-        if waiting.messages.push(peer, raw.payload.len(), (raw.clone(), permit)).is_err() {
+        if waiting.messages.push(peer, gossip_bytes, (raw.clone(), permit)).is_err() {
             return false;
         }
         let (count, bytes) = waiting.messages.waiting(peer);
@@ -197,12 +200,12 @@ impl Drop for Batch<'_> {
 mod tests {
     use larkspur_chain::{Header, TrustedHeader};
     use larkspur_net::{Config, Event as NetEvent, NetworkHandle, random_key};
-    use larkspur_wire::Gossip;
+    use larkspur_wire::{Encoding, Gossip, Response};
 
     use super::*;
 
-    /// Gives `inbox` a peer that sends `gossip` so many times. Returns it, and whether each message wakes the engine.
-    fn receive(inbox: &Inbox, gossip: &Gossip, count: usize) -> (PeerId, Vec<bool>) {
+    /// Gives `inbox` a peer that sends `raw` so many times. Returns it, and whether each message wakes the engine.
+    fn receive(inbox: &Inbox, raw: &Raw, count: usize) -> (PeerId, Vec<bool>) {
         let start = |static_peers| {
             let (sender, events) = crossbeam_channel::unbounded();
             let config = Config::new(random_key(), 1, ([127, 0, 0, 1], 0).into());
@@ -212,7 +215,7 @@ mod tests {
         let (ours, events) = start(Vec::new());
         let (theirs, their_events) = start(vec![ours.enode()]);
         let Ok(NetEvent::Connected { peer: us, .. }) = their_events.recv() else { panic!() };
-        (0..count).for_each(|_| theirs.send(us, gossip.encode()));
+        (0..count).for_each(|_| theirs.send(us, raw.clone()));
 
         let Ok(NetEvent::Connected { peer, info }) = events.recv() else { panic!() };
         inbox.on_connected(peer, &info);
@@ -232,14 +235,16 @@ mod tests {
         drop(inbox.batch(Duration::ZERO, Some(old_news)));
         let holding =
             Gossip::Holding { roots: Some(0..=5), blocks: Some(0..=5), state_bytes: None };
-        assert_eq!(receive(&inbox, &holding, LAST_MESSAGES).1, [false, false, false, true]);
+        assert_eq!(
+            receive(&inbox, &holding.encode(), LAST_MESSAGES).1,
+            [false, false, false, true]
+        );
     }
 
-    /// How many messages the engine gets of a peer that sent `count` and left while it was busy.
-    fn handled_of(count: usize) -> usize {
+    /// How many messages the engine gets of a peer that sent `raw` so many times, and left while it was busy.
+    fn handled_of(raw: &Raw, count: usize) -> usize {
         let inbox = Inbox::new();
-        let holding = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
-        let (peer, _) = receive(&inbox, &holding, count);
+        let (peer, _) = receive(&inbox, raw, count);
         inbox.on_disconnected(peer);
 
         let inputs = std::iter::repeat_with(|| inbox.batch(BATCH_TIME, None)).flatten();
@@ -250,9 +255,21 @@ mod tests {
 
     #[test]
     fn the_last_messages_of_a_peer_that_hangs_up_are_handled_unless_they_are_a_flood() {
+        let holding = Gossip::Holding { roots: None, blocks: None, state_bytes: None }.encode();
         assert_eq!(
-            [0, 1, LAST_MESSAGES, LAST_MESSAGES + 1].map(handled_of),
+            [0, 1, LAST_MESSAGES, LAST_MESSAGES + 1].map(|count| handled_of(&holding, count)),
             [0, 1, LAST_MESSAGES, 0]
         );
+    }
+
+    #[test]
+    fn its_last_reply_is_handled_even_if_that_much_gossip_would_not_be() {
+        // It must not be made smaller by packing.
+        let words = 0..LAST_BYTES / 32 + 1;
+        let code =
+            Vec::from_iter(words.flat_map(|it| alloy_primitives::keccak256(it.to_be_bytes())));
+        let reply = Response::ByteCodes(vec![code.into()]).encode(1, Encoding::Packed);
+        let gossip = Raw { payload: reply.payload.clone(), ..Gossip::Headers(Vec::new()).encode() };
+        assert_eq!([reply, gossip].map(|raw| handled_of(&raw, 1)), [1, 0]);
     }
 }
