@@ -48,7 +48,6 @@ impl SourceClient {
             return Err(self.explain(failure));
         }
         if self.answers_a_plain_batch()? {
-            *self.batches.lock() = Batches::Taken;
             return Err(self.explain(failure));
         }
         let mut batches = self.batches.lock();
@@ -57,8 +56,11 @@ impl SourceClient {
             Batches::Failing(since) if since.elapsed() < REVIEW_TIME => {}
             _ => {
                 drop(batches);
-                // A source that is down fails this too.
+                // A source that is down fails this too, and one that has just come back takes the batch after it.
                 self.check_chain()?;
+                if self.answers_a_plain_batch()? {
+                    return Err(self.explain(failure));
+                }
                 *self.batches.lock() = Batches::Refused(Instant::now());
                 return Ok(None);
             }
@@ -75,7 +77,10 @@ impl SourceClient {
         let call = || ("eth_chainId", json!([]));
         for _ in 0..ATTEMPTS {
             match self.client.call_both::<Value, Value>(call(), call()) {
-                Ok((Ok(_), Ok(_))) => return Ok(true),
+                Ok((Ok(_), Ok(_))) => {
+                    *self.batches.lock() = Batches::Taken;
+                    return Ok(true);
+                }
                 Err(failure) if failure.is_passing() => return Err(self.explain(failure)),
                 _ => {}
             }

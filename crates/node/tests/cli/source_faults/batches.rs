@@ -176,3 +176,15 @@ fn a_batch_that_cannot_end_in_time_keeps_the_answers_that_it_has() {
     assert!(were_sent.iter().all(|it| *it == json!(TRANSACTION) || it["error"]["code"] == -32020));
     assert!(rest[1..].iter().all(|it| it["error"]["code"] == -32603), "{rest:?}");
 }
+
+#[test]
+fn an_outage_that_ends_just_before_a_single_call_does_not_end_the_probes() {
+    let (it, batches) = (Sourced::start(), AtomicUsize::new(0));
+    it.source.set_batcher(move |calls, _| match batches.fetch_add(1, SeqCst) {
+        0..4 => json!({ "status": 502 }),
+        _ => calls.iter().map(|call| json!({ "id": call["id"], "result": null })).collect(),
+    });
+    for _ in 0..2 {
+        assert_eq!(it.receipt()["error"]["code"], -32603);
+    }
+}
