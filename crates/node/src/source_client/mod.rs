@@ -60,6 +60,8 @@ pub(crate) enum SourceError {
     TooLarge(&'static str),
     #[error("does not have block {0}")]
     Lacks(u64),
+    #[error("does not have all blocks of this search: it is behind, or on another branch")]
+    LacksLogs,
     #[error("does not have this block {0} on its chain: it is behind, or on another branch")]
     OtherBranch(u64),
     #[error("leaves out what block {0} is known to have: it is behind, or has pruned that")]
@@ -97,6 +99,7 @@ impl SourceError {
             self,
             Self::Lacks(_)
                 | Self::OtherBranch(_)
+                | Self::LacksLogs
                 | Self::Incomplete(_)
                 | Self::Unproven(_)
                 | Self::StalePool(_)

@@ -15,7 +15,7 @@ const NO_METHOD_WORDS: [&str; 7] = [
 ];
 
 /// The refusals of a transaction or of a search for logs that clients know by their words, and act on.
-const OBJECTIONS: [&str; 26] = [
+const OBJECTIONS: [&str; 25] = [
     "already known",
     "nonce too low",
     "nonce too high",
@@ -38,11 +38,14 @@ const OBJECTIONS: [&str; 26] = [
     "txpool is full",
     "typed transaction too short",
     "rlp:",
-    "unknown block",
     "block range",
     "query returned more than",
     "pruned history",
 ];
+
+/// How go-ethereum and reth refuse the logs of blocks that they lack. The node asks only for blocks that it knows of.
+const LATE_WORDS: [&str; 4] =
+    ["unknown block", "block not found", "beyond current head", "invalid block range params"];
 
 /// The methods whose refusals are searched for those.
 const MAY_BE_OBJECTED_TO: [&str; 2] = ["eth_sendRawTransaction", "eth_getLogs"];
@@ -64,6 +67,9 @@ const SYNONYMS: [(&str, &[&str]); 11] = [
 
 pub(super) fn refusal(method: &'static str, code: Option<i64>, message: &str) -> SourceError {
     let message = message.to_lowercase();
+    if method == "eth_getLogs" && LATE_WORDS.iter().any(|it| message.contains(it)) {
+        return SourceError::LacksLogs;
+    }
     if MAY_BE_OBJECTED_TO.contains(&method)
         && let Some(words) = objection(&message)
         && let Some(code) = code.and_then(|code| code.try_into().ok())

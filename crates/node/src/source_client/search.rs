@@ -254,10 +254,14 @@ impl SourceChain {
     }
 }
 
-/// Whether the source may never answer a search that we have made up, though it answers the client's.
+/// Whether the source may never answer a search that we have made up, though it answers the client's. A backend
+/// that refuses the blocks that it lacks has cut no search short.
 fn is_declined(failure: &SourceError) -> bool {
     failure.may_be_of_size()
-        || matches!(failure, SourceError::NoMethod(..) | SourceError::Objects { .. })
+        || matches!(
+            failure,
+            SourceError::NoMethod(..) | SourceError::LacksLogs | SourceError::Objects { .. }
+        )
 }
 
 /// Parts of `0..count`. The first are short, since a busy chain's blocks have many logs.

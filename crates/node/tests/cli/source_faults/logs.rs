@@ -190,3 +190,15 @@ fn the_search_for_a_witness_covers_the_whole_range_though_the_source_takes_batch
     let answer = it.node.call("eth_getLogs", json!([filter]));
     assert_eq!(answer["result"].as_array().map(Vec::len), Some(0xc0), "{}", answer["error"]);
 }
+
+#[test]
+fn a_late_backends_refusal_is_not_given_as_a_fault_of_the_request() {
+    let (it, _) = after_a_reorganisation();
+    for (filter, code, message) in [
+        (json!({ "blockHash": hash(0xb5) }), -32000, "unknown block"),
+        (json!({ "fromBlock": "0x4" }), -32602, "block range extends beyond current head block"),
+    ] {
+        it.source.reply_to("eth_getLogs", json!({ "error": { "code": code, "message": message } }));
+        assert_eq!(it.node.call("eth_getLogs", json!([filter]))["error"]["code"], -32603);
+    }
+}
