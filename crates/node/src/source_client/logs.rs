@@ -3,7 +3,9 @@
 //! Each log names its block, but an answer without logs names nothing: a backend that is late, or on
 //! another branch, may give one. All logs of one block are compared with its header's bloom.
 
-use alloy_primitives::{Address, B256, Bloom, U64};
+use std::sync::atomic::Ordering::Relaxed;
+
+use alloy_primitives::{Address, B256, Bloom, BloomInput, U64};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -31,6 +33,17 @@ impl Filter {
         (self.addresses.is_empty() || self.addresses.contains(&log.address))
             && self.topics.len() <= log.topics.len()
             && self.topics.iter().zip(&log.topics).all(allows)
+    }
+
+    /// Whether the bloom of `block` shows that it has no such log.
+    pub(super) fn is_ruled_out_in(&self, block: &Outline) -> bool {
+        fn lacks_all(bloom: &Bloom, choices: &[impl AsRef<[u8]>]) -> bool {
+            !choices.is_empty()
+                && !choices.iter().any(|it| bloom.contains_input(BloomInput::Raw(it.as_ref())))
+        }
+        block.logs_bloom.is_some_and(|bloom| {
+            lacks_all(&bloom, &self.addresses) || self.topics.iter().any(|it| lacks_all(&bloom, it))
+        })
     }
 
     /// One that also allows `log`.
@@ -73,13 +86,14 @@ impl Filter {
     }
 
     pub(super) fn params(&self, first: u64, last: u64) -> Value {
+        self.params_in(json!({ "fromBlock": U64::from(first), "toBlock": U64::from(last) }))
+    }
+
+    fn params_in(&self, mut blocks: Value) -> Value {
         let topics = Vec::from_iter(self.topics.iter().map(|it| (!it.is_empty()).then_some(it)));
-        json!([{
-            "address": self.addresses,
-            "topics": topics,
-            "fromBlock": U64::from(first),
-            "toBlock": U64::from(last),
-        }])
+        blocks["address"] = json!(self.addresses);
+        blocks["topics"] = json!(topics);
+        json!([blocks])
     }
 }
 
@@ -153,14 +167,55 @@ pub(crate) fn ensure_are_all<'a>(
 }
 
 impl SourceClient {
-    /// All logs of `block`, on whichever branch it is.
-    pub(crate) fn logs_of(&self, block: &Outline) -> Result<Vec<Log>, SourceError> {
-        self.ask(GET_LOGS, json!([{ "blockHash": block.hash }]), |logs: Vec<Log>| {
-            if logs.iter().any(|log| log.fields.block_hash != Some(block.hash)) {
-                return Err(SourceError::OtherBranch(block.number()));
-            }
+    /// All logs of `block`, on whichever branch it is, unless they are too many for one answer.
+    pub(crate) fn logs_of(&self, block: &Outline) -> Result<Option<Vec<Log>>, SourceError> {
+        if block.has_too_many_logs.load(Relaxed) {
+            return Ok(None);
+        }
+        let judge = |logs: Vec<Log>| {
+            let logs = of_only(block, logs)?;
             ensure_are_all(logs.iter().map(|log| &log.fields), block)?;
             Ok(logs)
-        })
+        };
+        match self.ask(GET_LOGS, json!([{ "blockHash": block.hash }]), judge) {
+            Err(
+                SourceError::TooLarge(_)
+                | SourceError::Objects { words: "query returned more than", .. },
+            ) => {
+                block.has_too_many_logs.store(true, Relaxed);
+                Ok(None)
+            }
+            logs => logs.map(Some),
+        }
     }
+
+    /// Those that `filter` allows. Only all of them together can be compared with the bloom.
+    pub(crate) fn logs_in_block(
+        &self,
+        block: &Outline,
+        filter: &Filter,
+    ) -> Result<Vec<Log>, SourceError> {
+        if !filter.is_ruled_out_in(block)
+            && let Some(all) = self.logs_of(block)?
+        {
+            return allowed(all, filter);
+        }
+        let params = filter.params_in(json!({ "blockHash": block.hash }));
+        self.ask(GET_LOGS, params, |logs| allowed(of_only(block, logs)?, filter))
+    }
+}
+
+fn of_only(block: &Outline, logs: Vec<Log>) -> Result<Vec<Log>, SourceError> {
+    if logs.iter().any(|log| log.fields.block_hash != Some(block.hash)) {
+        return Err(SourceError::OtherBranch(block.number()));
+    }
+    Ok(logs)
+}
+
+pub(super) fn allowed(mut logs: Vec<Log>, filter: &Filter) -> Result<Vec<Log>, SourceError> {
+    logs.retain(|log| filter.allows(log));
+    for log in &logs {
+        log.block()?;
+    }
+    Ok(logs)
 }

@@ -1,6 +1,7 @@
 //! What a block's header shows of its contents, by which the source's answers about it are judged.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use alloy_primitives::{B256, Bloom, U64};
 use quick_cache::Weighter;
@@ -19,6 +20,9 @@ pub(crate) struct Outline {
     pub logs_bloom: Option<Bloom>,
     #[serde(default)]
     pub transactions: Vec<B256>,
+    /// Whether its logs have proved to be too many for one answer.
+    #[serde(skip)]
+    pub(super) has_too_many_logs: AtomicBool,
 }
 
 impl Outline {

@@ -6,11 +6,12 @@
 use std::collections::HashMap;
 use std::iter;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use alloy_primitives::{B256, Bloom, U64};
 
 use super::chain::LINKED_BLOCKS;
-use super::logs::GET_LOGS;
+use super::logs::{GET_LOGS, allowed};
 use super::{Filter, Log, Outline, SourceChain, SourceError};
 
 /// The widest range of blocks, as at most providers. The source goes on working after we have given up.
@@ -21,22 +22,16 @@ type BlockLogs = (u64, Vec<Log>);
 
 /// What our headers show of where a range's last logs are.
 enum LastLogs {
+    /// It has none that are wanted.
     Nowhere,
+    /// They are in this block, and too many to be fetched.
+    TooManyIn(Arc<Outline>),
     In(BlockLogs),
     /// There is none from this block on, and we lack the headers before it.
     Before(u64),
 }
 
 impl SourceChain {
-    /// The logs that `filter` allows in one of our blocks.
-    pub(crate) fn logs_in_block(
-        &self,
-        block: &Outline,
-        filter: &Filter,
-    ) -> Result<Vec<Log>, SourceError> {
-        allowed(self.source.logs_of(block)?, filter)
-    }
-
     /// The logs that `filter` allows in a range of our blocks.
     pub(crate) fn logs_in_range(
         &self,
@@ -48,8 +43,14 @@ impl SourceChain {
         let (shown, mut logs) = self.ask(GET_LOGS, filter.params(first, last), judge)?;
         // That backend has our chain up to its last log. It has shown nothing of the rest.
         let rest = shown.map_or(first, |shown| shown + 1);
-        match self.last_logs(rest..=last)? {
+        match self.last_logs(rest..=last, filter)? {
             LastLogs::Nowhere => {}
+            LastLogs::TooManyIn(block) => {
+                if block.number() > rest {
+                    self.ensure_needs_no_witness(block.number() - 1)?;
+                }
+                logs.extend(self.source.logs_in_block(&block, filter)?);
+            }
             LastLogs::In(block) => logs.extend(self.logs_up_to(rest, block, filter)?),
             LastLogs::Before(end) => {
                 logs.extend(self.logs_without_headers(rest..end, last, filter)?)
@@ -81,7 +82,7 @@ impl SourceChain {
         // To link it would take every header between. That is done only if one of its logs is to be given.
         let (number, hash) = log.block()?;
         let block = self.source.outline(hash)?.ok_or(SourceError::Lacks(number))?;
-        let all = self.source.logs_of(&block)?;
+        let all = self.source.logs_of(&block)?.unwrap_or_default();
         if all.is_empty() {
             return Err(SourceError::Incomplete(number));
         }
@@ -179,17 +180,28 @@ impl SourceChain {
         Ok(last)
     }
 
-    fn last_logs(&self, range: RangeInclusive<u64>) -> Result<LastLogs, SourceError> {
+    fn last_logs(
+        &self,
+        range: RangeInclusive<u64>,
+        filter: &Filter,
+    ) -> Result<LastLogs, SourceError> {
         if range.is_empty() {
             return Ok(LastLogs::Nowhere);
         }
-        let blocks = self.blocks_down_from(*range.end(), self.hash_at(*range.end())?);
+        let hash = self.hash_at(*range.end())?;
+        let mut known = self.known_down_from(hash);
+        if range.clone().all(|_| known.next().is_some_and(|it| filter.is_ruled_out_in(&it))) {
+            return Ok(LastLogs::Nowhere);
+        }
+        let blocks = self.blocks_down_from(*range.end(), hash);
         let mut first_seen = range.end() + 1;
         for (number, block) in range.clone().rev().zip(blocks) {
             let block = block?;
             first_seen = number;
             if block.logs_bloom != Some(Bloom::ZERO) {
-                let logs = self.source.logs_of(&block)?;
+                let Some(logs) = self.source.logs_of(&block)? else {
+                    return Ok(LastLogs::TooManyIn(block));
+                };
                 if !logs.is_empty() {
                     return Ok(LastLogs::In((number, logs)));
                 }
@@ -202,15 +214,18 @@ impl SourceChain {
         })
     }
 
+    /// A block and its near ancestors, as far as they are at hand.
+    fn known_down_from(&self, hash: B256) -> impl Iterator<Item = Arc<Outline>> {
+        let parent = |child: &Arc<Outline>| self.source.known_outline(child.parent_hash);
+        iter::successors(self.source.known_outline(hash), parent).take(LINKED_BLOCKS as usize)
+    }
+
     /// An early one of `blocks` that has logs, if it is near their start or we have its header.
     fn first_logs(&self, blocks: Range<u64>) -> Result<Option<BlockLogs>, SourceError> {
-        let known = iter::successors(self.source.known_outline(self.head.hash()), |child| {
-            self.source.known_outline(child.parent_hash)
-        });
+        let known = self.known_down_from(self.head.hash());
         let mut first_known = self.head.number + 1;
         let mut with_logs = None;
-        for block in known.take(LINKED_BLOCKS as usize).take_while(|it| it.number() >= blocks.start)
-        {
+        for block in known.take_while(|it| it.number() >= blocks.start) {
             first_known = block.number();
             if first_known < blocks.end && block.logs_bloom.is_some_and(|it| !it.is_zero()) {
                 with_logs = Some(block);
@@ -221,7 +236,7 @@ impl SourceChain {
             growing_parts(near).map(|part| blocks.start + part.start..blocks.start + part.end);
         let mut logs = self.any_logs(searches)?;
         if let Some(block) = with_logs.filter(|_| logs.is_empty()) {
-            logs = self.source.logs_of(&block)?;
+            logs = self.source.logs_of(&block)?.unwrap_or_default();
         }
         let Some((number, hash)) = logs.first().map(Log::block).transpose()? else {
             return Ok(None);
@@ -269,14 +284,6 @@ fn growing_parts(count: u64) -> impl Iterator<Item = Range<u64>> {
     iter::successors(Some(0..2), |last| Some(last.end..last.end + 4 * (last.end - last.start)))
         .take_while(move |part| part.start < count)
         .map(move |part| part.start..part.end.min(count))
-}
-
-fn allowed(mut logs: Vec<Log>, filter: &Filter) -> Result<Vec<Log>, SourceError> {
-    logs.retain(|log| filter.allows(log));
-    for log in &logs {
-        log.block()?;
-    }
-    Ok(logs)
 }
 
 /// The one of a block's `logs` that is likely to widen `filter` the least: it has topics in all of the

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::Rpc;
 use super::answer::ask_on_thread;
 use super::error::Error;
-use super::logs::{self, Log, Step};
+use super::logs::{self, Filter, Log, Step};
 use super::recent::Recent;
 use crate::head_log::{NewHeads, Place};
 use crate::http::listener::{AnswerSize, Caller, Turn};
@@ -27,18 +27,22 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Fetched {
     steps: Recent<(B256, B256), Option<Vec<Step>>>,
-    logs: Recent<B256, Option<Vec<Log>>>,
+    logs: Recent<B256, Option<AllLogs>>,
 }
 
-/// All logs of one block. If there are none to be had, the connection must end.
+/// Those of one block, unless they are too many.
+type AllLogs = Option<Arc<Vec<Log>>>;
+
+/// Logs of one block, with all that are wanted. If there are none to be had, the connection must end.
 pub(super) struct Delivery {
     pub subscription: U64,
-    pub logs: Arc<Option<Vec<Log>>>,
+    pub logs: Option<Arc<Vec<Log>>>,
     pub is_removed: bool,
 }
 
 pub(super) struct LogFeed {
     pub subscription: U64,
+    pub filter: Arc<Filter>,
     pub rpc: Arc<Rpc>,
     pub caller: Caller,
     pub deliveries: mpsc::Sender<Delivery>,
@@ -56,8 +60,7 @@ impl LogFeed {
                 () = self.subscriber.closed() => return,
             }
         }
-        let failure =
-            Delivery { subscription: self.subscription, logs: Arc::new(None), is_removed: false };
+        let failure = Delivery { subscription: self.subscription, logs: None, is_removed: false };
         self.deliveries.send(failure).await.ok();
     }
 
@@ -95,7 +98,16 @@ impl LogFeed {
         let room = self.deliveries.reserve().await.ok().filter(|_| !self.subscriber.is_closed())?;
         let turn = self.caller.take_source_turn(AnswerSize::Small);
         let make = |turn| ask(&self.rpc, turn, move |source| logs::of_block(source, hash));
-        let logs = self.rpc.fetched.logs.get(hash, turn, make).await?;
+        let logs = match &*self.rpc.fetched.logs.get(hash, turn, make).await? {
+            Some(Some(all)) => Some(all.clone()),
+            Some(None) => {
+                let turn = self.caller.take_source_turn(AnswerSize::Large).await;
+                let filter = self.filter.clone();
+                ask(&self.rpc, turn, move |source| logs::some_of_block(source, hash, &filter))
+                    .await?
+            }
+            None => None,
+        };
         let has_logs = logs.is_some();
         room.send(Delivery { subscription: self.subscription, logs, is_removed });
         has_logs.then_some(())

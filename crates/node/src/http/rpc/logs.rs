@@ -1,5 +1,7 @@
 //! `eth_getLogs`, and the blocks whose logs a subscriber is owed. Only the root source has logs.
 
+use std::sync::Arc;
+
 use alloy_primitives::{Address, B256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
@@ -130,7 +132,7 @@ pub(super) fn get(source: &dyn StateSource, params: &mut Params) -> Result<Answe
 /// A source also gives the logs of blocks that the chain has left, and of those after ours.
 fn in_block(chain: &SourceChain, hash: B256, filter: &Filter) -> Result<Vec<Log>, SourceError> {
     let block = chain.find(hash)?.ok_or(UNKNOWN_BLOCK)?;
-    chain.logs_in_block(&block, filter)
+    chain.source.logs_in_block(&block, filter)
 }
 
 /// The number of an end of a range, which need not be held but must have come.
@@ -143,10 +145,23 @@ fn number_of(block: BlockId, head: &TrustedHeader, source: &dyn StateSource) -> 
     }
 }
 
-/// All logs of a block, on whichever branch it is.
-pub(super) fn of_block(root_source: &SourceClient, hash: B256) -> Result<Vec<Log>, Error> {
+/// All logs of a block, on whichever branch it is, unless they are too many.
+pub(super) fn of_block(
+    root_source: &SourceClient,
+    hash: B256,
+) -> Result<Option<Arc<Vec<Log>>>, Error> {
     let block = root_source.outline(hash)?.ok_or(UNKNOWN_BLOCK)?;
-    Ok(root_source.logs_of(&block)?)
+    Ok(root_source.logs_of(&block)?.map(Arc::new))
+}
+
+/// Those that `filter` allows.
+pub(super) fn some_of_block(
+    root_source: &SourceClient,
+    hash: B256,
+    filter: &Filter,
+) -> Result<Arc<Vec<Log>>, Error> {
+    let block = root_source.outline(hash)?.ok_or(UNKNOWN_BLOCK)?;
+    Ok(root_source.logs_in_block(&block, filter)?.into())
 }
 
 /// As much of a block as places it in the chain.

@@ -46,7 +46,7 @@ enum Kind {
     /// It has the head that the client has come to, if that is known.
     Changes(Place, Option<TrustedHeader>),
     Logs {
-        filter: Filter,
+        filter: Arc<Filter>,
         /// Dropping this ends its [`LogFeed`].
         _feed: oneshot::Receiver<()>,
     },
@@ -69,10 +69,11 @@ impl Subscription {
             "newHeads" => Kind::Heads(place),
             "stateChanges" => Kind::Changes(place, head),
             "logs" if rpc.source.root_source().is_some() => {
-                let filter = Filter::take(params)?;
+                let filter = Arc::new(Filter::take(params)?);
                 let (subscriber, _feed) = oneshot::channel();
                 let feed = LogFeed {
                     subscription: id,
+                    filter: filter.clone(),
                     rpc: rpc.clone(),
                     caller: caller.clone(),
                     deliveries: deliveries(),

@@ -202,3 +202,42 @@ fn a_late_backends_refusal_is_not_given_as_a_fault_of_the_request() {
         assert_eq!(it.node.call("eth_getLogs", json!([filter]))["error"]["code"], -32603);
     }
 }
+
+#[test]
+fn a_search_that_the_blooms_rule_out_fetches_no_other_contracts_logs() {
+    let (it, headers) = after_a_reorganisation();
+    it.source.set_fault(move |method, params| {
+        let is_clients = params[0]["address"] == json!([Address::ZERO]);
+        let backend = if is_clients { Backend::On(OURS) } else { Backend::Refusing(-32005) };
+        (method == "eth_getLogs").then(|| backend.reply(method, params, &headers))
+    });
+    for mut filter in [json!({ "blockHash": hash(0xb5) }), json!({ "fromBlock": "0x4" })] {
+        filter["address"] = json!(Address::ZERO);
+        assert_eq!(it.node.call("eth_getLogs", json!([filter]))["result"], json!([]));
+    }
+}
+
+#[test]
+fn one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer() {
+    let too_many = json!({ "code": -32005, "message": "query returned more than 10000 results" });
+    for all in [json!({ "error": too_many }), json!({ "result": ["a".repeat(21 << 20)] })] {
+        let it = Sourced::start();
+        it.source.set_fault(move |method, params| {
+            let is_narrow = params[0]["address"].is_array();
+            (method == "eth_getLogs")
+                .then(|| if is_narrow { json!({ "result": [log(0xa2)] }) } else { all.clone() })
+        });
+        let mut filter = json!({ "address": log(0xa2)["address"] });
+        let mut socket = connect(&it.node);
+        socket.get_ref().set_read_timeout(Some(crate::harness::PATIENCE)).unwrap();
+        socket
+            .send(Message::text(call("eth_subscribe", json!(["logs", filter])).to_string()))
+            .unwrap();
+        next_text(&mut socket).unwrap();
+        it.reach_block(header(0xa2, it.root));
+        let news: Value = serde_json::from_str(&next_text(&mut socket).unwrap()).unwrap();
+        assert_eq!(news["params"]["result"], log(0xa2));
+        filter["blockHash"] = json!(hash(0xa2));
+        assert_eq!(it.node.call("eth_getLogs", json!([filter]))["result"], json!([log(0xa2)]));
+    }
+}

@@ -1,0 +1,13 @@
+# Another contract's logs slowed or stopped a narrow search
+
+Fixed. Found by a tester of clients.
+
+**How it showed.** 100 searches for quiet contracts each fetched the same megabyte, and their batch timed out. A block with 60,000 logs could not be searched at all, and closed every subscriber's connection.
+
+**Cause.** The node always fetched all logs of a search's last block, since only all of them can be compared with its bloom.
+
+**Fix.** Where our blooms rule the filter out, they prove the empty answer by themselves. Where a block's logs are too many, that is remembered, and the source is asked for the wanted ones by the block's hash.
+
+**Cost.** Such a block gives no witness, and a backend that has it but has not made its receipts yet is believed. Each subscriber asks for it separately. A search that a bloom does not rule out still fetches the whole block's logs.
+
+**Test.** `a_search_that_the_blooms_rule_out_fetches_no_other_contracts_logs` and `one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer`, which both fail without the fix.
