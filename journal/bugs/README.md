@@ -434,6 +434,7 @@ Root sources, other clients, and forks of a pinned state.
 - [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
 - [A batch of 100 receipts got HTTP 408](ethereum/batch-of-receipts-times-out.md)
 - [A batch timed out when its round trips came to 30 s](ethereum/batch-from-a-far-source.md)
+- [Catching up tripped the source's rate limit, and cost every held block](ethereum/catching-up-trips-the-limit.md)
 - [Another contract's logs slowed or stopped a narrow search](ethereum/others-logs-stop-a-search.md)
 - [A late backend's refusal of a search was given as the node's verdict](ethereum/late-refusal-blames-the-request.md)
 - [After an outage, a source was taken to refuse batches](ethereum/outage-ends-the-batches.md)

@@ -76,6 +76,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             unchecked,
             dispute: None,
             void_above: None,
+            is_paced: false,
         };
         let mut last = None;
         while !shared.is_stopping() {
@@ -152,6 +153,8 @@ struct Watcher {
     dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
     void_above: Option<u64>,
+    /// Whether the source has asked for a pause since we last kept up. Skipped blocks are then asked for at the polls' rate.
+    is_paced: bool,
 }
 
 impl Watcher {
@@ -162,6 +165,7 @@ impl Watcher {
             self.source.check_chain()?;
         }
         let taken = self.latest_noting_lag().and_then(|head| self.take(head));
+        self.is_paced |= !self.source.pause_left().is_zero();
         self.is_on_other_chain = matches!(taken, Err(SourceError::OtherChain { .. }));
         taken
     }
@@ -254,6 +258,7 @@ impl Watcher {
         self.left_since = None;
         let last = self.last_told().map(TrustedHeader::hash);
         let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
+        self.is_paced &= !is_next;
         // Reads wait for a head that is being linked, but not while the source is in trouble.
         if !is_next && self.shared.source_limit().is_some() {
             note_trouble(&self.shared, None);
@@ -265,20 +270,26 @@ impl Watcher {
         }
 
         // Reads do not wait for the rest of a branch that turns out to be another chain's.
+        let source = self.source.clone();
+        let shared = self.shared.clone();
         let check_chain = || {
-            let checked = self.source.check_chain();
+            let checked = source.check_chain();
             if let Err(SourceError::OtherChain { .. }) = checked {
-                *self.shared.awaited_head.lock() = awaited_before;
+                *shared.awaited_head.lock() = awaited_before;
             }
             checked
         };
         *self.shared.linking_since.lock() = Some(Instant::now());
         let newer = Some(head.clone()).filter(|it| !is_next && self.seen.sort(it) != Sort::Same);
-        let (checked, branch) = thread::scope(|scope| {
+        let (mut checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
             let branch = self.branch(head);
             (checked.join().expect("a call does not panic"), branch)
         });
+        // The check may have met the limit too, which must not cost the whole branch.
+        if self.is_paced && matches!(checked, Err(SourceError::Unreachable(_))) {
+            checked = check_chain();
+        }
         *self.shared.linking_since.lock() = None;
         let is_settled = matches!(checked, Ok(()) | Err(SourceError::OtherChain { .. }));
         self.unchecked = if is_settled { None } else { newer };
@@ -316,7 +327,7 @@ impl Watcher {
     /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
     /// at the edge of the window, and at a block that the source keeps failing to give. A reorganisation
     /// may reach below all that the engine has heard of since a restart, and then it goes on to a held root.
-    fn branch(&self, head: TrustedHeader) -> Vec<TrustedHeader> {
+    fn branch(&mut self, head: TrustedHeader) -> Vec<TrustedHeader> {
         let edge = head.number.saturating_sub(self.window as u64 - 1);
         let lowest = match self.told_from {
             Some(first) => first.max(edge),
@@ -355,7 +366,12 @@ impl Watcher {
         let mut calls = vec![("eth_getBlockByHash", json!(child.parent))];
         calls.extend(numbers.map(|number| ("eth_getBlockByNumber", json!(U64::from(number)))));
         thread::scope(|scope| {
-            let start = |(method, block)| scope.spawn(move || header(&self.source, method, block));
+            let start = |(method, block)| {
+                if self.is_paced {
+                    thread::sleep(self.interval);
+                }
+                scope.spawn(move || header(&self.source, method, block))
+            };
             let threads: Vec<_> = calls.into_iter().map(start).collect();
             threads.into_iter().filter_map(|thread| thread.join().ok()?.ok()).collect()
         })
@@ -363,13 +379,24 @@ impl Watcher {
 
     /// Asks for the parent of `child` again, for a root interval and at least once. A gap would cost
     /// every held root, or a join's pivot, and a rate limit or a backend that lags soon passes.
-    fn retry_parent(&self, child: &TrustedHeader) -> Option<TrustedHeader> {
-        let deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
+    fn retry_parent(&mut self, child: &TrustedHeader) -> Option<TrustedHeader> {
+        let mut deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
+        let mut pauses = 0;
         while Instant::now() < deadline && !self.shared.is_stopping() {
             thread::sleep(self.interval);
             let fetched = header(&self.source, "eth_getBlockByHash", json!(child.parent));
-            if let Some(parent) = parent_among(fetched.ok().as_slice(), child) {
+            if let Some(parent) = parent_among(fetched.as_ref().ok().cloned().as_slice(), child) {
+                note_trouble(&self.shared, None);
                 return Some(parent.clone());
+            }
+            // Time in which the source may not be asked does not count.
+            let pause = self.source.pause_left();
+            if !pause.is_zero() && pauses < ATTEMPTS {
+                pauses += 1;
+                self.is_paced = true;
+                note_trouble(&self.shared, fetched.as_ref().err());
+                thread::sleep(pause);
+                deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
             }
         }
         None

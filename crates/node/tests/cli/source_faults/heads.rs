@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use larkspur_sync::Now;
@@ -302,4 +302,29 @@ fn the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all
         let status = statuses.find(|status| status["reason"].to_string().contains("clock"));
         assert_eq!(status.expect("the clock is never named")["reason_code"], code);
     }
+}
+
+#[test]
+fn a_burst_for_skipped_blocks_that_trips_a_rate_limit_is_not_repeated_and_costs_no_held_root() {
+    let it = Sourced::start();
+    let mut blocks = Vec::from_iter((0xa2..=0xb8).map(|name| block((name, name - 1, it.root))));
+    for (number, block) in (2u64..).zip(&mut blocks) {
+        block["number"] = json!(U64::from(number));
+    }
+    let times = Arc::new(Mutex::new(Vec::new()));
+    let noted = times.clone();
+    it.source.set_fault(move |method, params| {
+        if !method.starts_with("eth_getBlockBy") || params[0] == "latest" || params[0] == "0x0" {
+            return None;
+        }
+        let mut times = noted.lock();
+        times.push(Instant::now());
+        (times[0].elapsed() < Duration::from_secs(2))
+            .then(|| json!({ "status": 429, "retry-after": 2 }))
+    });
+    it.source.blocks.lock().extend(blocks);
+    it.node.wait_for_block(24);
+    assert_eq!(it.balance_at("0x1")["result"], "0x64");
+    // That is the pause, and a poll's time for each block.
+    assert!(times.lock()[0].elapsed() >= Duration::from_secs(4));
 }
