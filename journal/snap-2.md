@@ -47,3 +47,6 @@ The bytes remain: that last heal took nearly three times the whole state.
 
 An empty geth had the 1.5 million leaves from us after 20.0 and 46.3 s with a block each second, and after 20.5 s with two. A second run with two, while tests filled the same cores, had been sent 17 MB after 110 blocks, and
 had not ended at the benchmark's time limit. We did not find out why. geth moves its pivot at 120 blocks and we keep 128 lists, which leaves it 4 s at that pace, and 96 s on mainnet.
+
+Two later runs had both geths, the node and two busy loops on two cores. One ended: geth had the state after 83 s, and the head after 142 s. Its log shows where the time went. It asked the node for headers, dropped it for having none,
+and dialled again 34 s later; the state then took 29 s. That pause alone is 68 of the first run's 110 blocks. In the other run the benchmark's own earlier steps took over half of its ten minutes, and we ended it 65 blocks into the join, without geth's log.

@@ -237,3 +237,19 @@ fn nor_from_one_that_changes_within_a_split_batch_or_is_a_fork_that_has_our_bloc
         assert_eq!(answer["error"]["code"], -32603, "{check}: {answer}");
     }
 }
+
+/// Nothing of the quota is kept for the polls. They go on by themselves when it is renewed.
+#[test]
+fn known_issue_one_client_can_spend_the_sources_whole_quota() {
+    let (it, receipts) = (Sourced::start(), AtomicUsize::new(0));
+    it.source.set_fault(move |method, _| {
+        let spent = receipts.fetch_add((method == "eth_getTransactionReceipt").into(), SeqCst);
+        (spent >= 50).then(|| json!({ "status": 429 }))
+    });
+    for _ in 0..50 {
+        it.receipt();
+    }
+    it.node.wait_for_log("the root source cannot be used");
+    it.source.set_fault(|_, _| None);
+    it.reach(0xa2, 0xa1);
+}
