@@ -8,7 +8,7 @@ A tester of clients showed it in plain use, with viem (8 of 8) and ethers (7 of 
 
 **Fix.** The node answers as of its own newest block: a later transaction is pending, and has no receipt.
 A tester of that fix was given a block by its hash, and then no receipt for its transactions. So the call first waits for a block that is about to come, for the 2 s that any read does.
-`a_receipt_waits_for_its_block_if_that_is_about_to_come` shows that.
+`a_receipt_waits_for_its_block_if_that_has_been_given` shows that.
 
 **Cost.** A receipt comes up to a poll later. A pending transaction keeps the `gasPrice` that it was mined at.
 

@@ -4,6 +4,7 @@
 //! matter which backend gives a header. Below any reorganisation it takes the source's word.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -98,7 +99,16 @@ impl SourceChain {
                 Err(failure) => return Err(failure),
             },
         };
-        Ok(self.gives(&block)?.then_some(block))
+        if !self.gives(&block)? {
+            return Ok(None);
+        }
+        self.source.highest_given.fetch_max(block.number(), SeqCst);
+        Ok(Some(block))
+    }
+
+    /// Whether a client has [found](Self::find) block `number`, or a later one.
+    pub(crate) fn has_given(&self, number: u64) -> bool {
+        number <= self.source.highest_given.load(SeqCst)
     }
 
     /// Whether one of our newest blocks lists this `transaction`. It reads no more of them than stay in the cache.

@@ -15,6 +15,7 @@ mod refusals;
 mod search;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256, U64};
@@ -149,13 +150,23 @@ pub(crate) struct SourceClient {
     outlines: Arc<Outlines>,
     batches: Arc<Mutex<Batches>>,
     unmined: Arc<Unmined>,
+    /// The number of the highest block that a client has been given by its hash.
+    highest_given: Arc<AtomicU64>,
 }
 
 impl SourceClient {
     pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnChain + 'static) -> Self {
         let outlines = Arc::new(outlines());
         let unmined = Arc::new(unmined());
-        Self { client, chain_id, own: Arc::new(own), outlines, batches: Arc::default(), unmined }
+        Self {
+            client,
+            chain_id,
+            own: Arc::new(own),
+            outlines,
+            batches: Arc::default(),
+            highest_given: Arc::default(),
+            unmined,
+        }
     }
 
     /// Our chain up to `head`, against which the source's answers are then judged.

@@ -46,7 +46,7 @@ pub(super) enum Answer {
 /// A result as of our newest block.
 pub(super) struct SoFar {
     pub json: String,
-    /// The later block that will change it, if the root source has named one.
+    /// The later block that will change it, if that is to be waited for.
     pub until: Option<u64>,
 }
 

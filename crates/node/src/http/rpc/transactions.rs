@@ -223,7 +223,9 @@ fn look_up(
             let later =
                 found.as_ref().and_then(|it| it.get::<U64>("blockNumber")).filter(|it| *it > last);
             let found = if later.is_some() { found.and_then(unmined) } else { found };
-            Ok(SoFar { json: to_json(&found), until: later.map(|it| it.to()) })
+            // ethers watches for blocks only once it has this answer, and misses one that came during a wait.
+            let until = later.map(|it| it.to()).filter(|it| chain.has_given(*it));
+            Ok(SoFar { json: to_json(&found), until })
         })));
     }
     if blocks::outline(&header)?.transactions.contains(&hash) {

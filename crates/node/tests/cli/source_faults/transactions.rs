@@ -99,10 +99,12 @@ fn the_block_of_a_receipt_is_not_denied_before_the_node_has_heard_of_it() {
 }
 
 #[test]
-fn a_receipt_waits_for_its_block_if_that_is_about_to_come() {
+fn a_receipt_waits_for_its_block_if_that_has_been_given() {
     let it = Sourced::start();
     it.reach_block(header(0xa2, it.root));
     let (blocks, a3) = (it.source.blocks.clone(), header(0xa3, it.root));
+    blocks.lock().insert(0, a3.clone());
+    assert_eq!(it.node.call("eth_getBlockByHash", json!([hash(0xa3), false]))["result"], a3);
     it.source.set_fault(move |method, _| {
         (method == "eth_getTransactionReceipt").then(|| {
             blocks.lock().push(a3.clone());
@@ -135,4 +137,21 @@ fn a_transaction_is_pending_until_the_node_has_reached_its_block() {
     it.reach_block(headers[1].clone());
     let [mined, its_receipt] = answers();
     assert_eq!((&mined["blockNumber"], its_receipt), (&json!("0x3"), receipt(0xa3)));
+}
+
+#[test]
+fn a_client_that_polls_for_a_receipt_is_answered_before_its_block_comes() {
+    let it = Sourced::start();
+    it.reach_block(header(0xa2, it.root));
+    let (blocks, a3) = (it.source.blocks.clone(), header(0xa3, it.root));
+    it.source.set_fault(move |method, _| {
+        if method != "eth_getTransactionReceipt" {
+            return None;
+        }
+        blocks.lock().push(a3.clone());
+        Some(json!({ "result": receipt(0xa3) }))
+    });
+    assert_eq!(receipt_at(&it, 0xa3), Some(Value::Null));
+    it.node.wait_for_block(3);
+    assert_eq!(receipt_at(&it, 0xa3), Some(receipt(0xa3)));
 }
