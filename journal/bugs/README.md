@@ -10,6 +10,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
+| [After a heal, a confirmed block is not confirmed again](blocks/heal-unconfirms-a-block.md) | `known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_unknown_headers` |
 | [A submitted rival of a handover stops no reads](trust/refused-handover-halts.md#two-promises-that-contradict-each-other) | `known_issue_a_second_handover_that_is_only_submitted_stops_reads` |
 | [A node whose named peers are all down takes no block](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_own` |
 | [`--go-on-from` counts again after the whole folder is rolled back](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back` |
@@ -90,6 +91,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A restart's file let a node vote unheard at every start](blocks/restart-was-a-standing-word.md)
 - [`block` built on the backup of a released node](blocks/released-backup-votes.md)
 - [`block` said that a node without peers had not heard from one](blocks/lone-node-said-to-wait-for-a-peer.md)
+- [A follower erased its blocks when the validators began again from an old disk](blocks/follower-erases-its-chain.md)
 - [A node confirmed blocks until it noticed a cut](blocks/stale-word.md)
 - [A second block was refused, and confirmed when it was sent again](blocks/refused-rival-vouches-for-itself.md)
 - [The upgrade made a stray unchecked block final](blocks/upgrade-makes-a-stray-block-final.md)

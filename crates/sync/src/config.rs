@@ -64,6 +64,8 @@ pub struct Config {
     pub roll_forward: RollForward,
     /// How many other nodes the operator and the network file name. With any, it hears from a peer before it votes or answers.
     pub named_peers: usize,
+    /// Whether an earlier run has met peers. If it names none, it then listens for those for a moment before it votes.
+    pub remembers_peers: bool,
     /// The operator's word that the chain has not gone past this block. It counts if the store starts there.
     pub go_on_from: Option<u64>,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
@@ -87,6 +89,7 @@ impl Config {
             packed: true,
             roll_forward: RollForward::default(),
             named_peers: 0,
+            remembers_peers: false,
             go_on_from: None,
             seed: rand::random(),
         }

@@ -27,6 +27,9 @@ A network file is dated no later than the clock. That only claims less, and chan
 A node sees its clock, and the headers with it, go forward by a week and then back. Either the clock was ahead, or the chain stood still for a week and the clock is behind now. Both give the same readings.
 To keep the later time lengthens trust in the first case, by less than one period, and only if the node gets no more headers. To drop it shortens trust in the second, and can halt the chain. The node keeps it.
 
+With a period of 14 days, both cases give the readings day 0, day 7, day 0 and, after a reboot, day 15. In the first, the last header is 15 days old and must not be trusted. In the second it is 8 days old and must be.
+A monotonic clock shows that the wall clock was set, and not which setting was right. It could count the time for which the node runs without a header, but the danger is to a node that was off.
+
 ## Test
 
 `a_clock_that_was_once_ahead_dates_no_network_file_in_the_future` and `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` in `crates/chain/tests/validators.rs`.

@@ -165,7 +165,9 @@ impl Node {
         let log = log.map_err(StartError::RequestLog)?;
         let go_on_from = go_on::unspent(&datadir, settings.go_on_from);
         let named = config::named_peers(&network, &settings, key);
+        let known_peers = known_peers::load(&datadir.peers());
         let config = larkspur_sync::Config {
+            remembers_peers: known_peers.iter().any(|record| !record.is_empty()),
             named_peers: named.len(),
             go_on_from,
             ..config::engine(&network, &settings)
@@ -189,8 +191,8 @@ impl Node {
         let config = larkspur_net::Config {
             needs_peers,
             advertise,
-            known_peers: known_peers::load(&datadir.peers()),
             tried_subnets: known_peers::load_subnets(&datadir.tried_subnets()),
+            known_peers,
             last_record: known_peers::load_own(&datadir.own_record()),
             ..config::net(&network, &settings, key)
         };

@@ -107,7 +107,11 @@ impl Chain {
         let standing =
             Standing { root_interval: config.network.root_interval, ..Standing::default() };
         let known = Snapshot { equivocations, standing, ..Snapshot::new(headers, validators) };
-        let named_peers = if config.network.validators.is_empty() { 0 } else { config.named_peers };
+        let witnesses = if config.network.validators.is_empty() {
+            Witnesses::new(0, false)
+        } else {
+            Witnesses::new(config.named_peers, config.remembers_peers)
+        };
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
             known,
@@ -115,7 +119,7 @@ impl Chain {
             freshness,
             claims: Claims::default(),
             hearing: Hearing::new(config),
-            witnesses: Witnesses::new(named_peers),
+            witnesses,
             questions: Questions::default(),
             saved_notes: SavedNotes::default(),
             confirmed: None,

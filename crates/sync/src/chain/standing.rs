@@ -180,7 +180,16 @@ impl Snapshot {
                 && self.headers.freshness().are_far_apart(head, header)
                 && self.hash_at(head.number, header) != Some(head.hash())
                 && !self.may_be_ancestor(head, header)
+                && !self.ends_an_earlier_chain(head, header)
         })
+    }
+
+    /// Whether `header` is dated before `head`, and its parent's header is known too. It is then no stray: the
+    /// validators have gone back, and this node may have the only copy of what they had confirmed.
+    fn ends_an_earlier_chain(&self, head: &TrustedHeader, header: &TrustedHeader) -> bool {
+        let knows_parent =
+            || self.line(header).nth(2).is_some_and(|(number, _)| number + 2 == header.number);
+        header.timestamp_ms < head.timestamp_ms && knows_parent()
     }
 
     /// Whether `header` was declared, and `head` is dated before both it and the time from which we have had it.

@@ -38,7 +38,7 @@ pub(super) enum Word {
 /// The connected peers, as sources of that word.
 #[derive(Debug)]
 pub(crate) struct Witnesses {
-    /// With none there is nobody to ask, and the word is always current.
+    /// With none, the word is current for good once the node has listened at its start.
     named_peers: usize,
     peers: BTreeMap<PeerId, Source>,
     word: Word,
@@ -74,8 +74,8 @@ impl Source {
 }
 
 impl Witnesses {
-    pub(super) fn new(named_peers: usize) -> Self {
-        let word = if named_peers == 0 { Word::Current } else { Word::Awaited };
+    pub(super) fn new(named_peers: usize, remembers_peers: bool) -> Self {
+        let word = if named_peers == 0 && !remembers_peers { Word::Current } else { Word::Awaited };
         Self { named_peers, peers: BTreeMap::new(), word, last_parting: None, now: Duration::ZERO }
     }
 
@@ -195,6 +195,10 @@ impl Witnesses {
     /// other, only one was.
     pub(super) fn review(&mut self, was_first: bool, listening: Duration) {
         if self.named_peers == 0 {
+            let has_heard = listening.is_zero() && self.first_witness_since().is_some();
+            if has_heard || self.now >= LISTENING {
+                self.word = Word::Current;
+            }
             return;
         }
         if let Some(parting) = self.last_parting.take()

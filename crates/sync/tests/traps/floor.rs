@@ -9,7 +9,7 @@ use larkspur_store::{Options, SavedBlock};
 use larkspur_sync::{Rejection, RollForward};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
-use crate::blocks::{left_behind, submit, submit_real};
+use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
@@ -63,6 +63,22 @@ fn a_confirmed_block_that_is_dated_before_its_parent_is_kept_when_only_that_is_f
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_keeps(&joiner, &chain.headers[2]);
     assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
+}
+
+#[test]
+fn a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk() {
+    for crashes in [false, true] {
+        let (mut joiner, mut chain) = left_behind();
+        (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
+        let last = chain.head().clone();
+        joiner.unix_ms = 900_000;
+        if crashes {
+            joiner.crash();
+        }
+        date(&mut chain, &[900_000; 2]);
+        meet_peer_at(&mut joiner, &mut chain, 2);
+        assert_keeps(&joiner, &last);
+    }
 }
 
 #[test]
@@ -552,4 +568,16 @@ fn a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next
         chain.change_every(2);
         assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
     }
+}
+
+/// It is not refused either, and it is confirmed once a peer has shown those headers.
+#[test]
+fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_unknown_headers() {
+    let (mut joiner, mut chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(4)));
+    let between = chain.headers[2..4].iter().map(|it| it.signed().clone());
+    joiner.gossip(5, &Gossip::Headers(between.collect()));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
 }

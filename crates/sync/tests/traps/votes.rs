@@ -454,6 +454,25 @@ fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silen
 }
 
 #[test]
+fn a_node_that_names_nobody_gives_the_peers_that_it_remembers_a_moment_after_its_start() {
+    for peer_comes in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(0);
+        joiner.config.remembers_peers = true;
+        come_back(&mut joiner, &chain);
+        let new = signed_again(&joiner, &chain, 2);
+        let (submission, answer) = Submission::new(new, chain.blocks[2].clone()).unwrap();
+        joiner.handle(Event::Submitted(submission));
+        joiner.run_for(&chain, Duration::from_secs(1), |_| false);
+        if peer_comes {
+            meet(&mut joiner, &chain, chain.head());
+        }
+        joiner.run_for(&chain, A_WHILE, |_| false);
+        let expected = if peer_comes { Err(Rejection::Behind(4)) } else { Ok(()) };
+        assert_eq!(answer.try_recv().unwrap(), expected);
+    }
+}
+
+#[test]
 fn a_refused_handover_that_is_sent_again_halts_nothing() {
     for has_wrong_root in [false, true] {
         let (mut joiner, mut chain) = left_behind();
