@@ -70,7 +70,7 @@ A node with nobody to ask cannot know that its disk is old. Tendermint and EIP-3
 
 ## Tests that were changed
 
-- Three places in `traps/all_or_nothing.rs` and `traps/blocks/during_heals.rs` relied on a crash to make the node forget header 4, and then gave it blocks that contradict that. They now drop the saved header too. Their assertions are as they were.
+- Three places in `traps/all_or_nothing.rs` and `traps/blocks/during_heals.rs` relied on a crash to make the node forget header 4, and then gave it blocks that contradict that. Each now runs twice: with the saved header dropped and its assertions as they were, and with the plain crash. There three of them expect an earlier refusal, and one expects no read.
 - The last step of `a_confirmed_block_is_left_once_the_chain_goes_on_from_a_conflicting_header_that_was_heard_of_first` confirmed a block 3 that the known header 4 contradicts. A peer now shows that header first.
 - Two tests in `cli/handovers.rs` and `cli/trust.rs` sign two histories on purpose, and now delete the record first.
 - `joins_following_restarts_and_backups_carry_on_across_handovers_and_an_expired_file_does_not` once read `starting`, since a peer can connect before the store is open. It now waits for both.

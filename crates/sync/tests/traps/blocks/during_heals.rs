@@ -74,11 +74,29 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
     }
 }
 
+/// What a crash leaves of the highest header that the node knew.
+#[derive(Clone, Copy, PartialEq)]
+enum Head {
+    Remembered,
+    Forgotten,
+}
+
+impl Head {
+    const BOTH: [Self; 2] = [Self::Remembered, Self::Forgotten];
+
+    fn crash(self, joiner: &mut Joiner) {
+        match self {
+            Self::Remembered => joiner.crash(),
+            Self::Forgotten => joiner.crash_and_forget_the_head(),
+        }
+    }
+}
+
 /// Until it is restarted, a node has the chain's headers, and refuses any other.
-fn restarted_without_its_root() -> (Joiner, Chain) {
+fn restarted_without_its_root(head: Head) -> (Joiner, Chain) {
     let (mut joiner, chain) = half_healed_for_good(2).unwrap();
     joiner.store().reader().checkpoint().unwrap();
-    joiner.crash_and_forget_the_head();
+    head.crash(&mut joiner);
     assert!(!joiner.store().has_base());
     (joiner, chain)
 }
@@ -98,67 +116,88 @@ fn submit_wrong(joiner: &mut Joiner, chain: &Chain, number: usize) -> Result<(),
 
 #[test]
 fn a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wrong_root() {
-    for (wrong, crashes) in (1..=4).flat_map(|wrong| [(wrong, false), (wrong, true)]) {
-        let (mut joiner, chain) = restarted_without_its_root();
-        (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
-        for _ in 0..if wrong == 1 { 2 } else { 1 } {
-            let answer = submit_wrong(&mut joiner, &chain, wrong);
-            assert_eq!(answer, Err(Rejection::Unchecked(wrong as u64 + 1)));
+    for head in Head::BOTH {
+        for (wrong, crashes) in (1..=4).flat_map(|wrong| [(wrong, false), (wrong, true)]) {
+            let (mut joiner, chain) = restarted_without_its_root(head);
+            (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+            // Header 4 shows the hashes of blocks 3 and 4.
+            let is_refused = head == Head::Remembered && wrong >= 3;
+            let expected = if is_refused {
+                Rejection::Superseded(chain.headers[wrong].hash())
+            } else {
+                Rejection::Unchecked(wrong as u64 + 1)
+            };
+            for _ in 0..if wrong == 1 { 2 } else { 1 } {
+                let answer = submit_wrong(&mut joiner, &chain, wrong);
+                assert_eq!(answer, Err(expected));
+            }
+            if crashes {
+                joiner.crash();
+            }
+            if wrong > 1 && !is_refused {
+                assert_eq!(
+                    submit_real(&mut joiner, &chain, wrong),
+                    Err(Rejection::MissingParent(0))
+                );
+            }
+            (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+            assert_eq!(
+                joiner.store().head().as_ref(),
+                Some(chain.head()),
+                "block {wrong} has stayed"
+            );
         }
-        if crashes {
-            joiner.crash();
-        }
-        if wrong > 1 {
-            assert_eq!(submit_real(&mut joiner, &chain, wrong), Err(Rejection::MissingParent(0)));
-        }
-        (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
-        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()), "block {wrong} has stayed");
     }
 }
 
 #[test]
 fn an_unchecked_block_that_is_sent_again_is_not_refused() {
-    // There is room for only the last to wait, and the others are written.
-    for (again, next) in [(2, 1), (3, 4)] {
-        let (mut joiner, chain) = restarted_without_its_root();
-        (1..=3).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
-        assert_eq!(joiner.store().waiting_hashes(), [chain.headers[3].hash()]);
-        let answer = submit_real(&mut joiner, &chain, again);
-        assert_eq!(answer, Err(Rejection::Unchecked(next)));
-        submit_after_heal(&mut joiner, &chain, 4);
-        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+    for head in Head::BOTH {
+        // There is room for only the last to wait, and the others are written.
+        for (again, next) in [(2, 1), (3, 4)] {
+            let (mut joiner, chain) = restarted_without_its_root(head);
+            (1..=3).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+            assert_eq!(joiner.store().waiting_hashes(), [chain.headers[3].hash()]);
+            let answer = submit_real(&mut joiner, &chain, again);
+            assert_eq!(answer, Err(Rejection::Unchecked(next)));
+            submit_after_heal(&mut joiner, &chain, 4);
+            assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+        }
     }
 }
 
 #[test]
 fn a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root() {
-    let (mut joiner, mut chain) = restarted_without_its_root();
-    let block = Block::default().encode();
-    let wrong = chain.sign(chain.headers[1].with_block(&block));
-    assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
-    meet_peer_at(&mut joiner, &mut chain, 1);
-    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    for head in Head::BOTH {
+        let (mut joiner, mut chain) = restarted_without_its_root(head);
+        let block = Block::default().encode();
+        let wrong = chain.sign(chain.headers[1].with_block(&block));
+        assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
+        meet_peer_at(&mut joiner, &mut chain, 1);
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+        // A node that knows of the fresh block 4 reads nothing before it.
+        let read = (head == Head::Forgotten).then_some(&chain.headers[1]);
+        assert_eq!(joiner.synced_at().as_ref(), read);
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    }
 }
 
 #[test]
 fn a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_only_claims_its_root() {
-    let (mut joiner, mut chain) = restarted_without_its_root();
-    let block = Block::default().encode();
-    let wrong = chain.sign(chain.headers[1].with_block(&block));
-    assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
-    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
-    meet_peer_at(&mut joiner, &mut chain, 1);
-    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    for head in Head::BOTH {
+        let (mut joiner, mut chain) = restarted_without_its_root(head);
+        let block = Block::default().encode();
+        let wrong = chain.sign(chain.headers[1].with_block(&block));
+        assert_eq!(submit_block(&mut joiner, &chain, wrong, block), Err(Rejection::Unchecked(2)));
+        stop_at_the_end_of_a_heal(head, &mut joiner, &mut chain);
+        meet_peer_at(&mut joiner, &mut chain, 1);
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    }
 }
 
 /// Restarts the node when it has healed to the root of block 1, and has not declared that.
-fn stop_at_the_end_of_a_heal(joiner: &mut Joiner, chain: &mut Chain) {
-    end_a_heal_with(Joiner::crash_and_forget_the_head, joiner, chain);
-}
-
-fn end_a_heal_with(crash: fn(&mut Joiner), joiner: &mut Joiner, chain: &mut Chain) {
+fn stop_at_the_end_of_a_heal(head: Head, joiner: &mut Joiner, chain: &mut Chain) {
     joiner.disk_stalled = true;
     meet_peer_at(joiner, chain, 1);
     for _ in 0..1_000 {
@@ -170,17 +209,15 @@ fn end_a_heal_with(crash: fn(&mut Joiner), joiner: &mut Joiner, chain: &mut Chai
     assert!(joiner.store().is_complete_at(chain.headers[1].root));
     joiner.store().reader().checkpoint().unwrap();
     joiner.disk_stalled = false;
-    crash(joiner);
+    head.crash(joiner);
     joiner.turn(chain, |_| true);
 }
 
 /// A node that has crashed in a large heal, or at its end, and still knows how far the validators have got.
 fn remembering_the_head(is_at_the_end: bool) -> (Joiner, Chain) {
-    let (mut joiner, mut chain) = half_healed_for_good(2).unwrap();
-    joiner.store().reader().checkpoint().unwrap();
-    joiner.crash();
+    let (mut joiner, mut chain) = restarted_without_its_root(Head::Remembered);
     if is_at_the_end {
-        end_a_heal_with(Joiner::crash, &mut joiner, &mut chain);
+        stop_at_the_end_of_a_heal(Head::Remembered, &mut joiner, &mut chain);
     }
     assert!(joiner.store().reader().chain_notes().highest.is_some());
     (joiner, chain)
@@ -222,86 +259,107 @@ fn submit_empty(joiner: &mut Joiner, chain: &Chain) -> Result<(), Rejection> {
 
 #[test]
 fn a_restart_at_the_end_of_a_heal_does_not_declare_an_unchecked_block_that_was_given_up() {
-    let (mut joiner, mut chain) = restarted_without_its_root();
-    assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
-    // Beside a fresh head, a stale tip is given up for the header that is known for its number.
-    joiner.unix_ms = 200_000;
-    let fresh = chain.sign(Header { timestamp_ms: joiner.unix_ms, ..**chain.head() });
-    joiner.connect_quietly(4);
-    let heard = [&fresh, &chain.headers[1]].map(|it| it.signed().clone());
-    joiner.gossip(4, &Gossip::Headers(heard.into()));
-    joiner.turn(&chain, |_| false);
-    joiner.disconnect(4);
-    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
-    meet_peer_at(&mut joiner, &mut chain, 1);
-    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+    for head in Head::BOTH {
+        let (mut joiner, mut chain) = restarted_without_its_root(head);
+        assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
+        // Beside a fresh head, a stale tip is given up for the header that is known for its number.
+        joiner.unix_ms = 200_000;
+        let fresh = chain.sign(Header { timestamp_ms: joiner.unix_ms, ..**chain.head() });
+        joiner.connect_quietly(4);
+        let heard = [&fresh, &chain.headers[1]].map(|it| it.signed().clone());
+        joiner.gossip(4, &Gossip::Headers(heard.into()));
+        joiner.turn(&chain, |_| false);
+        joiner.disconnect(4);
+        stop_at_the_end_of_a_heal(head, &mut joiner, &mut chain);
+        meet_peer_at(&mut joiner, &mut chain, 1);
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+    }
 }
 
 #[test]
 fn a_block_is_not_confirmed_for_a_root_that_a_small_heal_has_brought() {
-    let (mut joiner, mut chain) = left_behind();
-    joiner.crash();
-    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
-    assert!(joiner.store().is_healing_over_base());
-    assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::WrongRoot));
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    for head in Head::BOTH {
+        let (mut joiner, mut chain) = left_behind();
+        joiner.crash();
+        stop_at_the_end_of_a_heal(head, &mut joiner, &mut chain);
+        assert!(joiner.store().is_healing_over_base());
+        let refusal = match head {
+            Head::Remembered => Rejection::Superseded(chain.headers[1].hash()),
+            Head::Forgotten => Rejection::WrongRoot,
+        };
+        assert_eq!(submit_empty(&mut joiner, &chain), Err(refusal));
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    }
 }
 
 #[test]
 fn a_block_is_not_confirmed_for_a_root_that_a_large_heal_has_brought() {
-    let (mut joiner, mut chain) = restarted_without_its_root();
-    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
-    assert!(submit_empty(&mut joiner, &chain).is_err(), "the empty block is confirmed");
+    for head in Head::BOTH {
+        let (mut joiner, mut chain) = restarted_without_its_root(head);
+        stop_at_the_end_of_a_heal(head, &mut joiner, &mut chain);
+        assert!(submit_empty(&mut joiner, &chain).is_err(), "the empty block is confirmed");
+    }
 }
 
 #[test]
 fn the_block_that_ends_a_large_heal_is_declared_and_only_the_next_is_confirmed() {
-    let (mut joiner, mut chain) = restarted_without_its_root();
-    stop_at_the_end_of_a_heal(&mut joiner, &mut chain);
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
-    for _ in 0..2 {
-        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
-        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(1)));
-        joiner.crash();
+    for head in Head::BOTH {
+        let (mut joiner, mut chain) = restarted_without_its_root(head);
+        stop_at_the_end_of_a_heal(head, &mut joiner, &mut chain);
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Unchecked(2)));
+        for _ in 0..2 {
+            assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+            assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(1)));
+            joiner.crash();
+        }
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
     }
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
 #[test]
 fn a_peers_blocks_are_not_replayed_over_a_block_that_the_validators_have_replaced() {
-    for (wrong, then_submits) in (1..=2).flat_map(|wrong| [(wrong, true), (wrong, false)]) {
-        let (mut joiner, chain) = restarted_without_its_root();
-        (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
-        submit_wrong(&mut joiner, &chain, wrong).unwrap_err();
-        let last = if then_submits { 3 } else { 4 };
-        joiner.connect_quietly(5);
-        joiner.gossip(5, &Gossip::Headers(vec![chain.headers[last].signed().clone()]));
-        let blocks = Some(1..=last as u64);
-        joiner.gossip(5, &Gossip::Holding { roots: None, blocks, state_bytes: None });
-        joiner.run_for(&chain, Duration::from_secs(3), |it| serve_only_blocks(&chain, last, it));
-        joiner.disconnect(5);
-        if then_submits {
-            for number in [4, 1, 2, 3, 4] {
-                submit_real(&mut joiner, &chain, number).ok();
+    for head in Head::BOTH {
+        for (wrong, then_submits) in (1..=2).flat_map(|wrong| [(wrong, true), (wrong, false)]) {
+            let (mut joiner, chain) = restarted_without_its_root(head);
+            (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+            submit_wrong(&mut joiner, &chain, wrong).unwrap_err();
+            let last = if then_submits { 3 } else { 4 };
+            joiner.connect_quietly(5);
+            joiner.gossip(5, &Gossip::Headers(vec![chain.headers[last].signed().clone()]));
+            let blocks = Some(1..=last as u64);
+            joiner.gossip(5, &Gossip::Holding { roots: None, blocks, state_bytes: None });
+            joiner
+                .run_for(&chain, Duration::from_secs(3), |it| serve_only_blocks(&chain, last, it));
+            joiner.disconnect(5);
+            if then_submits {
+                for number in [4, 1, 2, 3, 4] {
+                    submit_real(&mut joiner, &chain, number).ok();
+                }
             }
+            assert_eq!(
+                joiner.store().head().as_ref(),
+                Some(chain.head()),
+                "block {wrong} has stayed"
+            );
         }
-        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()), "block {wrong} has stayed");
     }
 }
 
 #[test]
 fn no_kill_during_such_a_block_leaves_a_part_of_it() {
-    let (mut joiner, chain) = restarted_without_its_root();
-    let (answer, kills) = joiner.disk.clone().record(|| submit_wrong(&mut joiner, &chain, 1));
-    assert_eq!(answer, Err(Rejection::Unchecked(2)));
-    for killed in &kills {
-        let options = joiner.options.clone();
-        joiner.restart(|disk| {
-            disk.restore(killed);
-            disk.open_store(options).unwrap()
-        });
-        (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
-        assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+    for head in Head::BOTH {
+        let (mut joiner, chain) = restarted_without_its_root(head);
+        let (answer, kills) = joiner.disk.clone().record(|| submit_wrong(&mut joiner, &chain, 1));
+        assert_eq!(answer, Err(Rejection::Unchecked(2)));
+        for killed in &kills {
+            let options = joiner.options.clone();
+            joiner.restart(|disk| {
+                disk.restore(killed);
+                disk.open_store(options).unwrap()
+            });
+            (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+            assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+        }
     }
 }
 
