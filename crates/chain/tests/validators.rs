@@ -132,6 +132,16 @@ fn a_clock_that_was_once_ahead_dates_no_network_file_in_the_future() {
 }
 
 #[test]
+fn a_clock_that_was_once_ahead_hides_no_second_chain() {
+    let early = dated(&header(Header::default(), 10, 1, None), 70);
+    let mut known = history(network(), &[]);
+    take(&mut known, &early, 70);
+    take(&mut known, &header(early.header, 11, 1, Some(2)), 11);
+    take(&mut known, &header(early.header, 12, 1, None), 30);
+    assert!(known.equivocation().is_some());
+}
+
+#[test]
 fn one_block_under_a_clock_that_is_behind_shortens_no_trust() {
     let last = header(Header::default(), 60, 1, None);
     let mut known = history(network(), std::slice::from_ref(&last));

@@ -291,7 +291,8 @@ impl ValidatorHistory {
         let is_early = age(now_ms, header.timestamp_ms) > drift;
         // A header with an impossible timestamp is put down to a wrong clock, and is no
         // equivocation.
-        let is_misdated = is_early || age(header.timestamp_ms, retired_ms) > drift;
+        let ended_ms = retired_ms.min(end.timestamp_ms);
+        let is_misdated = is_early || age(header.timestamp_ms, ended_ms) > drift;
         if header.is_handover() || !is_misdated {
             known.equivocation = Some(Equivocation { first: end.clone(), second: header.clone() });
         }

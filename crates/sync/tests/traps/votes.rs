@@ -599,6 +599,16 @@ fn known_issue_a_second_handover_that_is_only_submitted_stops_reads() {
     assert_eq!(joiner.synced_at(), None);
 }
 
+/// It goes on once the validators have submitted that block to it too.
+#[test]
+fn known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    hear_of(&mut joiner, &chain, &chain.headers[2]);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
 /// It cannot tell that from an old disk, which must catch up first. It takes the block as soon as a peer is heard.
 #[test]
 fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_own() {
