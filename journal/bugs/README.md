@@ -395,6 +395,7 @@ Peer slots, dialling, and what a connection may cost.
 - [A throttle held fast joiners to slow readers' rate, and outlasted a slow link](connections/throttle-outlasts-its-cause.md)
 - [Two bad nodes could take every dial of a node that was behind](connections/turned-away-on-purpose.md)
 - [A node with two slots can be slow to find the one honest peer among dozens](connections/two-slots-among-many.md)
+- [One unanswered request kept a node that was behind from serving at speed](connections/unanswered-request-slows-serving.md)
 - [A peer could send unfinished messages without ever being charged](connections/unfinished-messages.md)
 - [One stranger could make a joiner's serving threads spin for ever](connections/padded-proof-hangs-serving.md)
 - [Slow peers that held every reservation delayed others' large answers](connections/reservations-hold-others-up.md)

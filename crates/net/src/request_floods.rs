@@ -98,7 +98,7 @@ pub(crate) async fn run(hub: Arc<Hub>) {
 
 fn is_receiving_reply(hub: &Hub) -> bool {
     let mut handles = hub.peers().into_iter().filter_map(|(peer, _)| hub.handle(peer));
-    handles.any(|it| it.budget.max_reply_bytes() > 0 && it.traffic.unfinished_bytes() > 0)
+    handles.any(|it| it.is_receiving_reply())
 }
 
 fn callers(hub: &Hub) -> Vec<Caller> {

@@ -237,7 +237,7 @@ async fn judge_headers(hub: &Hub, peer: PeerId) -> Result<(), ConnectionError> {
 /// The kind of a message, which is `None` if it belongs to the base protocol.
 fn classify(raw: Option<&Raw>, handle: &ConnectionHandle) -> MessageKind {
     match raw.map(Raw::class) {
-        Some(Ok(Class::Response { .. })) if handle.budget.take_reply() => MessageKind::AwaitedReply,
+        Some(Ok(Class::Response { id })) if handle.take_reply(id) => MessageKind::AwaitedReply,
         Some(Ok(Class::Request)) => MessageKind::Request,
         _ => MessageKind::Gossip,
     }

@@ -1,6 +1,7 @@
 //! The part of a connection that other threads see: who the peer is, and a way to send to it.
 
 mod large_answer;
+mod open_requests;
 mod outbox;
 mod traffic;
 
@@ -9,10 +10,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use larkspur_queue::{Class, Service};
 use larkspur_wire::{Encoding, Outgoing, Raw, Request};
+use parking_lot::Mutex;
 
 pub(crate) use self::large_answer::LargeAnswer;
 pub use self::large_answer::Refill;
 use self::large_answer::{AskAgain, Envelope};
+use self::open_requests::OpenRequests;
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
 pub(crate) use self::traffic::Traffic;
 use crate::event::PeerInfo;
@@ -29,6 +32,7 @@ pub(crate) struct ConnectionHandle {
     pub(crate) has_lied: AtomicBool,
     /// What its answers so far [count for](crate::limits::CodeBonus) beyond their bytes.
     pub(crate) bonus_bytes: AtomicU64,
+    open_requests: Mutex<OpenRequests>,
 }
 
 impl ConnectionHandle {
@@ -41,7 +45,16 @@ impl ConnectionHandle {
         let outbox = Outbox::new(budget.clone());
         let has_lied = AtomicBool::new(false);
         let bonus_bytes = AtomicU64::new(0);
-        Self { info, layout, outbox, traffic, budget, has_lied, bonus_bytes }
+        Self {
+            info,
+            layout,
+            outbox,
+            traffic,
+            budget,
+            has_lied,
+            bonus_bytes,
+            open_requests: Mutex::default(),
+        }
     }
 
     /// Queues `raw`, unless the peer does not speak its protocol.
@@ -55,13 +68,30 @@ impl ConnectionHandle {
     }
 
     fn expect_reply(&self, raw: &Raw) {
-        let Ok((_, encoding, request)) = Request::decode(raw) else {
+        let Ok((id, encoding, request)) = Request::decode(raw) else {
             return self.budget.expect_reply(0);
         };
+        self.open_requests.lock().on_sent(id);
         self.budget.expect_reply(request.max_accepted_bytes(encoding));
         if request.may_have_large_answer(encoding) {
             self.budget.expect_large_reply(Service::of(raw));
         }
+    }
+
+    /// Counts a reply that has come under `id`, and says whether one was awaited.
+    pub(crate) fn take_reply(&self, id: u64) -> bool {
+        self.open_requests.lock().on_reply(id);
+        self.budget.take_reply()
+    }
+
+    /// Whether a frame is arriving that may be a reply.
+    pub(crate) fn is_receiving_reply(&self) -> bool {
+        self.budget.max_reply_bytes() > 0 && self.traffic.unfinished_bytes() > 0
+    }
+
+    /// Whether a reply is arriving, or should soon.
+    pub(crate) fn is_reply_due(&self) -> bool {
+        self.is_receiving_reply() || self.open_requests.lock().has_any()
     }
 
     /// Queues an answer, unless the peer does not speak its protocol.

@@ -348,6 +348,23 @@ fn requests_that_no_answer_has_earned_are_read_slowly_even_without_a_download_ca
     assert!(start.elapsed() > Duration::from_secs(1));
 }
 
+#[test]
+fn a_request_that_is_never_answered_does_not_keep_a_node_that_is_behind_from_reading_requests() {
+    let [(_server, _), (node, server)] = pair(config(), Config { needs_peers: false, ..config() });
+    node.network.send(server, request(0));
+    node.network.set_needs_peers(true);
+    let (mut joiner, (peer, _)) = (Client::in_subnet(1, &node), node.connected());
+    let (answer, start) = (reply(1, 33_000), Instant::now());
+    // Unearned, these requests would take four times our patience.
+    for nth in 0..1000 {
+        joiner.send_raw(&request(1000));
+        node.message();
+        node.network.send(peer, answer.clone());
+        joiner.raw();
+        assert!(start.elapsed() < PATIENCE, "request {nth} is the last that was read");
+    }
+}
+
 /// Those bytes have crossed our link, although we have not read them.
 #[test]
 fn a_host_whose_requests_pile_up_in_many_sockets_is_dropped_once_we_need_the_downlink() {
