@@ -29,8 +29,11 @@ That follower then took 1.1 and 1.2 copies. With eleven of the twelve peers rest
 
 ## Cost
 
-An old large block takes one more round trip. A server reads the whole block for each request for chunks, since the checksum covers all of it: up to 256 times what it sends.
-A request for the header alone has always cost as much. A cache of one block was not added, since two askers would evict each other.
+An old large block takes one more round trip.
+
+At first a server read the whole block for each request for chunks, since a record's checksum covers all of it. A tester of the fix had eight honest followers make it read 9.1 GB to send 128 MB. That is now 0.3 GB.
+It now reads the block once, and keeps a checksum of each 4 KiB in memory: at most 1 MiB for the largest block log. A cache of whole blocks was not chosen, since askers at different blocks would evict each other.
+`a_block_on_disk_is_read_whole_only_once_for_all_its_chunks_and_none_is_sent_damaged` tests that.
 
 Peers keep no signed list for an old block. So a forged chunk shows only at its end, which costs one more copy and its sender a ban.
 

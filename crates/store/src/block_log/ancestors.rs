@@ -4,11 +4,13 @@
 //! thread waits for an append, and no append waits for them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_chain::Header;
 
 use super::contents::{Entry, Place};
+use super::parts::Checksums;
 use crate::files::Location;
 
 /// The checked blocks that are whole and in the log's files, by number.
@@ -22,6 +24,8 @@ struct Link {
     oldest: u64,
     location: Location,
     salt: u64,
+    /// Set once a part of it has been asked for.
+    checksums: Option<Arc<Checksums>>,
 }
 
 impl Ancestors {
@@ -39,7 +43,14 @@ impl Ancestors {
             let salt = salt(location.start.file);
             self.0.insert(
                 number,
-                Link { hash: entry.hash, parent: entry.parent, oldest, location, salt },
+                Link {
+                    hash: entry.hash,
+                    parent: entry.parent,
+                    oldest,
+                    location,
+                    salt,
+                    checksums: None,
+                },
             );
         }
     }
@@ -60,9 +71,34 @@ impl Ancestors {
         (oldest < child.number).then_some(oldest)
     }
 
-    /// Where block `number` is, and the salt of that file.
-    pub(super) fn place(&self, number: u64) -> Option<(Location, u64)> {
-        self.0.get(&number).map(|link| (link.location, link.salt))
+    /// Where block `number` is, and the salt of that file, if it is one of those ancestors.
+    pub(super) fn place(
+        &self,
+        number: u64,
+        child: &Header,
+        retained: u64,
+    ) -> Option<(Location, u64)> {
+        let numbers = self.oldest(child, retained)?..child.number;
+        self.0
+            .get(&number)
+            .filter(|_| numbers.contains(&number))
+            .map(|link| (link.location, link.salt))
+    }
+
+    pub(super) fn checksums(&self, number: u64) -> Option<Arc<Checksums>> {
+        self.0.get(&number)?.checksums.clone()
+    }
+
+    /// Keeps the `checksums` of block `number`, if that is still at the `place` where they were found.
+    pub(super) fn set_checksums(
+        &mut self,
+        number: u64,
+        place: (Location, u64),
+        checksums: Arc<Checksums>,
+    ) {
+        if let Some(link) = self.0.get_mut(&number).filter(|it| (it.location, it.salt) == place) {
+            link.checksums = Some(checksums);
+        }
     }
 
     pub(super) fn count(&self) -> u64 {

@@ -14,9 +14,11 @@ mod contents;
 mod files;
 mod format_10;
 mod notes;
+mod parts;
 
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use alloy_primitives::B256;
@@ -30,7 +32,9 @@ pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
 pub use self::notes::{Abandoned, ChainNotes, Highest, Skip, SourceNotes, Tagged};
-use crate::files::{Folder, Header, Log, Records, record_bytes};
+use self::parts::Checksums;
+pub use self::parts::OpenBlock;
+use crate::files::{Folder, Header, Log, Name, Records, record_bytes};
 use crate::{Error, Options, Result};
 
 /// A store's block log. Any thread may use it.
@@ -267,11 +271,28 @@ impl BlockLog {
         number: u64,
         child: &larkspur_chain::Header,
     ) -> Option<SavedBlock> {
-        let ancestors = self.ancestors.lock();
-        let numbers = ancestors.oldest(child, self.retained_blocks)?..child.number;
-        let (location, salt) = ancestors.place(number).filter(|_| numbers.contains(&number))?;
-        drop(ancestors);
+        let (location, salt) = self.ancestors.lock().place(number, child, self.retained_blocks)?;
         read_block(&self.folder, location, salt).ok()?
+    }
+
+    /// The same, to be read in parts.
+    pub(crate) fn open_ancestor(
+        &self,
+        number: u64,
+        child: &larkspur_chain::Header,
+    ) -> Option<OpenBlock> {
+        let ancestors = self.ancestors.lock();
+        let place @ (location, salt) = ancestors.place(number, child, self.retained_blocks)?;
+        let known = ancestors.checksums(number);
+        drop(ancestors);
+        let checksums = known.or_else(|| {
+            let saved = read_block(&self.folder, location, salt).ok()??;
+            let checksums = Arc::new(Checksums::of(&saved, location));
+            self.ancestors.lock().set_checksums(number, place, checksums.clone());
+            Some(checksums)
+        })?;
+        let file = self.folder.open(Name::BlockLog(location.start.file)).ok()??;
+        Some(OpenBlock { folder: self.folder.clone(), file, checksums })
     }
 
     /// What it takes beyond its part of the slack.

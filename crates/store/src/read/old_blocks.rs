@@ -11,8 +11,8 @@ use larkspur_chain::{Header, TrustedHeader};
 use parking_lot::RwLock;
 
 use super::reader::Published;
-use crate::SavedBlock;
 use crate::shared::Shared;
+use crate::{OpenBlock, SavedBlock};
 
 /// A handle to a store's saved blocks. It does not keep the store open, and has none once that is closed.
 #[derive(Clone, Debug, Default)]
@@ -51,5 +51,10 @@ impl OldBlocks {
     /// Block `number`, if it is one of those and can be read.
     pub fn read(&self, number: u64, child: &Header) -> Option<SavedBlock> {
         self.shared.upgrade()?.blocks.ancestor(number, child)
+    }
+
+    /// The same, to be read in parts.
+    pub fn open(&self, number: u64, child: &Header) -> Option<OpenBlock> {
+        self.shared.upgrade()?.blocks.open_ancestor(number, child)
     }
 }

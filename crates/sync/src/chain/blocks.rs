@@ -10,7 +10,7 @@ use std::sync::Arc;
 use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_store::{OldBlocks, SavedBlock};
+use larkspur_store::{OldBlocks, OpenBlock, SavedBlock};
 use larkspur_wire::Response;
 use parking_lot::RwLock;
 
@@ -52,10 +52,14 @@ impl Blocks {
         old.read(number, &header).map(|saved| (saved.signed, saved.block))
     }
 
-    /// The same without its header, if it has this hash.
-    pub(super) fn served_with_hash(&self, number: u64, block_hash: B256) -> Option<Bytes> {
-        let (signed, block) = self.served(number)?;
-        (signed.header.block_hash == block_hash).then_some(block)
+    /// Block `number` on the disk, if it has this hash and leads to one that is here.
+    pub(super) fn open_old(&self, number: u64, block_hash: B256) -> Option<OpenBlock> {
+        let (later, _) = self.usable.read().range(number..).next()?.1.clone();
+        if later.has_access_list() {
+            return None;
+        }
+        let old = self.old.read().clone();
+        old.open(number, &later).filter(|block| block.block_hash() == block_hash)
     }
 
     /// Whether any of `count` blocks from `first` on is missing in memory, and a later one is not.

@@ -251,3 +251,28 @@ fn saved_chunks_are_not_fetched_again_however_far_behind_a_node_restarts() {
         assert!(!node.engine.chain().has_restored_chunks(3));
     }
 }
+
+#[test]
+fn a_block_on_disk_is_read_whole_only_once_for_all_its_chunks_and_none_is_sent_damaged() {
+    let (chain, mut node) = restarted_without_headers(140, 0);
+    catch_up_by_chunks(&mut node, &chain);
+    let (header, block) = (&chain.headers[4], &chain.blocks[4]);
+    let is_served = |index: &usize| {
+        let indices = [*index].into_iter().collect();
+        let wanted =
+            WantedChunks { number: 4, block_hash: header.block_hash, indices, with_list: false };
+        let answer = node.engine.chain().answer(&Request::GetChunks { wanted, bytes: 1 }).unwrap();
+        assert!(answer.is_refusal() || answer == wanted.answer_from(1, block, || None));
+        !answer.is_refusal()
+    };
+    let count = larkspur_chain::Chunking::of(header).count();
+    let before = node.disk.traffic().read_bytes;
+    assert_eq!((0..count).filter(is_served).count(), count);
+    let read_bytes = node.disk.traffic().read_bytes - before;
+    assert!(read_bytes < 5 * block.len() as u64, "{read_bytes} bytes were read");
+
+    for path in node.disk.block_log_files() {
+        (0..node.disk.size(&path)).step_by(100_000).for_each(|at| node.disk.flip_bit(&path, at));
+    }
+    assert!((0..count).filter(is_served).count() < count);
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{ChunkList, Header, TrustedChunkList};
+use larkspur_chain::{ChunkList, Chunking, Header, TrustedChunkList};
 use larkspur_wire::{Chunks, MAX_CHUNKED_BLOCKS, Response, WantedChunks};
 use parking_lot::RwLock;
 
@@ -26,13 +26,12 @@ impl ServedChunks {
     /// The answer in about `bytes`, from the whole block if `blocks` has that, in memory or on disk.
     pub(crate) fn answer(&self, wanted: &WantedChunks, bytes: u64, blocks: &Blocks) -> Response {
         if self.reads_disk(wanted, blocks) {
-            let block = blocks.served_with_hash(wanted.number, wanted.block_hash);
-            let mut answer = wanted.answer_from(bytes, &block.unwrap_or_default(), || None);
-            // An answer that waits for the uplink must not keep the whole block in memory.
-            if let Response::Chunks(Chunks { chunks, .. }) = &mut answer {
-                chunks.iter_mut().for_each(|chunk| *chunk = Bytes::copy_from_slice(chunk));
-            }
-            return answer;
+            let block = blocks.open_old(wanted.number, wanted.block_hash);
+            let chunk_at = |index| {
+                let block = block.as_ref()?;
+                block.read(Chunking::new(block.bytes()).range(index))
+            };
+            return wanted.answer(bytes, chunk_at, || None);
         }
         // A block enters `blocks` before its chunks leave here, so under this lock it is in one or the other.
         let all = self.0.read();
@@ -44,7 +43,7 @@ impl ServedChunks {
         }
     }
 
-    /// Whether the `wanted` chunks can only be on disk. The whole block is then read, since its checksum covers all of it.
+    /// Whether the `wanted` chunks can only be on disk.
     pub(crate) fn reads_disk(&self, wanted: &WantedChunks, blocks: &Blocks) -> bool {
         let is_arriving = self.0.read().get(&wanted.number).is_some_and(|it| !it.chunks.is_empty());
         !is_arriving && blocks.reads_disk(wanted.number, 1)
