@@ -12,7 +12,7 @@ Only the headers of the window and the store's own note said how far the validat
 
 ## Fix
 
-The last known handover counts too.
+The last known handover counts too. Like any node that is behind, this one then confirms replayed blocks up to there, by their dates if no peer has their headers.
 
 ## Test
 
