@@ -36,7 +36,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
-| [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_a_flood_has_a_link_of_3_mbit_for_nine_seconds` |
+| [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
 ## Blocks

@@ -37,7 +37,6 @@ mod network;
 mod node_url;
 mod order;
 pub mod peer_manager;
-mod request_floods;
 pub mod rlpx;
 mod uplink;
 mod waking;

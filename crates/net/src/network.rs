@@ -24,7 +24,7 @@ use crate::identity::Contact;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::waking::Waking;
-use crate::{bind, dialler, listener, request_floods};
+use crate::{bind, dialler, listener};
 
 /// One thread receives more than this many cores can verify.
 const CORES_PER_HELPER: usize = 4;
@@ -81,7 +81,6 @@ impl NetworkHandle {
         let discovery = Discovery::start(&hub, udp, exchanges)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
-        tokio::spawn(request_floods::run(hub.clone()));
         tokio::spawn(hub.uplink.clone().run());
         Ok(Self { hub, discovery, threads, waking })
     }

@@ -1,6 +1,6 @@
 # Many connections of one host fill a thin link
 
-Fixed on 8 Mbit/s. On 3 Mbit/s such a host can still make a node unready for about ten seconds before it is dropped.
+Half fixed: a subnet's connections share their first allowances. The kernel's buffers are still open.
 
 ## How it showed
 
@@ -20,10 +20,17 @@ In one run the link carried 26 MB in the first 25 s. Of that we had read 11 MB f
 ## Fix
 
 The first 128 KiB of each connection now come out of 1 MiB for its subnet, which refills at 8 KiB a second and outlasts the connection. That is eight connections' worth, since honest nodes
-share addresses.
+share addresses. The run above was not repeated. Nothing is kept for the buffers.
 
-Once a second the node also asks the kernel how much lies unread on each connection that waits for the limit (`request_floods.rs`). A subnet floods if it has over 2 MiB of unpaid requests, and has added
-over 256 kB in each of three seconds. If the node is behind then, or a reply has been arriving at each of those looks, the subnet's heaviest host loses its waiting connections, and waits for up to 90 s.
+- *Receive buffers of 64 KiB* were tried, by the kernel's `tcp_rmem`. The node was still unready at 1, 4 and 5 of 30 looks. And such a buffer would limit each server that is 100 ms away to about 5 Mbit/s.
+- *Fewer connections for each host* was not tried. Honest nodes share addresses.
+
+Neither would stop the host from sending the same bytes without regard to TCP. A firewall in front of the link can limit the connections of one address.
+
+## Dropping such a host was built, and undone
+
+Once a second the node asked the kernel how much lay unread on each connection that waited for the limit. A subnet flooded if it had over 2 MiB of unpaid requests, and had added
+over 256 kB in each of three seconds. If the node was behind then, or had been receiving replies all that time, the subnet's heaviest host was dropped for up to 90 s.
 
 A mock host sent requests for unknown codes to a follower of one server, with a block of 50 kB every 2 s. Each run had 70 looks, 2 s apart.
 
@@ -35,25 +42,17 @@ A mock host sent requests for unknown codes to a follower of one server, with a 
 
 This host is weaker on 8 Mbit/s than the first one, whose script is lost.
 
-- *Dropping by the backlog alone* was not built. Two dozen honest joiners behind one address can have 2 MiB outstanding. Unlike a flood, they then stop sending.
-- *Acting only once the node is behind* came first, and gave 12 and 13 looks on 3 Mbit/s. A node counts as behind only when its root is nearly stale.
+**The wrong guess** was that honest askers wait for their answers, and so soon stop adding to the pile. Each does, but a site's nodes start one after another.
+A tester had 24 real joiners behind one address copy small codes from a follower of large blocks, and they were dropped as a flood. That is worse than the bug.
 
-- *Receive buffers of 64 KiB* were tried, by the kernel's `tcp_rmem`. The node was still unready at 1, 4 and 5 of 30 looks. And such a buffer would limit each server that is 100 ms away to about 5 Mbit/s.
-- *Fewer connections for each host* was not tried. Honest nodes share addresses.
-
-Neither would stop the host from sending the same bytes without regard to TCP. A firewall in front of the link can limit the connections of one address.
+Acting only once the node is behind had given 12 and 13 looks on 3 Mbit/s, and would drop that site whenever its server fell behind. No threshold can part the two: a flood of 130 connections
+needs to send no more on each than an honest joiner does. A fix must slow such a host, and not drop it.
 
 ## Cost
 
-An honest site is dropped too, if its requests pile up in that way while the node waits for replies. Its requests would by then wait for 16 s.
-
-## What is left
-
-On 3 Mbit/s the 2 MiB take nine seconds to gather, and longer while handshakes share the link. The host can begin again after its wait. Less would be too little to tell it from a site.
-A connection that owes us a reply is not counted, and neither is a flood that is spread over many subnets.
+None.
 
 ## Test
 
-`a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`, shows the first allowance.
-`a_host_whose_requests_pile_up_in_many_sockets_is_dropped_once_we_need_the_downlink`, in `crates/net/tests/sockets/budgets.rs`, fails without the second fix.
-In `crates/net/src/request_floods.rs`, `a_site_whose_nodes_wait_for_their_answers_stays_however_much_they_have_asked` is the guard, and `known_issue_a_flood_has_a_link_of_3_mbit_for_nine_seconds` shows what is left.
+`a_host_gains_nothing_by_spreading_its_requests_over_new_connections`, in `crates/net/src/limits/requests.rs`. It shows the first allowance. `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host`, in `crates/net/tests/sockets/budgets.rs`, shows the buffers:
+100 connections got 6.8 MB across, of which the node had read 1.4 MB.

@@ -8,6 +8,6 @@ Fixed. It was found by reading.
 
 **Fix.** A connection also notes the ids of its requests. The node waits for a reply only while one is arriving, or a request of the last 30 s is open. A later reply is still let in.
 
-**Cost.** None known. A caller that has left a request unanswered is still [not watched for floods](many-connections-fill-a-thin-link.md#what-is-left), since its unread bytes may be that reply.
+**Cost.** None known.
 
 **Test.** `a_request_that_is_never_answered_does_not_keep_a_node_that_is_behind_from_reading_requests`, in `crates/net/tests/sockets/budgets.rs`.

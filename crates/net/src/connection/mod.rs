@@ -216,7 +216,7 @@ async fn read(
             }
             let sent_bytes = handle.traffic.sent() + handle.bonus_bytes.load(Ordering::Relaxed);
             let paid = requests.pay(bytes, sent_bytes, needs_downlink);
-            handle.traffic.pause_for_request(bytes, paid).await;
+            handle.traffic.pause_for(paid).await;
         }
     }
 }

@@ -84,14 +84,10 @@ impl ConnectionHandle {
         self.budget.take_reply()
     }
 
-    /// Whether a frame is arriving that may be a reply.
-    pub(crate) fn is_receiving_reply(&self) -> bool {
-        self.budget.max_reply_bytes() > 0 && self.traffic.unfinished_bytes() > 0
-    }
-
     /// Whether a reply is arriving, or should soon.
     pub(crate) fn is_reply_due(&self) -> bool {
-        self.is_receiving_reply() || self.open_requests.lock().has_any()
+        let is_arriving = self.budget.max_reply_bytes() > 0 && self.traffic.unfinished_bytes() > 0;
+        is_arriving || self.open_requests.lock().has_any()
     }
 
     /// Queues an answer, unless the peer does not speak its protocol.

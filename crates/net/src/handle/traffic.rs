@@ -7,8 +7,6 @@ pub(crate) struct Traffic {
     received: AtomicU64,
     /// What had been received at the end of the last frame.
     finished: AtomicU64,
-    /// The size of the request that is being paid for by waiting, if one is.
-    unpaid: AtomicU64,
     sent: AtomicU64,
     /// What had been sent at the end of our last ping.
     pinged: AtomicU64,
@@ -35,17 +33,6 @@ impl Traffic {
     /// How much has arrived of a frame that is not complete.
     pub(crate) fn unfinished_bytes(&self) -> usize {
         self.received().saturating_sub(self.finished.load(Relaxed)) as usize
-    }
-
-    pub(crate) fn unpaid_bytes(&self) -> u64 {
-        self.unpaid.load(Relaxed)
-    }
-
-    /// Counts a request of `bytes` as unpaid, and reading as paused, until it is `paid`.
-    pub(crate) async fn pause_for_request(&self, bytes: usize, paid: impl Future<Output = ()>) {
-        self.unpaid.store(bytes as u64, Relaxed);
-        self.pause_for(paid).await;
-        self.unpaid.store(0, Relaxed);
     }
 
     pub(crate) fn count_sent(&self, bytes: usize) {

@@ -18,7 +18,7 @@ mod unasked;
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
 pub(crate) use self::cap::{Cap, Meter};
 pub use self::memory::Charge;
-pub(crate) use self::requests::{CodeBonus, MAX_SAVED_BYTES, RequestAllowance, UNEARNED_RATE};
+pub(crate) use self::requests::{CodeBonus, RequestAllowance, UNEARNED_RATE};
 pub(crate) use self::send_buffers::SendBuffer;
 pub(crate) use self::transfers::Reservation;
 pub use self::unasked::Unasked;

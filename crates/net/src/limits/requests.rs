@@ -37,7 +37,7 @@ const BONUS_PAUSE: Duration = Duration::from_secs(600);
 const FIRST_BYTES: u64 = 128 << 10;
 
 /// What can be saved up: as much as may wait to be served.
-pub(crate) const MAX_SAVED_BYTES: u64 = 2 << 20;
+const MAX_SAVED_BYTES: u64 = 2 << 20;
 
 /// What answers with code count for beyond their own bytes. Codes that are alike compress to far less than
 /// their hashes, so each counts for enough to earn its hash.

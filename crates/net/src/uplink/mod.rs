@@ -84,12 +84,6 @@ impl Uplink {
         socket.acks.arrived_bytes((*socket.half).as_ref())
     }
 
-    /// How many bytes of `peer` wait in its socket to be read.
-    pub(crate) fn unread_bytes(&self, peer: PeerId) -> u64 {
-        let half = self.state.lock().sockets.get(&peer).map(|socket| socket.half.clone());
-        half.and_then(|half| rustix::io::ioctl_fionread((*half).as_ref()).ok()).unwrap_or(0)
-    }
-
     /// Serves the queue's timer, until the network stops.
     pub(crate) async fn run(self: Arc<Self>) {
         loop {

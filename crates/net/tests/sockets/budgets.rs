@@ -365,37 +365,28 @@ fn a_request_that_is_never_answered_does_not_keep_a_node_that_is_behind_from_rea
     }
 }
 
-/// Those bytes have crossed our link, although we have not read them.
+/// These bytes have crossed our link. The limit on requests holds only for what we read.
 #[test]
-fn a_host_whose_requests_pile_up_in_many_sockets_is_dropped_once_we_need_the_downlink() {
-    let follower =
-        Config { needs_peers: false, max_peers: 150, unasked: Some(Baseline::LEAST), ..config() };
-    let [(_server, _), (node, server)] = pair(config(), follower);
-    node.network.report_peer(server, Reputation::Useful);
-    let neighbour =
-        Client::over(socket_from([127, 0, 1, 2], &node), &node, &random_key(), &[Protocol::Snap]);
-    let neighbour = (neighbour, node.connected().0);
-    let stay = [server, neighbour.1];
+fn known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host() {
+    let node = Node::start(Config { needs_peers: false, max_peers: 150, ..config() });
     let mut flood =
         Vec::from_iter((0..100).map(|_| (Client::in_subnet(1, &node), node.connected().0)));
-    flood.push(neighbour);
     let hashes = (0..100u8).map(|n| keccak256([n])).collect();
     let request = Request::GetByteCodes { hashes, bytes: 1 }.encode(1, Encoding::Snap);
-    node.network.send(server, request.clone());
-    node.network.set_needs_peers(true);
-    let (network, start) = (&node.network, Instant::now());
-    // As over a link of 5 Mbit/s.
-    for round in (0..120).take_while(|_| network.peers().len() > stay.len()) {
-        thread::sleep((Duration::from_millis(500) * round).saturating_sub(start.elapsed()));
-        for (client, _) in &mut flood {
-            client.send(client.layout.id(&request).unwrap(), &request.payload).ok();
+    let (start, mut written) = (Instant::now(), 0);
+    for (client, _) in &mut flood {
+        let mut frames = Vec::new();
+        while frames.len() < 64 << 10 {
+            client.sealer.seal(client.layout.id(&request).unwrap(), &request.payload, &mut frames);
         }
-        let read: u64 = flood.iter().map(|(_, peer)| network.received(*peer)).sum();
-        let allowed = 2 * MIB as u64 + 128_000 * (1 + start.elapsed().as_secs());
-        assert!(read <= allowed, "{read} bytes were read");
+        socket2::SockRef::from(&client.stream).set_send_buffer_size(4096).unwrap();
+        client.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        written += client.stream.write(&frames).unwrap_or(0) as u64;
     }
-    assert_eq!(Vec::from_iter(network.peers().iter().map(|(peer, _)| *peer)), stay);
-    assert!(gets_no_handshake(1, &node));
+    let read: u64 = flood.iter().map(|(_, peer)| node.network.received(*peer)).sum();
+    let allowed = 2 * MIB as u64 + 128_000 * (1 + start.elapsed().as_secs());
+    assert!(read <= allowed, "it has become worse: {read} bytes were read");
+    assert!(written > allowed, "it is fixed: only {written} bytes were taken");
 }
 
 /// As a flood, these requests would take three times our patience.
