@@ -298,3 +298,27 @@ Of the looser ones in the section before:
 | The reproducer of a batch that trips a rate limit | It is not in the repository, and was not read again. |
 
 Since that review, the case of three drafts is a known issue, the test of headers behind a large code bounds its other reasons, the probe's test asserts its error code, and P45's result names its exception. Nobody else has read those four changes.
+
+## A review of the fixes to the known issues
+
+A model that wrote none of them read the changes to existing tests, harnesses, judges and promises in `d76cdaac`, and from `8ad7a9d9` to `5d9a1bec`. It also compared nine adapted reproducers with their originals.
+It ran nothing, and its verdicts are model-labelled. The splits of `backends.rs`, `last_writes.rs`, `access_lists.rs` and `budgets.rs` lost no test.
+
+| test | change | verdict |
+|---|---|---|
+| `upgrade-healing`, `upgrade-heard` | With no peer, the node had to confirm nothing. It must now confirm each block up to its saved handover. | **Looser.** Only dates vouch for most of those blocks, so a second one with an early date would be confirmed too. The stories should offer one and demand its refusal, as a known issue if need be. Past the handover they are stricter: nothing may be written. |
+| `such_a_block_is_not_confirmed_for_an_echo…` | It is renamed, and the empty peer no longer shows the draft's header. | **Looser**, and not listed by its author. It now asserts that the draft is shown to nobody, but a peer may get it elsewhere. The echo should come back, with the refusal after it. |
+| `random_networks_keep_every_promise_and_converge` | It failed when 400 seeds had no "changes hidden", and now runs up to 4,000 to meet each event. | **Looser** outside CI: an event may become ten times rarer unnoticed. The others should be demanded of the first 400, and that lie should be staged. |
+| The check of a block's logs, in `rpc.md` (P104) | Logs that are too many for one answer are not compared with the bloom. | **Weaker**, and not listed as open. A backend without its receipts is believed, where the call failed. An empty answer that the bloom allows should be an error, or P104 and the known issues should name the case. |
+| P37; `loser`; `relay.go`; `submit_block`; `after_a_pause…`; the tests that expected `Unlinked` | A node that has not heard writes nothing, also at block 0 or under a restart's file. Peers that were silent now answer a request for a header. | Stricter for P123. **Weaker** for P37, whose row rightly says broken. It should also name a node whose only witness is connected but silent. |
+| The reproducer of a wrong block after a large heal | Its control takes "needs block", where it demanded a confirmation. | **Looser.** Without `--kept`, a node that confirms nothing passes both runs. The control should demand that the next block is confirmed. |
+| The reproducer of a late peer's proof | The rival comes from a peer. A submitted one must be refused. | As strict for passing the proof on. The submitted case is P45's known issue. |
+| P45 | The promise has no exception again, and the row says broken. | Stricter. The row omits a peer's misdated handover, which `docs/known-issues.md` has. |
+| `a_receipt_waits_for_its_block…`, and that wait in `rpc.md` | It waits only for a block that it has given. | Right, though the promise is narrower: the old wait stalled ethers. A new test has the old case. |
+| Three tests in `tenure.rs` | The same peer survives, once a caller has come. | Right: the old ones demanded that a server is dropped for nobody. |
+| `cli/votes.rs`; `a_new_network_begins…` | A second block has other changes, or `--instead-of`. Two tests of exemptions gave way to refusals. | Right: the exemptions and `made.json` are gone. |
+| Two tests of a range's witness; `send_buffers.rs`; `is_stuck_after`; `routers.rs`; two tests that sign twice | The head's bloom is empty. Buffers hold noise. A pass counts as it begins. The mock counts commands. The keys' records are deleted. | As strict. |
+| The seven other reproducers | A copy of the key signs the second block. | As strict. None of the nine was run on a build that has its bug. |
+| Three renamed known issues; the lonely seeds; new signatures and shared functions | They follow the code. | As strict. |
+| The known issues that became plain; `during_heals.rs`; `upgrade-chunks`; the block log's bound; the probes and the alerts | They assert the fix, add cases, or excuse less. | Stricter. |
+| `d76cdaac` | It bounds the reasons, names an error code, makes three drafts a known issue, and adds P45's exception. | Stricter, or as strict. All three tests have since become plain. |
