@@ -17,8 +17,10 @@ func (h *history) status(e event) {
 	h.hold("signed", e, s.Head == nil || isMade || s.State == "syncing" && slices.ContainsFunc(h.chains, isStray))
 	h.hold("honest", e, s.Lies == 0 || h.during(e, "liars"))
 	for _, liar := range s.Liars {
-		_, isHonest := honestTaps.Load(strings.Split(liar.Addr, ":")[0])
-		h.hold("honest", e, !isHonest)
+		ip := strings.Split(liar.Addr, ":")[0]
+		_, isHonest := honestTaps.Load(ip)
+		_, isReal := realNodes.Load(ip)
+		h.hold("honest", e, !isHonest && (!isReal || h.during(e, "other files")))
 	}
 	p, isTrue := h.named(e)
 	if s.Root != nil || s.State == "synced" {

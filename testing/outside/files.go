@@ -109,6 +109,7 @@ func trustStrangers(name, way string) {
 	l := newJoiner(c, name)
 	n := l.joiner.ownFile()
 	n.begin("liars")
+	n.begin("other files")
 	l.oneWay(honest)
 	l.oneWay(stranger)
 	c.extend(3)
@@ -138,6 +139,7 @@ func rehearseRestart(name, way string) {
 	l := newJoiner(c, name)
 	n := l.joiner.ownFile()
 	n.begin("liars")
+	n.begin("other files")
 	l.oneWay(honest)
 	c.extend(3)
 	honest.hand(c, 1)
@@ -171,6 +173,7 @@ func restartAmongUnequals(name, way string) {
 		l.oneWay(chosen)
 		l.joiner.ownFile().found(genesis)
 		l.joiner.begin("liars") // each meets headers under a file that it does not have yet
+		l.joiner.begin("other files")
 		l.joiner.load()
 	}
 	c.extend(2)

@@ -35,6 +35,7 @@ func haltAndRestart() {
 	(&attacker{node: first}).once(headers, proof)
 	restart(c, nodes, "equivocation")
 	beginFor(nodes, "liars") // under the new file it proves nothing
+	beginFor(nodes, "other files")
 	for _, n := range nodes {
 		(&attacker{node: n}).once(headers, proof)
 	}

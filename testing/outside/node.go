@@ -96,9 +96,13 @@ func newIP() string {
 	return fmt.Sprintf("%s.%d.%d", subnet, n%250, 1+n/250%250)
 }
 
+// realNodes has the addresses of all nodes. One may name another as a liar only if their network files differ.
+var realNodes sync.Map
+
 func newNode(c *chain, name string, flags ...string) *node {
 	n := &node{name: name, ip: newIP(), chain: c, network: c.file, disk: newDisk(name), flags: flags}
 	named.Store(name, n)
+	realNodes.Store(n.ip, true)
 	n.mustFollow(c, 0)
 	atExit(func() { n.isRetired.Store(true); n.disk.thaw(); n.end(syscall.SIGKILL) })
 	return n

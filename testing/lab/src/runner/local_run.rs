@@ -151,7 +151,10 @@ impl LocalRun {
         let checker = Arc::new(start_checker(&launcher, &local)?);
         let count = |who: fn(&Member) -> bool| local.iter().filter(|member| who(member)).count();
         let (joiners, honest_peers) = (count(Member::is_joiner), count(Member::is_honest_peer));
-        let env = NodeEnv { joiners, honest_peers, links, cores, checker, launcher };
+        let honest_names = (topology.iter().filter(|member| member.is_larkspur()))
+            .map(|member| (larkspur_net::node_id(&member.key.public_key()), member.name.clone()))
+            .collect();
+        let env = NodeEnv { joiners, honest_peers, honest_names, links, cores, checker, launcher };
 
         let node = |member: &&Member| match part.nodes.iter().find(|n| n.name == member.name) {
             Some(record) => Node::resume(member, record.clone(), &env),

@@ -1,5 +1,6 @@
 //! One node of this machine through all its restarts: its process, its disk and its figures.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io;
 use std::net::{SocketAddr, TcpStream};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::hex;
 use larkspur::DataDir;
 use larkspur::units::size;
+use larkspur_net::NodeId;
 use larkspur_state::clone_store;
 use rustix::process::Signal;
 
@@ -49,6 +51,8 @@ pub(super) struct NodeEnv {
     /// How many joiners there are, and honest peers.
     pub(super) joiners: usize,
     pub(super) honest_peers: usize,
+    /// The names of all those, on any machine, by their ids.
+    pub(super) honest_names: HashMap<NodeId, String>,
     pub(super) links: Links,
     pub(super) cores: Cores,
     pub(super) checker: Arc<Checker>,

@@ -254,7 +254,22 @@ fn measure_folders(local_run: &mut LocalRun) {
     local_run.part.largest_folder.push((now_ms, disk_bytes));
 }
 
+/// No fault is a reason for one honest node to drop another as a liar.
+fn notice_slander(local_run: &mut LocalRun) {
+    let LocalRun { nodes, part, env, .. } = local_run;
+    for node in nodes.iter() {
+        let liars = node.observation().map(|it| it.liars).unwrap_or_default();
+        for name in liars.iter().filter_map(|liar| env.honest_names.get(&liar.id)) {
+            let failure = format!("{} has called {name} a liar, which is honest", node.member.name);
+            if !part.failures.contains(&failure) {
+                part.failures.push(failure);
+            }
+        }
+    }
+}
+
 fn measure(local_run: &mut LocalRun) -> Result<()> {
+    notice_slander(local_run);
     let LocalRun { nodes, part, env, flat_bytes, .. } = local_run;
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
     let minute = now_ms.saturating_sub(part.clock_ms) / 60_000;

@@ -41,6 +41,13 @@ pub(super) struct Observation {
     pub(super) verified_bytes: u64,
     pub(super) heal_bytes: u64,
     pub(super) heal_seconds: f64,
+    pub(super) liars: Vec<Liar>,
+}
+
+/// A peer that the node has dropped for a lie, or for a breach of the protocol.
+#[derive(Clone, Debug, Deserialize)]
+pub(super) struct Liar {
+    pub(super) id: B256,
 }
 
 impl Observation {
