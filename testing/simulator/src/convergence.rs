@@ -41,8 +41,8 @@ pub(crate) struct Convergence {
 
 impl Convergence {
     pub(crate) fn new(setup: &Setup) -> Self {
-        // A node cannot be nearer to the head than its peers are.
-        let is_prompt = !setup.is_distant();
+        // A node cannot be nearer to the head than its peers are, or than a slowed link allows.
+        let is_prompt = !setup.is_distant() && !setup.is_wide();
         Self {
             calm: setup.calm,
             by_blocks: is_prompt && !setup.root_source && setup.peers[0].has_blocks,

@@ -9,8 +9,9 @@ use larkspur_adversary::{Behaviour, spread};
 use rand::Rng;
 
 use crate::setup::{Fault, Kind, PeerSetup, Setup, own_rng};
+use crate::wide::FIRST_WIDE_SEED;
 
-/// The networks of all seeds from this one on are courted.
+/// The networks of the seeds from this one up to the wide ones are courted.
 pub(crate) const FIRST_COURTED_SEED: u64 = 3_000_000_000_000;
 
 const STREAM: u64 = 15;
@@ -23,7 +24,7 @@ const CHOOSING: Duration = Duration::from_secs(13);
 
 impl Setup {
     pub(crate) fn is_courted(&self) -> bool {
-        self.seed >= FIRST_COURTED_SEED
+        (FIRST_COURTED_SEED..FIRST_WIDE_SEED).contains(&self.seed)
     }
 
     /// Keeps the first peer, and replaces the others by its copies and by half as many fast laggards.

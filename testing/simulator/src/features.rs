@@ -133,6 +133,9 @@ impl Setup {
         if setup.is_courted() {
             setup.make_courted();
         }
+        if setup.is_wide() {
+            setup.make_wide();
+        }
         // A source that renumbers its blocks needs peers that speak only snap/1, which has no numbers.
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
         setup

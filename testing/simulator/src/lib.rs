@@ -27,6 +27,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod wide;
 mod world;
 
 use std::collections::BTreeMap;

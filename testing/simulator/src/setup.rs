@@ -3,6 +3,7 @@
 //! Each setting is drawn from far below its production value, so that a state of a few hundred
 //! leaves has many pages, requests, checkpoints, files and pivots.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
@@ -91,6 +92,8 @@ pub(crate) struct Setup {
     pub(crate) bad_gossip_time: Duration,
     /// How many subnets the bad peers share, if they do, and how many hosts each of those has.
     pub(crate) bad_addresses: Option<(usize, usize)>,
+    /// When all links are slower, and by what factor.
+    pub(crate) slow_times: Vec<(Range<Duration>, u32)>,
     /// The longest that a check, a write or a checkpoint takes.
     pub(crate) job_time: Duration,
     /// The first is honest, and fast enough to outrun the chain.
@@ -297,6 +300,7 @@ impl Setup {
             unfinished_share: 0.0,
             bad_gossip_time: Duration::ZERO,
             bad_addresses: None,
+            slow_times: Vec::new(),
             store: Options { network: NETWORK_ID, ..Options::default() },
             block_cache_bytes: 96 << 20,
             checkpoint_bytes: 128 << 20,
@@ -354,6 +358,7 @@ impl Setup {
             unfinished_share: 0.0,
             bad_gossip_time: Duration::ZERO,
             bad_addresses: None,
+            slow_times: Vec::new(),
             block_cache_bytes: 96 << 20,
             shape: Shape::draw(rng),
             root_interval: millis(500..2_000, rng),

@@ -4,6 +4,7 @@ mod downlink;
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
@@ -148,6 +149,8 @@ pub(crate) struct Links {
     uplink: Option<(u32, Duration)>,
     /// Whether joiners are told of each message's first byte, which matters only if memory is short.
     tells_first_byte: bool,
+    /// See [`Setup::slow_times`].
+    slow_times: Vec<(Range<Duration>, u32)>,
     /// The bytes that have been sent to it and by it, by the kind of message.
     traffic: [BTreeMap<(Protocol, u8), u64>; 2],
 }
@@ -158,7 +161,15 @@ impl Links {
         let uplink = setup.timed.and_then(|timed| Some((timed.uplink?, Duration::ZERO)));
         let (open, made, traffic) = Default::default();
         let tells_first_byte = setup.message_bytes < usize::MAX;
-        Self { open, made, downlink, uplink, tells_first_byte, traffic }
+        Self {
+            open,
+            made,
+            downlink,
+            uplink,
+            tells_first_byte,
+            slow_times: setup.slow_times.clone(),
+            traffic,
+        }
     }
 
     /// The bytes that the first joiner has received through a limited downlink, and sent.
@@ -319,6 +330,8 @@ impl Links {
             Some((rate, sent_by)) if from == End::Joiner(0) => (*rate, sent_by),
             _ => (link.bytes_per_second, &mut link.sent_by[usize::from(link.other == from)]),
         };
+        let slow = self.slow_times.iter().find(|(times, _)| times.contains(&time.now()));
+        let rate = slow.map_or(rate, |(_, factor)| rate.div_ceil(*factor));
         let sending = (Duration::from_secs(bytes as u64) / rate).min(LONGEST_SENDING);
         *sent_by = (*sent_by).max(time.now()) + sending;
         let last = *sent_by + link.round_trip / 2;
