@@ -185,21 +185,14 @@ func upgradesAlone() (stories []story) {
 	return append(stories, upgradeInHeal("upgrade-healing", false), upgradeInHeal("upgrade-heard", true))
 }
 
-// upgradeInHeal leaves a heal unfinished, and its only peer down. To take a block past the last handover that it has saved,
-// the node needs that peer back, or else its operator's word.
+// upgradeInHeal leaves a heal unfinished, and its only peer down. To take any block, the node needs that peer back,
+// or else its operator's word.
 func upgradeInHeal(name string, peerReturns bool) story {
 	return story{name, func() {
 		t := newOlderTrial(name)
 		last := t.chain.head()
 		t.leaveHealing()
 		t.upgradeAt(last)
-		handover := t.chain.head().Number / epochSize * epochSize
-		for _, b := range t.chain.all()[last.Number+1 : handover+1] {
-			t.until("recovers", "it confirms each block up to the handover that its peer had shown", func(status) bool {
-				return t.offerWith(patient, t.chain, b).Result != nil
-			})
-			last = b
-		}
 		t.refusesUnheard(t.chain.all()[last.Number+1])
 		t.until("votes", "it has written no block without word from a peer", func(s status) bool { return s.Root != nil && *s.Root == last.Root })
 		if peerReturns {

@@ -12,7 +12,7 @@ Only the headers of the window and the store's own note said how far the validat
 
 ## Fix
 
-The last known handover counts too. Like any node that is behind, this one then confirms replayed blocks up to there, by their dates if no peer has their headers.
+The last known handover counts too. At first it also let a node that had heard nobody confirm earlier blocks by their dates. A second reader saw that, and `a_saved_handover_is_no_word_from_a_peer` guards against it.
 
 ## Test
 

@@ -73,7 +73,7 @@ pub struct Highest {
     /// Whether it was only submitted, and refused. Its validators may then sign another for its number, so it
     /// shows only that its parent is in the chain.
     pub is_refused: bool,
-    /// The highest number that is known from anything but such a refused header.
+    /// The highest number that is known from anything but such a refused header, or the saved history of validators.
     pub heard_number: u64,
 }
 

@@ -79,12 +79,11 @@ impl Chain {
         self.headers().contains(header) || self.shown_hash(header.number) == Some(header.hash())
     }
 
-    /// Whether the node has no word from its peers, and knows only from a submitted block that the validators have got
-    /// as far as `header`. That may be of a second chain.
-    pub(crate) fn has_only_submitters_word(&self, header: &Header) -> bool {
-        let is_only_refused =
-            |it: Highest| it.is_refused && it.heard_number.max(self.floor()) < header.number;
-        self.witnesses.word() != Word::Current && self.highest().is_some_and(is_only_refused)
+    /// Whether the node has no word from its peers, and knows only from a submitted block or a saved handover that the
+    /// validators have got as far as `header`. That may be of a second chain.
+    pub(crate) fn lacks_word_for(&self, header: &Header) -> bool {
+        let is_past_the_heard = |it: Highest| it.heard_number.max(self.floor()) < header.number;
+        self.witnesses.word() != Word::Current && self.highest().is_some_and(is_past_the_heard)
     }
 
     /// Whether `header` has the number and parent of one that the node has yet to reach, and no later one names it. Were it
@@ -252,7 +251,7 @@ impl Chain {
         if let Some(last) =
             validators.handovers_from(validators.newest_epoch().saturating_sub(1)).last()
         {
-            self.raise_highest(Highest::heard(last));
+            self.raise_highest(Highest { heard_number: 0, ..Highest::heard(last) });
         }
         let is_on_time = self.heard_head().is_some_and(|head| !self.is_from_future(head))
             && self.head_age() < self.hearing.late;

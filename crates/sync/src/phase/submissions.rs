@@ -155,7 +155,7 @@ impl Submission {
         let base = target.base.number;
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
         match chain.catch_up() {
-            _ if target.has_base && chain.has_only_submitters_word(&self.header) => unheard,
+            _ if target.has_base && chain.lacks_word_for(&self.header) => unheard,
             _ if chain.is_shown(&self.header) => Vote::Write,
             CatchUp::CaughtUp if !chain.lacks_an_answer(question) => Vote::Write,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.

@@ -413,8 +413,8 @@ fn a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_af
     }
 }
 
-#[test]
-fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
+/// A node whose store has been restored to block 1, and that still has the handover of block 4.
+fn below_a_saved_handover() -> (Joiner, Chain) {
     let (mut joiner, chain) = with_a_trust_period();
     let old = joiner.disk.copy();
     (2..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
@@ -426,6 +426,25 @@ fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
         disk.restore(&old);
         disk.open_store(options()).unwrap()
     });
+    (joiner, chain)
+}
+
+#[test]
+fn a_saved_handover_is_no_word_from_a_peer() {
+    let (mut joiner, chain) = below_a_saved_handover();
+    joiner.config.named_peers = 1;
+    for _ in 0..2 {
+        come_back(&mut joiner, &chain);
+        let early = chain.sign(Header { timestamp_ms: 899_999, ..*chain.headers[2] });
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &early), Err(Rejection::NotHeard(1)));
+    }
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
+    let (mut joiner, chain) = below_a_saved_handover();
     joiner.unix_ms += 1;
     let second = signed_again(&joiner, &chain, 2);
     assert_eq!(submit(&mut joiner, &chain, second), Err(Rejection::Behind(4)));
@@ -696,6 +715,9 @@ fn such_a_block_is_shown_to_no_peer_and_is_kept_once_it_has_been_confirmed() {
     joiner.gossip(6, &EMPTY);
     assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::NotHeard(0)));
     assert!(joiner.announced.iter().all(|(_, header)| *header != *draft));
+    // So all that the peer can echo is the node's own header.
+    joiner.gossip(6, &Gossip::Headers(vec![chain.headers[0].signed().clone()]));
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Err(Rejection::NotHeard(0)));
     hear_of(&mut joiner, &chain, &draft);
     assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
     come_back(&mut joiner, &chain);
