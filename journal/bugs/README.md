@@ -275,6 +275,7 @@ Crashes, bit rot and lost files in the store.
 - [A second bad sector was not made good from the saved blocks](damage/second-bad-sector.md)
 - [A short disk dropped the blocks that were being applied again](damage/short-disk-drops-saved-blocks.md)
 - [Mending dropped a part of what a repair would have refused to drop](damage/mending-drops-part-of-an-outage.md)
+- [Records that had been dropped stayed lost when the device came back](damage/dropped-records-come-back.md)
 - [An unreadable mark stopped a running node's reads](damage/unreadable-mark-fails-a-write.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)

@@ -31,6 +31,7 @@ mod codec;
 mod cores;
 mod debts;
 mod disk_use;
+mod dropped;
 mod error;
 mod files;
 mod gaps;

@@ -7,6 +7,7 @@ use larkspur_trie::EMPTY_ROOT;
 use twox_hash::XxHash3_64;
 
 use crate::debts::Debts;
+use crate::dropped::Dropped;
 use crate::files::{RecordKind, Records};
 use crate::position::{Position, Step};
 use crate::{CheckedBlocks, Debt, Gaps};
@@ -41,6 +42,8 @@ pub(crate) struct Meta {
     /// In format 10 this takes all the rest of the commit record.
     pub position: Position,
     pub facts: Option<Facts>,
+    /// Only while it has lost records.
+    pub dropped: Option<Dropped>,
 }
 
 /// What a commit may end with from format 12 on.
@@ -65,6 +68,7 @@ impl Default for Meta {
             checked: CheckedBlocks::default(),
             position: Position::default(),
             facts: None,
+            dropped: None,
         }
     }
 }
@@ -105,7 +109,11 @@ impl Meta {
         if matches!(step, Step::Declare(_)) {
             self.gaps = Gaps::default();
         }
-        Self { position: self.position.after(step), ..self }
+        let position = self.position.after(step);
+        if !position.has_lost_records() {
+            self.dropped = None;
+        }
+        Self { position, ..self }
     }
 
     /// Whether a store with these `debts` has every node and code under `root`.

@@ -7,6 +7,7 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 
 use crate::block_log::BlockLog;
+use crate::dropped::Dropped;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
@@ -29,6 +30,8 @@ pub(crate) struct Shared {
     pub proofs: ProofLog,
     /// Only the writer changes it, for microseconds at a time and never across a call to the disk.
     pub index: RwLock<Index>,
+    /// That of the last commit, for the scrub.
+    pub dropped: RwLock<Option<Dropped>>,
 }
 
 impl Shared {

@@ -1,6 +1,6 @@
 # Mending dropped a part of what a repair would have refused to drop
 
-Fixed for damage that a repair refuses. Found by a tester who checked the promises under faults.
+Fixed. Found by a tester who checked the promises under faults.
 
 ## How it showed
 
@@ -16,13 +16,11 @@ Mending also reads a sample of all live records, drawn with the store's salt, so
 
 Following the damage outward from the failed read would end at the edge of a file or a stripe. Reading everything first would make each bad sector cost a repair.
 
+A smaller outage is still taken for bad sectors, and [that is taken back when it ends](dropped-records-come-back.md).
+
 ## Cost
 
 A mending reads up to about 500 more records. If one of those happens to be a second bad one, the node takes a repair.
-
-## What is left
-
-An outage of under 8 MiB or a sixteenth of the log is still taken for bad sectors, if it outlasts the reading of the store and the retries after that. Nothing tells the two apart but time, and a node that waited could not be repaired by its peers.
 
 ## Test
 

@@ -127,6 +127,11 @@ impl BlockLog {
         self.state.lock().contents.ending.floor.clone()
     }
 
+    /// Whether the node has confirmed a block to a validator, and so may have the only copy of it.
+    pub(crate) fn has_confirmed(&self) -> bool {
+        self.floor().confirmed.is_some()
+    }
+
     pub(crate) fn notes(&self) -> ChainNotes {
         self.state.lock().contents.ending.notes.clone().unwrap_or_default()
     }

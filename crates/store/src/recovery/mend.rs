@@ -14,6 +14,7 @@ use twox_hash::XxHash3_64;
 use super::audit::check_page;
 use super::debts::{debt_of, list_debts};
 use super::repair::{Repair, most_dropped_bytes};
+use crate::dropped::Dropped;
 use crate::error::unless_damaged;
 use crate::files::{Location, LogPosition};
 use crate::index::Version;
@@ -76,7 +77,7 @@ fn is_sound(shared: &Shared, live: &Live) -> Result<bool> {
 }
 
 /// The report of dropping `bad`. A page that only earlier roots read is no loss to the state.
-pub(crate) fn report(bad: &[Live]) -> Repair {
+pub(crate) fn report(bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Repair {
     let mut repair = Repair::default();
     for live in bad {
         match live {
@@ -84,6 +85,8 @@ pub(crate) fn report(bad: &[Live]) -> Repair {
             Live::Code(hash, _) => repair.lost_codes.push(*hash),
             Live::Held(_) => continue,
         }
+        let places = live.locations().map(|record| record.start);
+        repair.unreadable_places.extend(places.filter(|place| suspects.contains(place)));
         let (first, delta) = live.records();
         repair.lost_bytes += first.bytes() + delta.map_or(0, |delta| delta.bytes());
     }
@@ -95,7 +98,11 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let lost = BTreeSet::from_iter(repair.lost_pages.iter().copied());
     let (mut changes, root) = plan_loss(writer, &lost)?;
     changes.dropped_codes.clone_from(&repair.lost_codes);
-    let mut meta = Meta { root, repairing: true, ..writer.meta().clone() };
+    let had_root = writer.meta().position.has_base() || writer.meta().dropped.is_some();
+    let dropped = Dropped::of(writer.shared(), writer.meta()).filter(|_| had_root);
+    let dropped = dropped.and_then(|it| it.with(&repair.unreadable_places));
+    let mut meta =
+        Meta { root, repairing: true, dropped: dropped.clone(), ..writer.meta().clone() };
     meta = meta.after(Step::Damage { has_lost_records: !lost.is_empty() });
     // What those records held cannot be measured any more, and is about as large as they were.
     meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
@@ -123,7 +130,7 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     }
     // Code that no account names is no loss.
     let has_lost_records = debts.iter().any(|(key, debt)| writer.debts().get(key) != debt.as_ref());
-    meta = meta.after(Step::Damage { has_lost_records });
+    meta = Meta { dropped, ..meta }.after(Step::Damage { has_lost_records });
     let debts =
         debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
     let changes = Changes { debts: debts.collect(), ..Changes::default() };

@@ -16,8 +16,9 @@ use super::replay::{Replayed, Source, Until, replay};
 use super::unfinished::OnDamage;
 use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
+use crate::dropped::Dropped;
 use crate::error::unless_damaged;
-use crate::files::{BaseMark, Folder, Location};
+use crate::files::{BaseMark, Folder, HEADER_BYTES, Location, LogPosition};
 use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
@@ -49,6 +50,8 @@ pub struct Repair {
     pub lost_bytes: u64,
     /// The size of the leaves and code that are left, if all were read.
     pub(crate) kept_bytes: u64,
+    /// Where lost records start that fail a read or their checksum: at least one in each file that has any.
+    pub(crate) unreadable_places: BTreeSet<LogPosition>,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
     pub log_damage: Vec<String>,
     /// How much of that log cannot be read. Nothing says which pages and code were there.
@@ -121,6 +124,8 @@ pub(super) fn keep_what_is_left(
         lone.clear();
     }
 
+    let dropped = Dropped::of(&shared, &meta);
+
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
     maintenance.release_reserve(&writer)?;
@@ -145,12 +150,14 @@ pub(super) fn keep_what_is_left(
         || root != writer.meta().root
         || noted_base.as_ref().is_some_and(|noted| Some(noted) != meta.position.base())
         || (!debts.iter().eq(writer.debts().iter()) && !lacks_only_snapshot);
+    let dropped = dropped.filter(|_| had_root || noted_base.is_some() || meta.dropped.is_some());
     // If that header's state is not all here, its block can still be applied to the base before it.
     if let Some(base) = noted_base.filter(|base| base.root == root && debts.is_empty()) {
         meta = meta.after(Step::Declare(base));
     }
     let is_complete =
         meta.position.base().is_some_and(|base| base.root == root) && debts.is_empty();
+    meta.dropped = dropped.and_then(|it| it.with(&repair.unreadable_places));
     meta = meta.after(Step::Damage { has_lost_records: has_lost_records && !is_complete });
     if is_complete {
         // The store is complete without these trees, so no heal will come that could use them again.
@@ -234,6 +241,18 @@ pub(super) fn drop_damage(
         let size = files.get(&record.start.file).map_or(Ok(0), |file| file.size())?;
         if record.end() <= size {
             unreadable.push((record.start.file, record.bytes()));
+        }
+    }
+    // These have failed a read, whatever another would give by now.
+    let suspects = shared.log.take_suspects();
+    // A record that a lost one had replaced may be in a file that has been compacted away.
+    let can_return = |it: &&LogPosition| it.offset >= HEADER_BYTES && files.contains_key(&it.file);
+    for place in damaged_places.iter().filter(can_return) {
+        if repair.unreadable_places.last().is_some_and(|last| last.file == place.file) {
+            continue;
+        }
+        if suspects.contains(place) || !shared.log.has_record_at(*place)? {
+            repair.unreadable_places.insert(*place);
         }
     }
     Ok((replayed, repair))

@@ -1,6 +1,7 @@
 //! The steps of a repair. They are the same for all damage, and whether or not the node was running.
 //!
-//! 1. Roll back what is unfinished: a heal over the base, or a block in pieces.
+//! 1. Roll back what is unfinished: a heal over the base, or a block in pieces. Take back what was
+//!    [dropped](crate::dropped) earlier, if that can be read again.
 //! 2. Unless what is left leads to a root, go back to the last [earlier state](super::earlier) that does.
 //!    If none does, make lost pages again from [before their split](super::splits), do without a file that is another
 //!    store's, or pin the root under a heal that has lost pages.
@@ -20,7 +21,7 @@ use super::repair::{
 };
 use super::replay::{Replayed, Source};
 use super::saved::blocks_that_restore;
-use super::splits::{fill_holes, is_worth_searching};
+use super::splits::fill_holes;
 use super::unfinished::OnDamage;
 use crate::error::unless_damaged;
 use crate::files::{BaseMark, Folder, Name};
@@ -38,7 +39,7 @@ pub(crate) fn repair(
     go_on: &dyn Fn() -> bool,
 ) -> Result<Repair> {
     let steps = Steps { folder, options: &options, go_on };
-    let (mut replayed, mut repair) = steps.roll_back()?;
+    let (mut replayed, mut repair) = steps.take_back_dropped()?;
     let mut pinned = None;
     let mut found = Vec::new();
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
@@ -102,7 +103,7 @@ fn ways_to_try(replayed: &Replayed, reach: &Reach) -> Result<Vec<Way>> {
     if let Some(file) = replayed.foreign_file.filter(|file| *file < log.end().file) {
         ways.push(Way::Stay(end.clone(), Some(file)));
     }
-    if !replayed.damaged_places.is_empty() && is_worth_searching(&replayed.shared) {
+    if !replayed.damaged_places.is_empty() && replayed.shared.blocks.has_confirmed() {
         ways.push(Way::Stay(end, None));
     }
     if let Some(mark) = reach.state_under_heal(log, &replayed.damaged_places)? {
@@ -150,6 +151,33 @@ impl Steps<'_> {
         Ok((replayed, repair))
     }
 
+    /// The same, and goes back to before records were dropped if those can be read again.
+    fn take_back_dropped(&self) -> Result<(Replayed, Repair)> {
+        let (replayed, repair) = self.roll_back()?;
+        let log = &replayed.shared.log;
+        let dropped = match &replayed.meta.dropped {
+            Some(dropped) if dropped.is_back(log)? => dropped.clone(),
+            _ => return Ok((replayed, repair)),
+        };
+        let reach = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)?;
+        let mut mark = None;
+        if let Some(reach) = &reach {
+            mark = reach.goal_before(log, dropped.end())?;
+        }
+        log.unpin_snapshot()?;
+        drop(replayed);
+        let mut tried = Repair::default();
+        if let Some((reach, mark)) = reach.zip(mark) {
+            tried = self.go_back(&mark, Source::LogAlone, &reach)?;
+        }
+        let (mut replayed, repair) = self.roll_back()?;
+        if tried.went_back_to.is_none() {
+            // So the next try waits for what has made this one fail.
+            replayed.meta.dropped = dropped.with_only(&tried.unreadable_places);
+        }
+        Ok((replayed, Repair { went_back_to: tried.went_back_to, ..repair }))
+    }
+
     /// Takes the first of `ways` that leads to a root, and returns it. Pages that have to be written go to `found`.
     fn take_first(
         &self,
@@ -159,7 +187,9 @@ impl Steps<'_> {
     ) -> Result<Option<Way>> {
         for way in ways {
             let is_taken = match &way {
-                Way::GoBack(mark, source) => self.go_back(mark, *source, reach)?,
+                Way::GoBack(mark, source) => {
+                    self.go_back(mark, *source, reach)?.went_back_to.is_some()
+                }
                 Way::Stay(end, left_out) => self.stay(end, *left_out, reach, found)?,
                 Way::Pin(mark, source) => self.pin(mark, *source)?,
             };
@@ -170,16 +200,17 @@ impl Steps<'_> {
         Ok(None)
     }
 
-    fn go_back(&self, mark: &BaseMark, source: Source, reach: &Reach) -> Result<bool> {
-        let (replayed, _) = self.read(&self.folder.at_base(mark)?, source)?;
+    /// Returns the damage in the state at `mark`, and whether it has gone back there.
+    fn go_back(&self, mark: &BaseMark, source: Source, reach: &Reach) -> Result<Repair> {
+        let (replayed, repair) = self.read(&self.folder.at_base(mark)?, source)?;
         if !self.leads_to_a_root(&replayed, reach)? {
-            return Ok(false);
+            return Ok(repair);
         }
         if source == Source::LogAlone {
             self.folder.pin_no_snapshot()?;
         }
         self.folder.begin_return(mark)?;
-        Ok(true)
+        Ok(Repair { went_back_to: mark.note.base.as_ref().map(|base| base.number), ..repair })
     }
 
     fn stay(

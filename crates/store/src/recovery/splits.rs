@@ -2,6 +2,7 @@
 //!
 //! A split writes sixteen pages for a change to one leaf. The leaves of the others are still in the page before it,
 //! until compaction removes that. Only the root can show whether they are right, and nothing here writes to the disk.
+//! The search reads the whole log, so it is only for a store that may have the only copy of a block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,15 +19,10 @@ use crate::shared::Shared;
 use crate::write::{Changes, Draft, write_drafts};
 use crate::{Options, Result};
 
-/// The search reads the whole log, so it is only for a store that may have the only copy of a block.
-pub(super) fn is_worth_searching(shared: &Shared) -> bool {
-    shared.blocks.floor().confirmed.is_some()
-}
-
 /// Whether a repair would search for the leaves of any of `pages`, and may find them. This reads only the files
 /// of their bases.
 pub(crate) fn is_any_split_off(shared: &Shared, pages: &[IndexedPage]) -> Result<bool> {
-    if !is_worth_searching(shared) {
+    if !shared.blocks.has_confirmed() {
         return Ok(false);
     }
     let mut is_any = false;

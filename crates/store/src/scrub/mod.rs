@@ -108,6 +108,7 @@ impl Shared {
     /// It begins at a random round. A pass can take days, and otherwise a node that is restarted more
     /// often than that would never read the end of its store.
     pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        self.try_dropped()?;
         if !kept_base::scrub_kept_base(&self.log, &go_on)? {
             return Ok(false);
         }
@@ -115,6 +116,15 @@ impl Shared {
         let first = (self.log.folder().random() >> 32) % rounds.max(1);
         Ok(self.scrub_rounds(first..u64::MAX, &go_on)?.is_some()
             && self.scrub_rounds(0..first, &go_on)?.is_some())
+    }
+
+    /// Asks for a repair if the records that the store has dropped are back.
+    fn try_dropped(&self) -> Result<()> {
+        let Some(dropped) = self.dropped.read().clone() else { return Ok(()) };
+        if dropped.is_back(&self.log)? {
+            return Err(Error::Damaged("it lacks records that can now be read again".into()));
+        }
+        Ok(())
     }
 
     /// Reads the `wanted` rounds of a scrub. Returns how many there are in all, unless it was stopped.
@@ -135,6 +145,10 @@ impl Shared {
                     return Ok(None);
                 }
                 self.read_all(&round)?;
+                // Ever more seldom, since a bad sector can hold the device up for seconds.
+                if (rounds - wanted.start).is_power_of_two() {
+                    self.try_dropped()?;
+                }
             }
             rounds += 1;
         }

@@ -88,12 +88,16 @@ impl Writer {
             .files()
             .any(|(number, file)| number == end.file && file.bytes > end.offset.into());
         let holed_trees = HoledTrees::of(&shared.index.read());
+        let meta = meta.compared(&debts);
+        if !options.read_only {
+            shared.dropped.write().clone_from(&meta.dropped);
+        }
         let shared = Arc::new(shared);
         Ok(Self {
             undo_log: UndoLog::new(&shared.log, &options),
             options,
             shared,
-            meta: meta.compared(&debts),
+            meta,
             last_commit,
             debts,
             space,
@@ -363,6 +367,7 @@ impl Writer {
         }
         self.released_codes.extend(changes.released_codes.iter().map(|(hash, _)| hash));
         self.meta = commit.meta.compared(&self.debts);
+        self.shared.dropped.write().clone_from(&self.meta.dropped);
         self.space.pin(self.meta.position.pinned_end());
         self.versions.push_back(Arc::new(self.version() + 1));
     }

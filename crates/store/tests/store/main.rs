@@ -31,6 +31,7 @@ mod pieces;
 mod pinned;
 mod recovery;
 mod released;
+mod returning_sectors;
 mod rollbacks;
 mod room;
 mod script;
