@@ -12,7 +12,7 @@ Commands open the store themselves, and had no way to tell the node. It reads `i
 
 ## Fix
 
-Every command that reads the store leaves an empty file, `state/DAMAGED`. The node looks for that every second. It then reads at full speed what an opening needs, and all else if that is sound, and mends what it finds.
+Every command that reads the store leaves an empty file, `state/DAMAGED`. The node looks for that every second. It then reads at full speed what an opening needs, then all else, and mends what it finds.
 A report does not begin a snapshot again while one is replacing damage, or a command that is retried could keep it from ending.
 
 At first `block` did not report a bad page, since the error of its changes hid the error of the store. A tester of this fix found that.
@@ -21,12 +21,15 @@ The same tester saw `verify` fail for minutes under a synced node, since only `b
 `export` hid the store's error as `block` had. So did the check past the kernel's cache in `verify` and `backup`, where a report helps most: the node can still write the sector again from memory.
 Another tester of the tools showed that a reboot after such a backup cost the root.
 
+A third found two more faults. The node read no further once it had found damage in what an opening needs, though that may be a live page. And a command took the `RUNNING` of a killed node for a node to tell; it now goes by the store's lock.
+
 Reading `index` more often would not have covered pages. A request over HTTP would need the node's address, which these commands are not given.
 
 ## Cost
 
-The command still fails once. A report can cost one reading of the whole store. A command that cannot write to the folder cannot report.
+The command still fails once. A report costs one reading of the whole store. A command that cannot write to the folder cannot report.
 
 ## Test
 
-`a_node_mends_the_damage_that_a_backup_has_met`, `a_block_that_meets_a_damaged_page_tells_the_node`, `so_does_verify` and `so_does_export`, in `crates/node/tests/cli/damage.rs`.
+`a_node_mends_the_damage_that_a_backup_has_met`, `a_block_that_meets_a_damaged_page_tells_the_node`, `so_does_verify`, `so_does_export` and `a_node_that_has_been_killed_is_told_nothing`, in `crates/node/tests/cli/damage.rs`.
+`reported_damage_to_a_live_record_after_the_snapshot_is_mended` in `testing/simulator/tests/supervisor.rs`.

@@ -1,6 +1,6 @@
 # Records that had been dropped stayed lost when the device came back
 
-Fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md).
+Fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Only time tells a bad sector from one that is away, and dropping a record was fi
 ## Fix
 
 A store that has confirmed a block notes in its commits where its log ended before the drop, and one unreadable place in each file (`dropped.rs`). It does no routine compaction until it has a root again, so the log up to there stays whole.
-The scrub tries those places. When all can be read, a repair goes back to that state, if it has the root. If it has not, the places that this try could not read take the place of the others, so a repair does not follow a repair for ever.
+Each opening and the scrub try those places. When all can be read, a repair goes back to that state, if it has the root. If it has not, the places that this try could not read take the place of the others, so a repair does not follow a repair for ever.
 
 | other way | why not |
 |---|---|

@@ -343,3 +343,16 @@ fn the_scrub_has_a_snapshot_that_rots_replaced() {
     assert!(access.is_open());
     command().unwrap();
 }
+
+#[test]
+fn reported_damage_to_a_live_record_after_the_snapshot_is_mended() {
+    let (disk, code) = (SimFs::default(), vec![7; 1000]);
+    let mut store = disk.open_store(Options::default()).unwrap();
+    store.write(&Proven::from_codes(vec![code.clone().into()])).unwrap();
+    drop(store);
+    let (_supervisor, access) = start(&disk);
+    let log = Path::new("/state/00000001.log");
+    disk.flip_bit(log, disk.read(log).windows(code.len()).position(|it| it == code).unwrap());
+    access.find_reported_damage(|| true);
+    assert!(matches!(access.failure(), Some(Error::Damaged(_))));
+}

@@ -213,9 +213,9 @@ impl Access {
     pub fn find_reported_damage(&self, go_on: impl Fn() -> bool) {
         warn!("a command has met damage in the store; its files are being read to find that");
         self.run(|reader| {
-            if !rehearse_opening(reader, &go_on)? {
-                reader.scrub(&go_on)?;
-            }
+            rehearse_opening(reader, &go_on)?;
+            // What that has found may be a live record.
+            reader.scrub(&go_on)?;
             Ok(None)
         });
     }
@@ -273,13 +273,13 @@ impl Access {
     }
 }
 
-/// Reads what only an opening needs, and returns whether any of it was damaged.
-fn rehearse_opening(reader: &Reader, go_on: impl Fn() -> bool) -> Result<bool> {
+/// Reads what only an opening needs.
+fn rehearse_opening(reader: &Reader, go_on: impl Fn() -> bool) -> Result<()> {
     let damaged = reader.rehearse_opening(go_on)?;
     for name in &damaged {
         warn!(
             "the store's file `{name}` is damaged; nothing of the state is lost, and the store will do without it"
         );
     }
-    Ok(!damaged.is_empty())
+    Ok(())
 }

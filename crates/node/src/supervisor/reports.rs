@@ -19,9 +19,10 @@ pub struct DamageReports {
 }
 
 impl DamageReports {
-    /// Leaves one, unless the store has been closed. Returns whether one is there now.
+    /// Leaves one, if a node has the store open. Returns whether one is there now.
     pub fn leave(&self) -> bool {
-        if !self.has_file(RUNNING) {
+        // A node that has been killed leaves that file, but not its lock.
+        if !self.has_file(RUNNING) || !matches!(self.fs.lock(&self.path, true), Ok(None)) {
             return false;
         }
         match self.fs.create(&self.path.join(DAMAGED)) {

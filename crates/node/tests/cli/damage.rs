@@ -215,3 +215,13 @@ fn so_does_verify() {
 fn so_does_export() {
     assert_tells_the_node_of_a_damaged_page("export --datadir data");
 }
+
+#[test]
+fn a_node_that_has_been_killed_is_told_nothing() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    rot_unseen(&place);
+    place.write("data/state/RUNNING", "");
+    place.refuses("verify --datadir data", 1, &["damaged"]);
+    assert!(!place.path("data/state/DAMAGED").exists());
+}

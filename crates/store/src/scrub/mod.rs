@@ -119,7 +119,7 @@ impl Shared {
     }
 
     /// Asks for a repair if the records that the store has dropped are back.
-    fn try_dropped(&self) -> Result<()> {
+    pub(crate) fn try_dropped(&self) -> Result<()> {
         let Some(dropped) = self.dropped.read().clone() else { return Ok(()) };
         if dropped.is_back(&self.log)? {
             return Err(Error::Damaged("it lacks records that can now be read again".into()));

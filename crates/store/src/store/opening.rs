@@ -107,8 +107,9 @@ impl Store {
 
     /// Fails with [`Error::Full`] if this opening had no room to finish its recovery. The store is then good
     /// only for [making room](Self::recover_room), and has to be opened again.
+    /// Fails with [`Error::Damaged`] if a repair can take back records that have been dropped.
     pub fn ensure_recovered(&self) -> Result<()> {
-        if self.lacked_room { Err(Error::Full) } else { Ok(()) }
+        if self.lacked_room { Err(Error::Full) } else { self.writer.shared().try_dropped() }
     }
 
     /// Opens a store for reading only, whether or not another process has it open. It stays as it

@@ -77,13 +77,16 @@ impl Store {
         self.writer.allow_undo_log(0);
         let is_small = self.provisional.disk_bytes <= self.writer.options().usual_write_bytes();
         if self.position().is_provisional() {
-            if is_small {
+            if is_small || !go_on() {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;
         } else if self.position().pinned_end().is_some() {
             self.maintenance.reclaim(&mut self.writer, &go_on)?;
-            if self.writer.shared().log.folder().has_room(self.writer.options().slack_bytes)? {
+            // A compaction that has been cut short does not show that the base has to go.
+            if !go_on()
+                || self.writer.shared().log.folder().has_room(self.writer.options().slack_bytes)?
+            {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;

@@ -276,3 +276,16 @@ fn code_that_only_a_lost_page_of_a_heal_names_stays_when_the_root_under_that_is_
     while store.maintain().unwrap() {}
     assert!(has_code(&store), "live code has gone");
 }
+
+#[test]
+fn a_stop_that_ends_the_compaction_of_a_full_disk_does_not_cost_a_pinned_base() {
+    let (disk, validator, ..) = with_a_damaged_heal(false);
+    let options = Options { give_up_root: Some(validator.head.number), ..options() };
+    let mut store = recover(&disk, &options, None);
+    assert!(matches!(store.position(), Position::Pinned(..)));
+    disk.set_capacity(Some(disk.used_bytes() + 100_000));
+    store.recover_room(|| false).unwrap();
+    assert!(store.has_base(), "it has not tried what compaction would free");
+    store.recover_room(|| true).unwrap();
+    assert!(!store.has_base());
+}

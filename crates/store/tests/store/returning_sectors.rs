@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use larkspur_simfs::SimFs;
-use larkspur_store::{Options, Store};
+use larkspur_store::{Error, Options, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
@@ -106,4 +106,15 @@ fn a_store_that_gets_only_some_back_is_not_repaired_for_ever_and_waits_for_the_r
         disk.make_unreadable(path, 0..0);
         validator.assert_has_confirmed_root(&recover(&disk, &validator.options, Some(store)));
     }
+}
+
+#[test]
+fn an_opening_asks_for_that_repair_without_waiting_for_the_scrub() {
+    let validator = aged();
+    let (path, bytes) = needed_sectors(&validator).remove(0);
+    let disk = validator.disk.copy();
+    in_outage(&validator, &disk, (&path, bytes), true).ensure_recovered().unwrap();
+    disk.make_unreadable(&path, 0..0);
+    let store = disk.open_store(validator.options.clone()).unwrap();
+    assert!(matches!(store.ensure_recovered(), Err(Error::Damaged(_))));
 }
