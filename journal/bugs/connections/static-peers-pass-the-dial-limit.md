@@ -9,6 +9,9 @@ Fixed. Found by the tester who checked a cluster's record against the promises.
 **Fix.** They count. Static peers and other nodes each get half of the rate, and what the others leave, so neither can starve the other. Static peers have a burst of their own, and take turns.
 To put them first within one budget would have been shorter, but eight that are down would then take every dial.
 
-**Cost.** Once that burst is spent, each of `n` static peers that are down is tried every `n / 4` seconds, or every `n / 2` while other nodes are dialled too. Up to four are tried as often as before.
+**What its tester found.** At first those turns were equal. A follower that named its server and 60 dead nodes needed 13 s to find the server after a restart, where it had needed one.
+Each now waits in proportion to how long it has been away, up to two minutes, which is also what one that never served counts as. To put all that have served first would have let a few of them starve the rest.
 
-**Test.** `static_peers_that_are_down_share_the_rate_of_dials_with_each_other_and_with_the_rest`, in `crates/net/src/peer_manager/tests/mod.rs`.
+**Cost.** Once that burst is spent, each of `n` static peers that have been down for two minutes is tried every `n / 4` seconds, or every `n / 2` while other nodes are dialled too. Up to four are tried as often as before.
+
+**Test.** `static_peers_that_are_down_share_the_rate_of_dials_with_each_other_and_with_the_rest` and `a_static_server_that_restarts_does_not_wait_behind_those_that_have_long_been_down`, in `crates/net/src/peer_manager/tests/mod.rs`.

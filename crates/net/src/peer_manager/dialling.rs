@@ -170,9 +170,10 @@ impl<'a> Round<'a> {
         if !candidates.is_empty() {
             self.take_turns(&mut candidates);
         }
-        // Static peers come first. Among them it is one that has just been lost, and then the one that has waited longest.
+        // Static peers come first.
         let statics = candidates.partition_point(|it| it.newcomer.node.is_static());
-        candidates[..statics].sort_by_key(|it| (it.newcomer.node.failures() > 0, it.due));
+        let urgency = |it: &Candidate| it.newcomer.node.urgency(self.now);
+        candidates[..statics].sort_by(|a, b| urgency(b).total_cmp(&urgency(a)));
         candidates.reverse();
         candidates
     }

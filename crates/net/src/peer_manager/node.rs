@@ -297,6 +297,14 @@ impl Node {
         self.idle_since + if starving { wait.min(STARVING_BACKOFF) } else { wait }
     }
 
+    /// How long it has waited for a dial, as a share of how long it has been away. So a server that is restarting is
+    /// tried far more often than a node that is long gone, and yet no number of the first starves the second.
+    pub(super) fn urgency(&self, now: Duration) -> f64 {
+        let away = if self.has_served() { now.saturating_sub(self.heard_at) } else { RETURN_TIME };
+        now.saturating_sub(self.idle_since)
+            .div_duration_f64(away.clamp(USEFUL_BACKOFF.first, RETURN_TIME))
+    }
+
     /// Takes in a record, if it is newer than the one that we have.
     pub(super) fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
         self.heard_at = now;

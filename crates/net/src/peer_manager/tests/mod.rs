@@ -255,6 +255,22 @@ fn static_peers_that_are_down_share_the_rate_of_dials_with_each_other_and_with_t
 }
 
 #[test]
+fn a_static_server_that_restarts_does_not_wait_behind_those_that_have_long_been_down() {
+    for have_served in [false, true] {
+        let mut world = World::new(50, false);
+        (0..=60).for_each(|n| world.manager.add_static(contact(n)));
+        world.run(15, |n| (n == 0 || have_served).then_some(Useful));
+        world.run(if have_served { 120 } else { 0 }, |n| (n == 0).then_some(Useful));
+        for seconds in [1, 3, 10] {
+            world.run(seconds, |_| None);
+            world.run(2, |n| (n == 0).then_some(Useful));
+            assert_eq!(world.connected(), [0].into(), "after {seconds} s");
+            world.run(5, |n| (n == 0).then_some(Useful));
+        }
+    }
+}
+
+#[test]
 fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
     for (first_at_0, first_at_1) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         // Each connection is named by the node that dialled it.
