@@ -12,6 +12,10 @@ use larkspur_wire::{Cells, Encoding, PeerId, Request};
 use crate::crowd::{Crowd, Item, Piece, Source, Stock};
 use crate::earlier_roots::EarlierRoots;
 
+/// The expected size of an answer with headers alone. It is that of one small header: a follower
+/// needs only one handover, and we cannot know how many more a peer has.
+pub(crate) const HEADER_BYTES: usize = 400;
+
 /// A request's budget is at most this many times its expected size, plus `SMALL_REPLY_BYTES`.
 /// Deadlines and the cost of copies rest on the expected size, and a batch of small trees may turn
 /// out to include a giant.
@@ -133,8 +137,8 @@ pub(crate) struct Capacity {
     pub earlier_roots: EarlierRoots,
     /// The numbers of the blocks that it serves.
     pub blocks: Option<RangeInclusive<u64>>,
-    /// Whether it also serves those in chunks.
-    pub sends_chunks: bool,
+    /// Those that it serves in chunks. It may be asked for their headers while earlier ones are coming so.
+    pub headers: Option<RangeInclusive<u64>>,
     /// The epoch from which it should have handovers that we lack.
     pub handovers_from: Option<u64>,
     /// How large its reply should be.
@@ -197,7 +201,9 @@ impl Capacity {
         };
         match &assignment.task {
             Task::Blocks(numbers) => {
-                self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
+                let has = |it: &RangeInclusive<u64>| it.contains(&numbers.start);
+                self.blocks.as_ref().is_some_and(has)
+                    || (assignment.budget_bytes == 0 && self.headers.as_ref().is_some_and(has))
             }
             Task::Handovers(first) => self.handovers_from >= Some(*first),
             Task::Prefetch { .. } if self.heals_by_ranges => false,

@@ -29,7 +29,11 @@ That follower then took 1.1 and 1.2 copies. With eleven of the twelve peers rest
 
 ## Cost
 
-An old large block takes one more round trip.
+An old large block takes one more request, for its header.
+
+At first those went one at a time. A tester of the fix had a follower, 240 ms from its server, miss 115 blocks of 80 kB: it needed 41 s, where it had needed 14 s.
+A peer was asked for no header beyond a block that was coming in chunks. Without that rule it took 28 s. And a peer whose rate is unknown gets one request at a time, which headers are too small to change.
+With up to twelve requests for headers it takes 11 s. `the_headers_of_later_blocks_do_not_wait_for_the_chunks_of_the_first` and `several_headers_are_asked_of_a_peer_at_once` test the two.
 
 At first a server read the whole block for each request for chunks, since a record's checksum covers all of it. A tester of the fix had eight honest followers make it read 9.1 GB to send 128 MB. That is now 0.3 GB.
 It now reads the block once, and keeps a checksum of each 4 KiB in memory: at most 1 MiB for the largest block log. A cache of whole blocks was not chosen, since askers at different blocks would evict each other.

@@ -1,7 +1,7 @@
 //! Which blocks and handovers are to be fetched, and which of them have been asked for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use larkspur_chain::MAX_BLOCK_BYTES;
@@ -11,7 +11,7 @@ use super::{Blocks, Chain, ChainReader};
 use crate::config::{Config, QUIET_ROOTS};
 use crate::ewma::Ewma;
 use crate::peers::PATIENCE;
-use crate::task::{Assignment, Capacity, Pivot, Task};
+use crate::task::{Assignment, Capacity, HEADER_BYTES, Pivot, Task};
 
 /// A guess at a block whose header is not known, until one has arrived: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
@@ -27,10 +27,6 @@ const MAX_PATIENCE_SHARE: f64 = 0.75;
 
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
-
-/// The expected size of an answer with headers alone. It is that of one small header: a follower
-/// needs only one handover, and we cannot know how many more a peer has.
-const HEADER_BYTES: usize = 400;
 
 /// The most that is asked for at once: 64 handovers between 20 validators, or 7 between 256.
 const MAX_HANDOVERS_BYTES: usize = 128 << 10;
@@ -184,14 +180,16 @@ impl Fetcher {
     }
 
     fn take_blocks(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let offered = peer.blocks.as_ref()?;
-        let is_free = |number: &u64| {
-            offered.contains(number)
+        let is_free_in = |offered: &Option<RangeInclusive<u64>>, number: &u64| {
+            offered.as_ref().is_some_and(|offered| offered.contains(number))
                 && !self.asked.contains(number)
                 && !self.blocks.has_come(*number)
         };
-        let first = self.lacking.iter().copied().find(is_free)?;
-        if peer.sends_chunks && self.needs_header_first(first) {
+        let is_free = |number: &u64| is_free_in(&peer.blocks, number);
+        let is_header_due =
+            |number: &u64| is_free_in(&peer.headers, number) && self.needs_header_first(*number);
+        let first = *self.lacking.iter().find(|it| is_free(it) || is_header_due(it))?;
+        if is_header_due(&first) {
             self.asked.insert(first);
             let header = Assignment::new(Task::Blocks(first..first + 1), Pivot::default(), 0, 0);
             return Some(Assignment { expected_bytes: HEADER_BYTES, ..header });

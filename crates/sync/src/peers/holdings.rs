@@ -81,8 +81,17 @@ impl Holdings {
 
     /// Those of its blocks that it may be asked for whole.
     pub(super) fn whole_blocks(&self) -> Option<RangeInclusive<u64>> {
+        self.blocks_before(self.chunked_from)
+    }
+
+    /// Those whose headers it may be asked for, so that they can come in chunks.
+    pub(super) fn chunked_blocks(&self) -> Option<RangeInclusive<u64>> {
+        self.blocks_before(None).filter(|_| self.chunks.is_some())
+    }
+
+    fn blocks_before(&self, end: Option<u64>) -> Option<RangeInclusive<u64>> {
         let (first, last) = self.blocks()?.into_inner();
-        let end = self.chunked_from.into_iter().chain(self.passed_over_from).min();
+        let end = end.into_iter().chain(self.passed_over_from).min();
         let last = end.map_or(Some(last), |end| end.checked_sub(1))?.min(last);
         (first <= last).then_some(first..=last)
     }
@@ -108,10 +117,6 @@ impl Holdings {
 
     fn part_of(&self, number: u64) -> ChunkSet {
         ChunkSet::of_block(number, self.chunks.as_deref().unwrap_or_default())
-    }
-
-    pub(super) fn sends_chunks(&self) -> bool {
-        self.chunks.is_some()
     }
 
     /// Takes in the peer's `HaveChunks` message.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::ewma::Ewma;
-use crate::task::HEAL_RANGE_BYTES;
+use crate::task::{HEADER_BYTES, HEAL_RANGE_BYTES};
 
 /// What a peer is assumed to do until it has been measured. Its first request then has 24 KB, so
 /// that fifty at once take a slow link a few seconds.
@@ -168,10 +168,14 @@ impl Pace {
     }
 
     /// Whether another request is needed now to keep it busy. Until it has been measured, it gets
-    /// one at a time.
+    /// one at a time, unless those ask for no more than headers. They are too small to measure it by.
     pub(super) fn has_room(&self, now: Duration) -> bool {
         let (Some(round_trip), Some(rate)) = (self.round_trip, self.rate.get()) else {
-            return self.is_idle();
+            let are_headers = self.expected_bytes == self.requests * HEADER_BYTES;
+            return self.is_idle()
+                || (are_headers
+                    && self.round_trip.is_some()
+                    && self.requests < MAX_QUEUED_REQUESTS);
         };
         // A longer round trip is time in a queue, which a deeper pipeline would only add to.
         let ahead = (round_trip * 2).min(Duration::from_secs_f64(LONG_REQUEST)) + PIPELINE_SLACK;

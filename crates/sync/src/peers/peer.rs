@@ -417,7 +417,7 @@ impl Peer {
             roots: state.roots(),
             earlier_roots: state.earlier_roots().clone(),
             blocks: holdings.whole_blocks().filter(|_| !self.is_late_with_blocks),
-            sends_chunks: holdings.sends_chunks(),
+            headers: holdings.chunked_blocks().filter(|_| !self.is_late_with_blocks),
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.heal_bytes(),

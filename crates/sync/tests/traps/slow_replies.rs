@@ -276,3 +276,35 @@ fn a_block_on_disk_is_read_whole_only_once_for_all_its_chunks_and_none_is_sent_d
     }
     assert!((0..count).filter(is_served).count() < count);
 }
+
+fn restarted_beside_one_peer() -> (Chain, Joiner) {
+    let (chain, mut node) = restarted_without_headers(36, 0);
+    (1..12).for_each(|peer| node.disconnect(peer));
+    node.gossip(0, &larkspur_wire::Gossip::NO_CHUNKS);
+    (chain, node)
+}
+
+#[test]
+fn the_headers_of_later_blocks_do_not_wait_for_the_chunks_of_the_first() {
+    let (chain, mut node) = restarted_beside_one_peer();
+    let is_sent = |it: &mut Exchange| !matches!(it.request, Request::GetChunks { .. });
+    node.run_for(&chain, Duration::from_millis(500), is_sent);
+    let is_last_header =
+        |it: &Exchange| matches!(it.request, Request::GetBlocks { first: 4, bytes: 0, .. });
+    assert!(node.answered.iter().any(is_last_header));
+}
+
+#[test]
+fn several_headers_are_asked_of_a_peer_at_once() {
+    let (chain, mut node) = restarted_beside_one_peer();
+    let is_first = |it: &mut Exchange| {
+        matches!(it.request, Request::GetBlocks { first: 1, .. } | Request::GetChunks { .. })
+    };
+    node.run_for(&chain, Duration::from_millis(200), is_first);
+    let is_header = |it: &&Exchange| matches!(it.request, Request::GetBlocks { bytes: 0, .. });
+    assert!(
+        node.withheld.iter().filter(is_header).count() >= 3,
+        "{:?}",
+        Vec::from_iter(node.withheld.iter().map(|it| &it.request))
+    );
+}

@@ -168,7 +168,6 @@ mod tests {
             urgent_bytes: 1,
             hurried_bytes: 1,
             spare_bytes: 0,
-            sends_chunks: false,
             sends_diffs: false,
             ..Capacity::default()
         })?;
