@@ -48,16 +48,19 @@ impl Chain {
     /// Notes that the store goes from its base to `next`, if that skips roots. The headers between are
     /// only in memory, or in blocks that the block log will drop.
     pub(super) fn note_skip(&mut self, next: &TrustedHeader) {
-        let Snapshot { skips, stored, standing, headers, .. } = &mut self.known;
+        let Snapshot { skips, stored, headers, .. } = &mut self.known;
         let oldest = headers.oldest_number();
         skips.retain(|skip| skip.from >= oldest || stored.held_header(skip.from).is_some());
-        let Some((base, _)) = &standing.base else { return };
-        let skip = Skip { from: base.number, from_hash: base.hash(), to_hash: next.hash() };
-        if next.number > skip.from.saturating_add(1)
-            && self.hash_at(skip.from, next) == Some(skip.from_hash)
-        {
+        let Some((base, _)) = &self.known.standing.base else { return };
+        // If the chain has left the base, the link goes to the last root that is still on it.
+        let is_held = |&(number, hash): &(u64, B256)| {
+            hash == base.hash()
+                || self.known.stored.held_header(number).is_some_and(|it| it.hash() == hash)
+        };
+        let Some((from, from_hash)) = self.known.line(next).skip(1).find(is_held) else { return };
+        if next.number > from + 1 {
             let skips = &mut self.known.skips;
-            skips.push(skip);
+            skips.push(Skip { from, from_hash, to_hash: next.hash() });
             if skips.len() > MAX_SKIPS {
                 skips.remove(0);
             }

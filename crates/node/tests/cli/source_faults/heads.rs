@@ -328,3 +328,18 @@ fn a_burst_for_skipped_blocks_that_trips_a_rate_limit_is_not_repeated_and_costs_
     // That is the pause, and a poll's time for each block.
     assert!(times.lock()[0].elapsed() >= Duration::from_secs(4));
 }
+
+#[test]
+fn roots_from_before_a_reorganisation_that_was_healed_over_are_read_after_a_restart() {
+    let it = Sourced::start();
+    it.reach(0xa2, 0xa1);
+    it.reach(0xa3, 0xa2);
+    it.source.add(&[(0xb3, 0xa2, B256::repeat_byte(1)), (0xb4, 0xb3, it.root)]);
+    it.node.wait_for_block(4);
+    it.reach(0xb5, 0xb4);
+    let it = it.restart();
+    it.reach(0xb6, 0xb5);
+    assert_eq!(it.balance_at("0x1")["result"], "0x64");
+    assert_eq!(it.balance_at("0x2")["result"], "0x64");
+    assert_eq!(it.balance_at("0x3")["error"]["code"], -32001);
+}
