@@ -29,7 +29,7 @@ But the node cannot tell the two apart, so it must either wait in both or be wro
 
 ## Cost
 
-Each reorganisation takes three more calls and one more round trip. One that any backend has not heard of yet stops reads for up to a block. A dissenter that gets none of the three calls is not heard, and neither is one whose calls fail: the source has then said only what a single machine says at a reorganisation. Our branch's next block ends a dispute even if it is of the rival's second, and so may be an orphan itself.
+Each reorganisation takes three more calls and one more round trip. One that any backend has not heard of yet stops reads for up to a block. A dissenter that gets none of the three calls is not heard: the source has then said only what a single machine says at a reorganisation. Our branch's next block ends a dispute even if it is of the rival's second, and so may be an orphan itself.
 
 ## Test
 

@@ -10,43 +10,58 @@ use larkspur_chain::TrustedHeader;
 use serde_json::json;
 
 use super::Block;
-use crate::source_client::{ATTEMPTS, SourceClient};
+use crate::source_client::{ATTEMPTS, SourceClient, SourceError};
 
-/// Backends have disagreed since our head was last told.
+/// A rival of our head has been named since that was last told.
 pub(super) struct Dispute {
     /// The time of the first rival.
     rival_ms: u64,
-    last_dissent: Instant,
+    last_dissent: Option<Instant>,
+    /// How often the source has named its head since then. A call that fails is no agreement.
+    answers: usize,
 }
 
 impl Dispute {
-    /// The dispute over leaving `ours` for `rival`, if there is one. One that is `open` lasts for `patience` after a dissent.
-    pub(super) fn over(
+    pub(super) fn over(rival: &TrustedHeader) -> Self {
+        Self { rival_ms: rival.timestamp_ms, last_dissent: None, answers: 0 }
+    }
+
+    /// Asks other backends, and fails unless `ours` may be left for `rival`. A dissent counts for `patience`.
+    pub(super) fn settle(
+        &mut self,
         source: &SourceClient,
         ours: &TrustedHeader,
         rival: &TrustedHeader,
-        open: Option<Self>,
         patience: Duration,
-    ) -> Option<Self> {
-        let rival_ms = open.as_ref().map_or(rival.timestamp_ms, |open| open.rival_ms);
+    ) -> Result<(), SourceError> {
         // A branch that grows is alive, and a backend that is stuck must not keep the node from it.
-        if rival.timestamp_ms > rival_ms {
-            return None;
+        if rival.timestamp_ms > self.rival_ms {
+            return Ok(());
         }
-        if any_dissents(source, ours) {
-            return Some(Self { rival_ms, last_dissent: Instant::now() });
+        let mut failure = None;
+        for head in heads(source) {
+            match head {
+                Ok(head) if head.hash == ours.hash() || head.parent_hash == ours.hash() => {
+                    self.last_dissent = Some(Instant::now());
+                }
+                Ok(_) => self.answers += 1,
+                Err(error) => failure = Some(error),
+            }
         }
-        open.filter(|open| open.last_dissent.elapsed() < patience)
+        if self.last_dissent.is_some_and(|at| at.elapsed() < patience) {
+            return Err(SourceError::Disagrees { ours: ours.number, rival: rival.number });
+        }
+        match failure {
+            Some(failure) if self.answers < ATTEMPTS => Err(failure),
+            _ => Ok(()),
+        }
     }
 }
 
-fn any_dissents(source: &SourceClient, ours: &TrustedHeader) -> bool {
-    let is_ours = |head: Block| head.hash == ours.hash() || head.parent_hash == ours.hash();
-    let names_ours = || {
-        source.call_unchecked("eth_getBlockByNumber", json!(["latest", false])).is_ok_and(is_ours)
-    };
+fn heads(source: &SourceClient) -> [Result<Block, SourceError>; ATTEMPTS] {
+    let ask = || source.call_unchecked("eth_getBlockByNumber", json!(["latest", false]));
     thread::scope(|scope| {
-        let calls = [(); ATTEMPTS].map(|()| scope.spawn(names_ours));
-        calls.into_iter().any(|call| call.join().expect("a call does not panic"))
+        let calls = [(); ATTEMPTS].map(|()| scope.spawn(ask));
+        calls.map(|call| call.join().expect("a call does not panic"))
     })
 }

@@ -307,10 +307,11 @@ impl Watcher {
             && branch.iter().all(|header| header.parent != ours.hash())
         {
             let patience = self.interval * LATE_POLLS;
-            self.dispute = Dispute::over(&self.source, ours, rival, open, patience);
-            if self.dispute.is_some() {
+            let mut dispute = open.unwrap_or_else(|| Dispute::over(rival));
+            if let Err(failure) = dispute.settle(&self.source, ours, rival, patience) {
+                self.dispute = Some(dispute);
                 self.unchecked = Some(rival.clone());
-                return Err(SourceError::Disagrees { ours: ours.number, rival: rival.number });
+                return Err(failure);
             }
         }
         Ok(())

@@ -304,3 +304,25 @@ fn a_restart_does_not_make_the_old_side_of_a_dispute_readable() {
     it.reach_block(b2);
     it.restart().node.wait_for_block(2);
 }
+
+#[test]
+fn calls_that_fail_are_not_taken_for_agreement_with_an_orphan() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
+    let polls = Arc::<AtomicUsize>::default();
+    let (counted, reply) = (polls.clone(), json!({ "result": orphan }));
+    it.source.set_fault(move |_, params| {
+        match (params[0] == "latest").then(|| counted.fetch_add(1, SeqCst))? {
+            0 => Some(reply.clone()),
+            1..=3 => Some(json!({ "status": 502 })),
+            _ => None,
+        }
+    });
+    it.node.wait_until("the polls", |_| {
+        assert_ne!(it.latest()["result"]["hash"], orphan["hash"]);
+        polls.load(SeqCst) > 10
+    });
+    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
+}
