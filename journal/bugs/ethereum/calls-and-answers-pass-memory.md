@@ -7,6 +7,7 @@ Bounded, but they still come on top of the setting. It was left open by the fix 
 **Cause.** A receipt, a transaction or a block was read into a tree of values. The number of calls at once went by the cores alone.
 
 **Fix.** Their fields stay text, as lists of logs did already. One call runs at a time for each 128 MiB of the setting, so all together take less than the setting again, which an operator is told to leave free.
+After a long call the allocator gives its free memory back, so that this does not add to what the next one takes.
 
 **Cost.** Fewer calls run at once under 1 GiB: two at 256 MiB, of which one client gets one.
 

@@ -83,7 +83,8 @@ fn growth_by_heavy_calls(count: usize) -> u64 {
 
 #[test]
 fn one_clients_calls_take_no_more_than_half_as_much_again() {
-    assert!(growth_by_heavy_calls(8) < MEMORY_MIB / 2);
+    let growth_mib = growth_by_heavy_calls(8);
+    assert!(growth_mib < MEMORY_MIB / 2, "{growth_mib} MiB");
 }
 
 /// The setting has an eighth for calls and answers.

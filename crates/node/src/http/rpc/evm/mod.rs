@@ -21,9 +21,14 @@ use super::error::Error;
 use super::hot::Hot;
 use super::params::Params;
 use crate::Forks;
+use crate::allocator::without_spare_memory;
 
 /// How long a call may run, all the runs of an estimate together. It is go-ethereum's default.
 const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A shorter call cannot have filled much memory. What a longer one leaves free is given back, or the allocator
+/// would keep that beside what the next one takes.
+const LONG_CALL: Duration = Duration::from_millis(10);
 
 /// A block, as a call sees it.
 type Block = Arc<(Header, Rules)>;
@@ -69,11 +74,16 @@ impl Evm {
         let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
         let state = HeldState::new(source, state);
-        let deadline = Instant::now() + TIMEOUT;
+        let start = Instant::now();
+        let deadline = start + TIMEOUT;
         // The other calls of a batch still get their answers.
-        pool::catch_panic(|| {
+        let answer = pool::catch_panic(|| {
             method(Call::new(request, state, header, source.network(), *rules, deadline)?)
-        })
+        });
+        if start.elapsed() > LONG_CALL {
+            without_spare_memory(|| ());
+        }
+        answer
     }
 
     /// The header and the rules for a call that may override the block's `time`.
