@@ -1,13 +1,16 @@
 //! The proof log: what a joiner needs, besides its leaves, to go on trading with its fellows after a restart.
 //!
 //! A server can replace all of it. So no failure here is an error of the store, and it is
-//! removed when the disk is full or the download is complete. It has two files, of which the older makes way.
+//! removed when the disk is full or the download is complete.
+//!
+//! Pivots and blocks have one pair of files, and trie nodes another, since a node may be needed for as long as the
+//! download lasts. Of each pair the older file makes way.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::{B256, Bytes};
-use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
+use alloy_rlp::{Decodable, Encodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::SignedHeader;
 
 use crate::files::{
@@ -15,14 +18,18 @@ use crate::files::{
 };
 use crate::{Options, Result, SavedBlock};
 
-/// Oldest first.
-const FILES: [Name; 2] = [Name::OlderProofs, Name::Proofs];
+/// The older file, and the one that is appended to.
+type Pair = [Name; 2];
+
+const PIVOTS: Pair = [Name::OlderPivots, Name::Pivots];
+const NODES: Pair = [Name::OlderProofs, Name::Proofs];
+const FILES: &[Name] = [PIVOTS, NODES].as_flattened();
 
 /// Each file may take the slack divided by this: 8 MiB, as each generation of verified nodes does in memory.
 const FILE_DIVISOR: u64 = 16;
 
 /// What a download's ranges are proven with, and brought from one pivot to the next.
-#[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proofs {
     /// The header of its pivot.
     pub pivot: SignedHeader,
@@ -43,6 +50,14 @@ pub struct EarlierPivot {
     pub root: B256,
 }
 
+/// A record in the files of pivots: all of some [`Proofs`] but the nodes.
+#[derive(RlpEncodable, RlpDecodable)]
+struct PivotRecord {
+    pivot: SignedHeader,
+    earlier: Vec<EarlierPivot>,
+    blocks: Vec<SavedBlock>,
+}
+
 /// A store's proof log. One thread at a time appends to it, and the writer never waits for that.
 #[derive(Debug, Default)]
 pub(crate) struct ProofLog {
@@ -57,7 +72,7 @@ impl ProofLog {
     /// Finds out the size of its files.
     pub(crate) fn measure(&self, folder: &Folder) {
         let size = |name| folder.open(name).ok()??.size().ok();
-        self.bytes.store(FILES.into_iter().filter_map(size).sum(), Relaxed);
+        self.bytes.store(FILES.iter().copied().filter_map(size).sum(), Relaxed);
     }
 
     pub(crate) fn append(&self, log: &Log, proofs: &Proofs, options: &Options) {
@@ -69,7 +84,7 @@ impl ProofLog {
 
     pub(crate) fn remove(&self, folder: &Folder) {
         if self.bytes.swap(0, Relaxed) > 0 {
-            for name in FILES {
+            for &name in FILES {
                 folder.remove(name).ok();
             }
         }
@@ -77,17 +92,30 @@ impl ProofLog {
 }
 
 fn write(log: &Log, proofs: &Proofs, file_bytes: u64) -> Result<()> {
+    if !proofs.nodes.is_empty() {
+        write_record(log, NODES, &proofs.nodes, file_bytes)?;
+    }
+    let Proofs { pivot, earlier, blocks, .. } = proofs.clone();
+    write_record(log, PIVOTS, &PivotRecord { pivot, earlier, blocks }, file_bytes)
+}
+
+fn write_record(
+    log: &Log,
+    [older, newer]: Pair,
+    body: &impl Encodable,
+    file_bytes: u64,
+) -> Result<()> {
     let mut records = Records::default();
-    records.push(RecordKind::Proofs, |out| proofs.encode(out));
+    records.push(RecordKind::Proofs, |out| body.encode(out));
     let Some(last_start) = file_bytes.checked_sub(records.len() as u64) else { return Ok(()) };
     let folder = log.folder();
-    let file = match folder.open_to_overwrite(Name::Proofs)? {
+    let file = match folder.open_to_overwrite(newer)? {
         Some(file) if (HEADER_BYTES.into()..=last_start).contains(&file.size()?) => file,
         full => {
             if full.is_some() {
-                folder.rename(Name::Proofs, Name::OlderProofs)?;
+                folder.rename(newer, older)?;
             }
-            let file = folder.create(Name::Proofs)?;
+            let file = folder.create(newer)?;
             log.header(LogPosition::default()).write(&*file)?;
             file
         }
@@ -110,24 +138,27 @@ pub(crate) fn sync(folder: &Folder) {
 
 /// The pivots of the last record that can be read, with the blocks and nodes of all.
 pub(crate) fn read(log: &Log) -> Option<Proofs> {
-    let records = FILES.into_iter().flat_map(|name| records_of(log, name).unwrap_or_default());
-    records.reduce(|mut all, mut next| {
-        all.blocks.append(&mut next.blocks);
-        all.nodes.append(&mut next.nodes);
-        Proofs { pivot: next.pivot, earlier: next.earlier, ..all }
-    })
+    let mut records: Vec<PivotRecord> = records_in(log, PIVOTS).collect();
+    let blocks = records.iter_mut().flat_map(|it| std::mem::take(&mut it.blocks)).collect();
+    let PivotRecord { pivot, earlier, .. } = records.pop()?;
+    let nodes = records_in::<Vec<Bytes>>(log, NODES).flatten().collect();
+    Some(Proofs { pivot, earlier, blocks, nodes })
 }
 
-fn records_of(log: &Log, name: Name) -> Result<Vec<Proofs>> {
+fn records_in<T: Decodable>(log: &Log, pair: Pair) -> impl Iterator<Item = T> {
+    pair.into_iter().flat_map(|name| records_of(log, name).unwrap_or_default())
+}
+
+fn records_of<T: Decodable>(log: &Log, name: Name) -> Result<Vec<T>> {
     let mut records = Vec::new();
     let Some(file) = log.folder().open(name)? else { return Ok(records) };
     let start = place(HEADER_BYTES);
     let mut scanner = Scanner::new(log.folder(), &file, log.salt(), start, file.size()?);
     while let Some(found) = scanner.next()? {
         if let Found::Record(_, RecordKind::Proofs, body) = found
-            && let Ok(proofs) = alloy_rlp::decode_exact(body)
+            && let Ok(record) = alloy_rlp::decode_exact(body)
         {
-            records.push(proofs);
+            records.push(record);
         }
     }
     Ok(records)
@@ -136,4 +167,28 @@ fn records_of(log: &Log, name: Name) -> Result<Vec<Proofs>> {
 /// What a record is sealed for. No file of the log of pages has this number.
 fn place(offset: u32) -> LogPosition {
     LogPosition { file: 0, offset }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain::Header;
+
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn blocks_make_way_for_later_ones_and_cost_no_nodes() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Options::default()).unwrap();
+        let mut unsaved = vec![Bytes::from([7; 532])];
+        for number in 0..50 {
+            let pivot = SignedHeader::sign(Header { number, ..Header::default() }, &[]);
+            let blocks = vec![SavedBlock { signed: pivot.clone(), block: vec![1; 400_000].into() }];
+            let nodes = std::mem::take(&mut unsaved);
+            store.reader().save_proofs(&Proofs { pivot, earlier: Vec::new(), blocks, nodes });
+        }
+        let saved = store.saved_proofs().unwrap();
+        assert_eq!((saved.pivot.header.number, saved.nodes.len()), (49, 1));
+        assert!((20..=40).contains(&saved.blocks.len()));
+    }
 }

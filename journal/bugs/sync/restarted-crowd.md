@@ -38,6 +38,7 @@ Four real joiners, killed three seconds after their server on a halted chain, we
 - *Fetching no blocks until the pivot is back.* One of ten crowds finished at a root whose next block had left every window meanwhile.
 - *Syncing nothing, as the undo log does for held roots.* Only one of twelve crowds finished after a power cut.
 - *Syncing only when there were new proofs.* Five of 90 stuck. A write of blocks is durable by itself, so no checkpoint followed it, and its undo record was lost.
+- *One pair of files for everything.* A tester of the fix made blocks of 400 kB, which pushed out the nodes of a large tree that no block changed. Nodes now have files of their own (`blocks_make_way_for_later_ones_and_cost_no_nodes`).
 
 ## Not chosen
 
@@ -47,7 +48,7 @@ Four real joiners, killed three seconds after their server on a halted chain, we
 
 ## Cost
 
-While a joiner has fellows, each write has an undo record, and each checkpoint syncs the proof log, the undo log and the folder. The proof log takes up to 16 MiB of the folder's slack.
+While a joiner has fellows, each write has an undo record, and each checkpoint syncs the proof log, the undo log and the folder. The proof log takes up to 32 MiB of the folder's slack.
 A lone joiner writes none of this.
 
 ## Tests

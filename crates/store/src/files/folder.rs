@@ -37,9 +37,12 @@ pub(crate) enum Name {
     BlockLog(u32),
     /// The same for the undo log.
     Undo(u32),
-    /// The newer half of the proof log.
+    /// The trie nodes of the proof log.
     Proofs,
     OlderProofs,
+    /// Its pivots and blocks.
+    Pivots,
+    OlderPivots,
     /// In format 10, blocks that waited to be applied.
     Blocks,
     BlocksDraft,
@@ -73,6 +76,8 @@ impl Name {
             "base.mark" => Self::BaseMark,
             "proofs" => Self::Proofs,
             "proofs.older" => Self::OlderProofs,
+            "proofs.pivots" => Self::Pivots,
+            "proofs.pivots.older" => Self::OlderPivots,
             "reserve" => Self::Reserve,
             "blocks" => Self::Blocks,
             "blocks.draft" => Self::BlocksDraft,
@@ -102,6 +107,8 @@ impl fmt::Display for Name {
             Self::BaseMark => f.write_str("base.mark"),
             Self::Proofs => f.write_str("proofs"),
             Self::OlderProofs => f.write_str("proofs.older"),
+            Self::Pivots => f.write_str("proofs.pivots"),
+            Self::OlderPivots => f.write_str("proofs.pivots.older"),
             Self::Reserve => f.write_str("reserve"),
             Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
             Self::Undo(number) => write!(f, "undo.{number:08}"),
