@@ -204,6 +204,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [What our checks missed, round by round](what-the-checks-missed.md)
 - [The simulator: small, awkward states, and checks that were made to fail](simulator.md) (partly replaced)
 - [Each seed draws its own features, and the simulator runs the node's own policy](swarm.md) (partly replaced)
+- [Large sizes have seeds of their own](wide-seeds.md)
 - [Cheap seeds, and what the sweep finds when a fix is taken out](trusting-the-sweep.md)
 - [Seeds whose honest peer is far away and late](distant-seeds.md)
 - [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)

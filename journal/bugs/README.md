@@ -36,6 +36,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
 | [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
+| [A code that is larger than `--checkpoint-bytes` passes that limit](sync/code-passes-the-checkpoint-limit.md) | `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 
@@ -157,6 +158,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [After a crash, a peer that was behind had applied blocks fetched again](sync/applied-blocks-fetched-again.md)
 - [The first two peers that contradicted a node's own mistake stayed blamed](sync/blamed-before-the-doubt.md)
 - [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](sync/blamed-without-a-proof.md)
+- [A code that is larger than `--checkpoint-bytes` passes that limit](sync/code-passes-the-checkpoint-limit.md)
 - [A peer that sent false storage and hung up was no liar](sync/liar-excused-by-hanging-up.md)
 - [An empty block was fetched again after a repair and a power cut](sync/block-fetched-again-after-a-repair.md)
 - [A block was fetched again after several faults in a row](sync/block-fetched-again-after-faults.md)

@@ -41,8 +41,8 @@ pub(crate) struct Convergence {
 
 impl Convergence {
     pub(crate) fn new(setup: &Setup) -> Self {
-        // A node cannot be nearer to the head than its peers are, or than a slowed link allows.
-        let is_prompt = !setup.is_distant() && !setup.is_wide();
+        // A node cannot be nearer to the head than its peers are.
+        let is_prompt = !setup.is_distant();
         Self {
             calm: setup.calm,
             by_blocks: is_prompt && !setup.root_source && setup.peers[0].has_blocks,
@@ -100,6 +100,7 @@ impl Convergence {
                 now < dial_hangs_until[index] && env.links.of(End::Joiner(index)).is_empty();
             if !self.by_blocks
                 || is_cut_off
+                || setup.slow_times.iter().any(|(times, _)| times.contains(&now))
                 || !(has_good || must_find_good)
                 || joiner.troubled_until() + setup.root_interval * 2 >= now
             {

@@ -1,0 +1,12 @@
+# A code that is larger than `--checkpoint-bytes` passes that limit
+
+Open. Found by the simulator's [wide seeds](../../wide-seeds.md).
+
+**How it showed.** Four of the first 30 broke the promise that no more than `--checkpoint-bytes` of verified data is not durable. Seed 4000000000024 had 62,409 such bytes under a limit of 32,406.
+
+**Cause.** It was not traced in the code. A code is checked against its hash only whole, so one that is larger than the limit passes it as soon as it is verified.
+All four seeds pass once the limit is raised by the size of their largest code.
+
+**Fix.** None. To refuse such a code would stop the join. The default of 128 MiB is sixteen times the largest code.
+
+**Test.** `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it`, in `testing/simulator/src/tests.rs`, runs the four as drawn, and bounds the excess by one code.
