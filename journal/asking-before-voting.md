@@ -29,6 +29,7 @@ This version answers with the header alone, and also if it has healed past the b
 
 The first design overlapped the round trip with the write. But a written block is read as `finalized`, and is offered to peers after a restart. Every cut would then have left a draft, and to note that durably costs a sync for each block.
 So the node asks first, and each confirmation takes one round trip to the nearest witness longer.
+The request can wait behind a whole block, if the only witness is a released node on a thin link. The tester got -32020 once after 7 MB at 5 Mbit/s, and the same block then succeeded.
 
 The same thought removed the drafts. The plan was to hide them from peers and to roll them back. But a node that has not heard answers no read and confirms nothing, so writing them had gained only the time to apply them.
 `Unlinked`, `contested`, `may_confirm` and the note in the store are gone.

@@ -142,6 +142,14 @@ fn a_clock_that_was_once_ahead_hides_no_second_chain() {
 }
 
 #[test]
+fn nor_does_one_that_was_ahead_for_the_handover_itself() {
+    let mut known = history(network(), &[]);
+    take(&mut known, &dated(&header(Header::default(), 10, 1, Some(2)), 70), 70);
+    take(&mut known, &header(Header::default(), 12, 1, None), 30);
+    assert!(known.equivocation().is_some());
+}
+
+#[test]
 fn one_block_under_a_clock_that_is_behind_shortens_no_trust() {
     let last = header(Header::default(), 60, 1, None);
     let mut known = history(network(), std::slice::from_ref(&last));

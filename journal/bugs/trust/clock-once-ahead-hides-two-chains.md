@@ -12,7 +12,7 @@ A header counted as misdated if it was dated well before its signers were last s
 
 ## Fix
 
-It must be dated well before the handover too, as the manual says. No saved time changes, so [a clock that is behind](clock-once-ahead.md) still costs no trust.
+It must be dated well before the handover too, as the manual says. The fix's tester moved the wrong clock to the handover itself, so an end that is still in the future now excuses nothing. No saved time changes, so [a clock that is behind](clock-once-ahead.md) still costs no trust.
 
 ## Test
 

@@ -436,3 +436,13 @@ fn a_node_that_names_no_peer_is_not_said_to_wait_for_one() {
     wait_until("it is paused", || !place.command(BLOCK).output().unwrap().status.success());
     place.refuses(BLOCK, 1, &["its store is closed", "larkspur status"]);
 }
+
+/// `sign` cannot know that no node has the first block, and only a key's record brings back its date.
+#[test]
+fn known_issue_a_failed_round_is_repeated_without_a_person_if_its_proposer_has_no_record() {
+    let (place, _node) = network();
+    make_block(&place, &json!([]), "");
+    place.output("sign block.json --key a.key");
+    make_block(&place, &json!([]), "");
+    place.output(&with_the_operators_word(&place, "sign block.json --key a.key"));
+}

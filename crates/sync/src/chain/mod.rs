@@ -356,6 +356,7 @@ impl Chain {
                     !self.freshness.admits(header, unix_ms) && self.is_applied_loser(header);
                 !has_lost && !self.is_abandoned(header) && !self.is_impossible(header)
             });
+            self.report_going_back();
         }
         self.reader.publish(self.known.clone());
         is_sound

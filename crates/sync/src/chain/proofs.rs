@@ -38,6 +38,15 @@ impl Chain {
         }
     }
 
+    /// Counts it once if the validators have gone back to before the base. Only dates show that, so it is no proof for peers.
+    pub(super) fn report_going_back(&mut self) {
+        if let Some(pair) = self.known.gone_back()
+            && self.known.equivocations.latest().is_none_or(|latest| latest.first != pair.first)
+        {
+            self.known.equivocations.report(&pair);
+        }
+    }
+
     /// Counts the conflicting headers that an earlier run has saved, if they are still fresh.
     pub(super) fn count_saved_conflict(&mut self) {
         let conflict = self.known.validators.fresh_conflict(self.known.unix_ms, self.freshness.0);

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{TrustedHeader, Verdict};
+use larkspur_chain::{Equivocation, TrustedHeader, Verdict};
 
 use super::reader::Snapshot;
 
@@ -175,12 +175,29 @@ impl Snapshot {
     /// Whether the chain goes on below `header`, at a time that no clocks within the limit explain.
     /// That never costs a confirmed block, since an ancestor can be the one that is misdated.
     fn is_misnumbered(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        self.headers.fresh_head(unix_ms).is_some_and(|head| {
+        self.head_below(header, unix_ms)
+            .is_some_and(|head| !self.ends_an_earlier_chain(head, header))
+    }
+
+    /// The base and the head, if the validators have gone back to before the base.
+    pub(super) fn gone_back(&self) -> Option<Equivocation> {
+        let (base, _) = self
+            .standing
+            .base
+            .as_ref()
+            .filter(|(base, verdict)| base.is_signed() && *verdict == Verdict::Vouched)?;
+        let head = self.head_below(base, self.unix_ms)?;
+        (head.is_signed() && self.ends_an_earlier_chain(head, base))
+            .then(|| Equivocation { first: base.clone(), second: head.clone() })
+    }
+
+    /// The fresh head, if it is below `header`, is dated far from that, and is not its ancestor.
+    fn head_below(&self, header: &TrustedHeader, unix_ms: u64) -> Option<&TrustedHeader> {
+        self.headers.fresh_head(unix_ms).filter(|head| {
             (self.standing.confirmed..header.number).contains(&head.number)
                 && self.headers.freshness().are_far_apart(head, header)
                 && self.hash_at(head.number, header) != Some(head.hash())
                 && !self.may_be_ancestor(head, header)
-                && !self.ends_an_earlier_chain(head, header)
         })
     }
 

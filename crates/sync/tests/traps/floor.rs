@@ -78,6 +78,7 @@ fn a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk(
         date(&mut chain, &[900_000; 2]);
         meet_peer_at(&mut joiner, &mut chain, 2);
         assert_keeps(&joiner, &last);
+        assert_eq!(joiner.engine.chain().equivocations().latest().map(|it| &it.first), Some(&last));
     }
 }
 
