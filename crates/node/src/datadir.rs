@@ -102,6 +102,11 @@ impl DataDir {
         self.0.join("go-on.larkspur-spent")
     }
 
+    /// Where `larkspur block` notes the date of a block that no key's record has.
+    pub fn last_block(&self) -> PathBuf {
+        self.0.join("last-block.json")
+    }
+
     /// Where the handovers between validators are kept.
     pub fn validators(&self) -> PathBuf {
         self.0.join("validators.rlp")

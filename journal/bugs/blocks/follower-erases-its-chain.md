@@ -12,7 +12,7 @@ A validator's node that names no peer was rolled back to block 3, with its key's
 
 ## Fix
 
-A base whose parent's header is known too, and that is dated before the fresh one, is no stray. The follower keeps it, and says `syncing`, so the network can be restarted from there. It also logs and counts an equivocation: the fix's tester saw it blame its peers, with no alert.
+A base whose parent's header is known too, and that is dated before the fresh one, is no stray. Nor is one that the store has applied to its parent's state, which a backup still knows. The follower keeps it, and says `syncing`, so the network can be restarted from there. It also logs and counts an equivocation: the fix's tester saw it blame its peers, with no alert.
 A node that names no peer, but has some in `peers.txt`, listens for them for up to 2 s after its start. To require their word would halt a network of one node once a visitor had left.
 
 ## Cost

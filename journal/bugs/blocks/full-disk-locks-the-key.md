@@ -1,6 +1,6 @@
 # A full disk kept a key from signing its number again
 
-Overturned: [the store no longer lists blocks](last-number-signed-again.md#one-rule-instead), so `block` writes nothing there.
+Overturned: [the store no longer lists blocks](last-number-signed-again.md#one-rule-instead).
 
 Fixed. A tester of the tools found it. No release has it.
 

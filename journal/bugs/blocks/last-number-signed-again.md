@@ -40,7 +40,7 @@ Now only `--instead-of` allows one, and `made.json` is gone. What had spoken aga
 The record has the date, and `block --key` makes the very same block from the same changes. So a loop that repeats a failed round goes on by itself, and `sign` sees a hash that it knows.
 
 A loop that drops the failed changes and goes on with others now halts, and so does one whose block was refused for its date. That is the price: the signer cannot know that no node has the first block.
-The tester of this rule showed both, and a third: a loop whose proposer has no record, so that `sign` gets a new date.
+The tester of this rule showed both, and a third: a loop whose proposer has no record, so that `sign` gets a new date. For that one `block` now notes the date in the node's folder. The note allows nothing: it only makes the same block again.
 To give up a block by itself once its date is in the future would bring back the loss on a machine whose clock has gone back with its disk.
 A key that is piped, or whose record is rolled back with the machine, has no guard of its own.
 

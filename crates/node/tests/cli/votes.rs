@@ -437,12 +437,20 @@ fn a_node_that_names_no_peer_is_not_said_to_wait_for_one() {
     place.refuses(BLOCK, 1, &["its store is closed", "larkspur status"]);
 }
 
-/// `sign` cannot know that no node has the first block, and only a key's record brings back its date.
 #[test]
-fn known_issue_a_failed_round_is_repeated_without_a_person_if_its_proposer_has_no_record() {
+fn a_failed_round_is_repeated_without_a_person_though_its_proposer_has_no_record() {
     let (place, _node) = network();
-    make_block(&place, &json!([]), "");
-    place.output("sign block.json --key a.key");
-    make_block(&place, &json!([]), "");
-    place.output(&with_the_operators_word(&place, "sign block.json --key a.key"));
+    for _ in 0..2 {
+        make_block(&place, &json!([]), "");
+        place.output("sign block.json --key a.key");
+    }
+}
+
+/// A signer cannot know that no node has the first block.
+#[test]
+fn known_issue_a_failed_round_is_replaced_without_a_person() {
+    let (place, _node) = network();
+    make_block(&place, &json!([]), "--key a.key");
+    change_the_changes(&place);
+    place.output(&with_the_operators_word(&place, &format!("{BLOCK} --key a.key")));
 }

@@ -208,6 +208,7 @@ impl Chain {
         if self.hearing.go_on_from == Some(base.number) {
             self.witnesses.on_operators_word();
         } else {
+            self.hearing.go_on_from = None;
             self.hearing.highest = saved;
         }
     }
@@ -250,6 +251,7 @@ impl Chain {
         let validators = &self.known.validators;
         if let Some(last) =
             validators.handovers_from(validators.newest_epoch().saturating_sub(1)).last()
+            && self.hearing.go_on_from != self.base().map(|base| base.number)
         {
             self.raise_highest(Highest { heard_number: 0, ..Highest::heard(last) });
         }

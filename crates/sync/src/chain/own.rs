@@ -34,6 +34,9 @@ impl Chain {
         self.known.standing.base_since_ms = self.known.unix_ms;
         if let Some(base) = resume.held.position.base() {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
+            if resume.held.checked.contains(base.number, |number| self.hash_at(number, base)) {
+                self.known.standing.applied_base = Some(base.hash());
+            }
         }
         let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
         self.known.standing.lost = resume.lost.iter().map(judged).collect();

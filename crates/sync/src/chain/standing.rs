@@ -19,6 +19,8 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// Since when that has been known to be the base, in Unix time. It is never later than the clock.
     pub base_since_ms: u64,
+    /// The hash of the base at the last opening, if the store had applied that block to its parent's state.
+    pub applied_base: Option<B256>,
     /// The headers that it had declared until damage set it back, and what the network file says of each.
     pub lost: Vec<(TrustedHeader, Verdict)>,
     /// See [`Chain::given_up_lost`](super::Chain::given_up_lost).
@@ -201,12 +203,13 @@ impl Snapshot {
         })
     }
 
-    /// Whether `header` is dated before `head`, and its parent's header is known too. It is then no stray: the
+    /// Whether `header` is dated before `head`, and its parent is known too. It is then no stray: the
     /// validators have gone back, and this node may have the only copy of what they had confirmed.
     fn ends_an_earlier_chain(&self, head: &TrustedHeader, header: &TrustedHeader) -> bool {
         let knows_parent =
             || self.line(header).nth(2).is_some_and(|(number, _)| number + 2 == header.number);
-        header.timestamp_ms < head.timestamp_ms && knows_parent()
+        header.timestamp_ms < head.timestamp_ms
+            && (self.standing.applied_base == Some(header.hash()) || knows_parent())
     }
 
     /// Whether `header` was declared, and `head` is dated before both it and the time from which we have had it.

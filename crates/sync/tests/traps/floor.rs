@@ -67,14 +67,19 @@ fn a_confirmed_block_that_is_dated_before_its_parent_is_kept_when_only_that_is_f
 
 #[test]
 fn a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk() {
-    for crashes in [false, true] {
+    let from_a_backup = |joiner: &mut Joiner| {
+        joiner.restart(|disk| {
+            lose_the_block_log(disk);
+            disk.open_store(options()).unwrap()
+        })
+    };
+    let restarts: [fn(&mut Joiner); 3] = [|_| {}, Joiner::crash, from_a_backup];
+    for restart in restarts {
         let (mut joiner, mut chain) = left_behind();
         (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
         let last = chain.head().clone();
         joiner.unix_ms = 900_000;
-        if crashes {
-            joiner.crash();
-        }
+        restart(&mut joiner);
         date(&mut chain, &[900_000; 2]);
         meet_peer_at(&mut joiner, &mut chain, 2);
         assert_keeps(&joiner, &last);

@@ -430,6 +430,28 @@ fn below_a_saved_handover() -> (Joiner, Chain) {
 }
 
 #[test]
+fn a_saved_handover_does_not_overrule_the_operator() {
+    for (go_on_from, verdict) in [(1, CatchUp::CaughtUp), (0, CatchUp::Behind(4))] {
+        let (mut joiner, chain) = below_a_saved_handover();
+        joiner.config.named_peers = 1;
+        joiner.config.go_on_from = Some(go_on_from);
+        come_back(&mut joiner, &chain);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+    }
+}
+
+/// That looks just like a cut. The block is confirmed when it is sent again.
+#[test]
+fn known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]).is_err());
+    joiner.withheld.retain_mut(|exchange| exchange.show_header(&[]));
+    joiner.deliver_withheld();
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
 fn a_saved_handover_is_no_word_from_a_peer() {
     let (mut joiner, chain) = below_a_saved_handover();
     joiner.config.named_peers = 1;

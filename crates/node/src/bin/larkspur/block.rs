@@ -111,7 +111,8 @@ pub(crate) fn main(args: Args) -> Result<()> {
         None => parent.child(now_ms, root, &block),
     };
     let header = Header { next_validators: validators_hash(heirs), ..header };
-    let header = crate::signed::as_before(header, &args.keys, &args.given_up)?;
+    let note = args.source.datadir().last_block();
+    let header = crate::signed::as_before(header, &parent, &args.keys, &args.given_up, &note)?;
     crate::signed::record(&header, &args.keys, &args.given_up)?;
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());

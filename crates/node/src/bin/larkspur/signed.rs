@@ -45,24 +45,53 @@ pub(crate) struct GivenUp {
     instead_of: Vec<B256>,
 }
 
-/// The header that one of the `keys` has last signed, if only its date differs from that of `new`, and otherwise `new`.
-/// So a round that has failed can be repeated, and gives the same block.
-pub(crate) fn as_before(new: Header, keys: &[PathBuf], given_up: &GivenUp) -> Result<Header> {
+/// The header that was last made, if only its date differs from that of `new`, and otherwise `new`. So a round that has
+/// failed can be repeated, and gives the same block. If none of the `keys` has a record, the file `note` has that date.
+pub(crate) fn as_before(
+    new: Header,
+    parent: &Header,
+    keys: &[PathBuf],
+    given_up: &GivenUp,
+    note: &Path,
+) -> Result<Header> {
+    if files(keys).next().is_none() {
+        return Ok(as_noted(new, parent, given_up, note));
+    }
     for key in files(keys) {
-        let record = Record::beside(&key)?;
-        let Some(last) = record.last_in_epoch_of(&new) else { continue };
-        let before = Header { timestamp_ms: last.timestamp_ms, ..new };
-        if before.hash() == last.hash && !given_up.instead_of.contains(&last.hash) {
-            note!(
-                "block {} was signed with these changes before, and keeps its date. If that was \
-                 refused, and no node has taken the block, add --instead-of {}",
-                last.number,
-                last.hash
-            );
+        if let Some(last) = Record::beside(&key)?.last_in_epoch_of(&new)
+            && let Some(before) = redated(new, last.hash, last.timestamp_ms, given_up)
+        {
             return Ok(before);
         }
     }
     Ok(new)
+}
+
+/// The note guards nothing. So a wrong date in it is dropped, and a folder that cannot be written does without it.
+fn as_noted(new: Header, parent: &Header, given_up: &GivenUp, note: &Path) -> Header {
+    if let Ok((hash, timestamp_ms)) = serde_json::from_slice(&fs::read(note).unwrap_or_default())
+        && (parent.timestamp_ms..=new.timestamp_ms).contains(&timestamp_ms)
+        && let Some(before) = redated(new, hash, timestamp_ms, given_up)
+    {
+        return before;
+    }
+    crate::network::replace(note, &serde_json::json!([new.hash(), new.timestamp_ms]).to_string())
+        .ok();
+    new
+}
+
+/// `new` with this date, if that gives this `hash`.
+fn redated(new: Header, hash: B256, timestamp_ms: u64, given_up: &GivenUp) -> Option<Header> {
+    let before = Header { timestamp_ms, ..new };
+    if before.hash() != hash || given_up.instead_of.contains(&hash) {
+        return None;
+    }
+    note!(
+        "block {} was made of these changes before, and keeps its date. If that was refused, and no \
+         node has taken the block, add --instead-of {hash}",
+        new.number
+    );
+    Some(before)
 }
 
 /// Durably records that the `keys` in these files sign `header`. Fails if any has signed past it, or another of its
