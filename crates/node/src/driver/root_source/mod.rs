@@ -76,7 +76,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             unchecked,
             dispute: None,
             void_above: None,
-            is_paced: false,
+            pace: Duration::ZERO,
         };
         let mut last = None;
         while !shared.is_stopping() {
@@ -153,8 +153,8 @@ struct Watcher {
     dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
     void_above: Option<u64>,
-    /// Whether the source has asked for a pause since we last kept up. Skipped blocks are then asked for at the polls' rate.
-    is_paced: bool,
+    /// The time between calls for skipped blocks. A pause sets it to that between polls, and each poll without one halves it.
+    pace: Duration,
 }
 
 impl Watcher {
@@ -165,7 +165,7 @@ impl Watcher {
             self.source.check_chain()?;
         }
         let taken = self.latest_noting_lag().and_then(|head| self.take(head));
-        self.is_paced |= !self.source.pause_left().is_zero();
+        self.pace = if self.source.pause_left().is_zero() { self.pace / 2 } else { self.interval };
         self.is_on_other_chain = matches!(taken, Err(SourceError::OtherChain { .. }));
         taken
     }
@@ -258,7 +258,6 @@ impl Watcher {
         self.left_since = None;
         let last = self.last_told().map(TrustedHeader::hash);
         let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
-        self.is_paced &= !is_next;
         // Reads wait for a head that is being linked, but not while the source is in trouble.
         if !is_next && self.shared.source_limit().is_some() {
             note_trouble(&self.shared, None);
@@ -281,13 +280,18 @@ impl Watcher {
         };
         *self.shared.linking_since.lock() = Some(Instant::now());
         let newer = Some(head.clone()).filter(|it| !is_next && self.seen.sort(it) != Sort::Same);
+        // Linking takes long after a pause, and a stop meanwhile must not make the node forget this head.
+        self.unchecked.clone_from(&newer);
+        if !self.pace.is_zero() {
+            self.save_notes();
+        }
         let (mut checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
             let branch = self.branch(head);
             (checked.join().expect("a call does not panic"), branch)
         });
         // The check may have met the limit too, which must not cost the whole branch.
-        if self.is_paced && matches!(checked, Err(SourceError::Unreachable(_))) {
+        if !self.pace.is_zero() && matches!(checked, Err(SourceError::Unreachable(_))) {
             checked = check_chain();
         }
         *self.shared.linking_since.lock() = None;
@@ -368,9 +372,7 @@ impl Watcher {
         calls.extend(numbers.map(|number| ("eth_getBlockByNumber", json!(U64::from(number)))));
         thread::scope(|scope| {
             let start = |(method, block)| {
-                if self.is_paced {
-                    thread::sleep(self.interval);
-                }
+                thread::sleep(self.pace);
                 scope.spawn(move || header(&self.source, method, block))
             };
             let threads: Vec<_> = calls.into_iter().map(start).collect();
@@ -383,6 +385,7 @@ impl Watcher {
     fn retry_parent(&mut self, child: &TrustedHeader) -> Option<TrustedHeader> {
         let mut deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
         let mut pauses = 0;
+        self.save_notes();
         while Instant::now() < deadline && !self.shared.is_stopping() {
             thread::sleep(self.interval);
             let fetched = header(&self.source, "eth_getBlockByHash", json!(child.parent));
@@ -394,7 +397,7 @@ impl Watcher {
             let pause = self.source.pause_left();
             if !pause.is_zero() && pauses < ATTEMPTS {
                 pauses += 1;
-                self.is_paced = true;
+                self.pace = self.interval;
                 note_trouble(&self.shared, fetched.as_ref().err());
                 thread::sleep(pause);
                 deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;

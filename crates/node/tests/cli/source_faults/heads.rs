@@ -343,3 +343,28 @@ fn roots_from_before_a_reorganisation_that_was_healed_over_are_read_after_a_rest
     assert_eq!(it.balance_at("0x2")["result"], "0x64");
     assert_eq!(it.balance_at("0x3")["error"]["code"], -32001);
 }
+
+#[test]
+fn one_pause_does_not_slow_the_linking_of_a_fast_chain_for_ever() {
+    let it = Sourced::start();
+    let hash = |number: u64| B256::left_padding_from(&number.to_be_bytes());
+    let mut model = block((0xa2, 0xa1, it.root));
+    model["timestamp"] = json!(U64::from(Now::unix_ms() / 1_000 + 1));
+    // Each poll finds 25 more blocks. At the rate of the polls, these would take 150 s.
+    let polls = AtomicUsize::new(0);
+    it.source.set_fault(move |_, params| {
+        let number = match params[0].as_str()? {
+            "latest" => (25 * polls.fetch_add(1, SeqCst) as u64).min(1_500),
+            hex => u64::from_str_radix(&hex[2..], 16).ok()?,
+        };
+        if number == 0 && params[0] == "latest" {
+            return Some(json!({ "status": 429 }));
+        }
+        let mut block = model.clone();
+        block["number"] = json!(U64::from(number));
+        block["hash"] = json!(hash(number));
+        block["parentHash"] = json!(hash(number.saturating_sub(1)));
+        Some(json!({ "result": block }))
+    });
+    it.node.wait_for_block(1_500);
+}

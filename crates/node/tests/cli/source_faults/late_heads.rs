@@ -326,3 +326,22 @@ fn calls_that_fail_are_not_taken_for_agreement_with_an_orphan() {
     });
     it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
 }
+
+#[test]
+fn a_stop_during_the_sources_pause_does_not_forget_the_head_that_is_being_linked() {
+    let mut it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    let a2 = dated(&it, 0xa2, 0xa1, now);
+    it.reach_block(a2.clone());
+    it.source.reply_to("eth_getBlockByHash", json!({ "status": 429, "retry-after": 30 }));
+    it.source.blocks.lock().push(dated(&it, 0xb3, 0xb2, now + 1));
+    it.node.wait_for_log("the root source cannot be used");
+    it.node.stop();
+    it.source.blocks.lock().push(a2);
+    it.source.set_fault(|_, _| None);
+    it.node = Sourced::run(&it.place, &it.source);
+    it.node.wait_until("the true reason", |status| {
+        assert_eq!(it.latest()["error"]["code"], -32002);
+        status["reason_code"] == "root_source"
+    });
+}
