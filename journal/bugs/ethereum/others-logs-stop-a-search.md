@@ -8,6 +8,6 @@ Fixed. Found by a tester of clients.
 
 **Fix.** Where our blooms rule the filter out, they prove the empty answer by themselves. Where a block's logs are too many, that is remembered, and the source is asked for the wanted ones by the block's hash.
 
-**Cost.** Such a block gives no witness, and a backend that has it but has not made its receipts yet is believed. Each subscriber asks for it separately. A search that a bloom does not rule out still fetches the whole block's logs.
+**Cost.** An empty answer for such a block is still an error if its bloom allows a match. The first version believed that answer, and those for the blocks before it, and a tester of the fix lost logs by it. Each subscriber asks for it separately. A search that a bloom does not rule out still fetches the whole block's logs.
 
 **Test.** `a_search_that_the_blooms_rule_out_fetches_no_other_contracts_logs` and `one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer`, which both fail without the fix.

@@ -195,13 +195,17 @@ impl SourceClient {
         block: &Outline,
         filter: &Filter,
     ) -> Result<Vec<Log>, SourceError> {
-        if !filter.is_ruled_out_in(block)
-            && let Some(all) = self.logs_of(block)?
-        {
+        let is_ruled_out = filter.is_ruled_out_in(block);
+        if !is_ruled_out && let Some(all) = self.logs_of(block)? {
             return allowed(all, filter);
         }
         let params = filter.params_in(json!({ "blockHash": block.hash }));
-        self.ask(GET_LOGS, params, |logs| allowed(of_only(block, logs)?, filter))
+        let logs = self.ask(GET_LOGS, params, |logs| allowed(of_only(block, logs)?, filter))?;
+        // Only a log shows that the backend has the block's receipts.
+        if logs.is_empty() && !is_ruled_out {
+            return Err(SourceError::TooLarge(GET_LOGS));
+        }
+        Ok(logs)
     }
 }
 

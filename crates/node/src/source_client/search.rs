@@ -24,10 +24,8 @@ type BlockLogs = (u64, Vec<Log>);
 enum LastLogs {
     /// It has none that are wanted.
     Nowhere,
-    /// They are in this block, and too many to be fetched.
-    TooManyIn(Arc<Outline>),
     In(BlockLogs),
-    /// There is none from this block on, and we lack the headers before it.
+    /// None is wanted from this block on, and we lack the headers before it.
     Before(u64),
 }
 
@@ -45,12 +43,6 @@ impl SourceChain {
         let rest = shown.map_or(first, |shown| shown + 1);
         match self.last_logs(rest..=last, filter)? {
             LastLogs::Nowhere => {}
-            LastLogs::TooManyIn(block) => {
-                if block.number() > rest {
-                    self.ensure_needs_no_witness(block.number() - 1)?;
-                }
-                logs.extend(self.source.logs_in_block(&block, filter)?);
-            }
             LastLogs::In(block) => logs.extend(self.logs_up_to(rest, block, filter)?),
             LastLogs::Before(end) => {
                 logs.extend(self.logs_without_headers(rest..end, last, filter)?)
@@ -200,7 +192,10 @@ impl SourceChain {
             first_seen = number;
             if block.logs_bloom != Some(Bloom::ZERO) {
                 let Some(logs) = self.source.logs_of(&block)? else {
-                    return Ok(LastLogs::TooManyIn(block));
+                    if filter.is_ruled_out_in(&block) {
+                        continue;
+                    }
+                    return Err(SourceError::TooLarge(GET_LOGS));
                 };
                 if !logs.is_empty() {
                     return Ok(LastLogs::In((number, logs)));

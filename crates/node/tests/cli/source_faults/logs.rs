@@ -241,3 +241,25 @@ fn one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer() {
         assert_eq!(it.node.call("eth_getLogs", json!([filter]))["result"], json!([log(0xa2)]));
     }
 }
+
+#[test]
+fn no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out() {
+    let (it, headers) = after_a_reorganisation();
+    it.source.set_fault(move |method, params| {
+        let is_crowded = params[0]["blockHash"] == json!(hash(0xb5));
+        (method == "eth_getLogs").then(|| match (is_crowded, params[0]["address"].is_array()) {
+            (true, false) => {
+                json!({ "error": { "code": -32005, "message": "query returned more than 9" } })
+            }
+            (false, false) => Backend::On(OURS).reply(method, params, &headers),
+            (_, true) => json!({ "result": [] }),
+        })
+    });
+    let search = |name, mut filter: Value| {
+        filter["address"] = log(name)["address"].take();
+        it.node.call("eth_getLogs", json!([filter])).get("result").cloned()
+    };
+    assert_eq!(search(0xb5, json!({ "blockHash": hash(0xb5) })), None);
+    assert_eq!(search(0xb5, json!({ "fromBlock": "0x4" })), None);
+    assert_eq!(search(0xb4, json!({ "fromBlock": "0x4" })), Some(json!([log(0xb4)])));
+}
