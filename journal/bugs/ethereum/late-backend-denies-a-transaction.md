@@ -46,7 +46,7 @@ What is left thus needs a backend that no poll has met in the last minute. That 
 ## Cost
 
 A node that is not synced refuses both calls. A mined transaction takes two calls in one round trip, or one if a known block lists it. A `null`, and an old block's hash, take two more calls and one more round trip,
-and a fee three and two. An old range that ends quietly takes up to six more searches, or eight if the source refuses the wider one.
+and a fee three and two. Under a limit of 18 calls a second, a batch of 100 unmined receipts took 16 s, and now gets 90 answers and 10 errors. An old range that ends quietly takes up to six more searches, or eight if the source refuses the wider one.
 Beside a backend that is over 16 blocks behind, and for a minute after, a balancer that splits or refuses batches gives errors for unknown hashes and for ranges without a witness, unless the node's headers reach back to that backend.
 
 ## Test

@@ -124,9 +124,10 @@ impl SourceChain {
         Ok(Some(block))
     }
 
-    /// Whether a client has [found](Self::find) block `number`, or a later one.
-    pub(crate) fn has_given(&self, number: u64) -> bool {
+    /// Whether the node has heard of block `number` or a later one, or a client has [found](Self::find) that.
+    pub(crate) fn is_known(&self, number: u64) -> bool {
         number <= self.source.highest_given.load(SeqCst)
+            || self.source.own.heard_head().is_some_and(|heard| number <= heard.number)
     }
 
     /// Whether one of our newest blocks lists this `transaction`. It reads no more of them than stay in the cache.

@@ -143,15 +143,34 @@ fn a_transaction_is_pending_until_the_node_has_reached_its_block() {
 fn a_client_that_polls_for_a_receipt_is_answered_before_its_block_comes() {
     let it = Sourced::start();
     it.reach_block(header(0xa2, it.root));
-    let (blocks, a3) = (it.source.blocks.clone(), header(0xa3, it.root));
+    it.source.blocks.lock().insert(0, header(0xa3, it.root));
+    // After a wait the node would ask again.
+    let first = parking_lot::Mutex::new(Some(json!({ "result": receipt(0xa3) })));
     it.source.set_fault(move |method, _| {
-        if method != "eth_getTransactionReceipt" {
-            return None;
-        }
-        blocks.lock().push(a3.clone());
-        Some(json!({ "result": receipt(0xa3) }))
+        (method == "eth_getTransactionReceipt")
+            .then(|| first.lock().take().unwrap_or(json!({ "status": 502 })))
     });
     assert_eq!(receipt_at(&it, 0xa3), Some(Value::Null));
-    it.node.wait_for_block(3);
-    assert_eq!(receipt_at(&it, 0xa3), Some(receipt(0xa3)));
+}
+
+#[test]
+fn a_receipt_is_given_if_its_block_comes_while_the_source_is_being_asked() {
+    let it = Sourced::start();
+    it.reach_block(header(0xa2, it.root));
+    let (asked, is_asked) = crossbeam_channel::unbounded();
+    let (release, released) = crossbeam_channel::bounded::<()>(0);
+    it.source.set_fault(move |method, _| {
+        (method == "eth_getTransactionReceipt").then(|| {
+            asked.send(()).ok();
+            released.recv().ok();
+            json!({ "result": receipt(0xa3) })
+        })
+    });
+    std::thread::scope(|scope| {
+        let answer = scope.spawn(|| receipt_at(&it, 0xa3));
+        is_asked.recv().unwrap();
+        it.reach_block(header(0xa3, it.root));
+        drop(release);
+        assert_eq!(answer.join().unwrap(), Some(receipt(0xa3)));
+    });
 }
