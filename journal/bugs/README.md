@@ -103,6 +103,8 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [Wrong blocks that had to be written unchecked stayed until a peer healed them](blocks/wrong-unchecked-blocks-stay.md)
 - [Three ways past the guards of voting](blocks/gaps-in-the-guards-of-voting.md)
 - [After a handover, a block that was sent to a node with a stalled disk got no answer](blocks/handover-hangs-on-a-stalled-disk.md)
+- [After a heal, a node no longer confirms a block that it had confirmed](blocks/heal-unconfirms-a-block.md)
+- [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md)
 
 ## Trust
 
