@@ -322,3 +322,30 @@ It ran nothing, and its verdicts are model-labelled. The splits of `backends.rs`
 | Three renamed known issues; the lonely seeds; new signatures and shared functions | They follow the code. | As strict. |
 | The known issues that became plain; `during_heals.rs`; `upgrade-chunks`; the block log's bound; the probes and the alerts | They assert the fix, add cases, or excuse less. | Stricter. |
 | `d76cdaac` | It bounds the reasons, names an error code, makes three drafts a known issue, and adds P45's exception. | Stricter, or as strict. All three tests have since become plain. |
+
+## A review of the repairs that followed
+
+A model that wrote none of them read the changes to existing tests, harnesses, judges and promises from `5d9a1bec` to `4add7df1`.
+It ran nothing, and its verdicts are model-labelled. No test that existed at `5d9a1bec` got looser. One new test was eased after it failed, and two promises are weaker.
+
+| test | change | verdict |
+|---|---|---|
+| P47 | After a refusal for a block's date, a signer needs `--instead-of`. | **Weaker**, and its row rightly says broken. A signer should go on without a person once its clock is right. The row names no test, and `known_issue_a_failed_round_is_replaced…` has no wrong clock. |
+| The wide seeds' `checkpoint_bytes`; P18 | Four seeds failed, and the limit was raised by one code for all. | **Looser** than as first drawn, though a known issue runs those four and bounds the excess. P18 still says held, and `promises.md` says "never". The node should keep the drawn limit. Until then, P18 should say broken and name that test. |
+| The judge of lag, in `convergence.rs` | A wide seed failed, and lag is not judged while links are slow. | **Looser** than as first drawn, for wide seeds only. That seed's link could not carry the chain, but any slowing is excused. Only a rate below the chain's should be. |
+| `a_client_that_polls_for_a_receipt…` | Its block no longer comes during the call, and a second question to the source fails. | As strict: a wait ends in a second question. Two other tests demand the receipt once the block has come. |
+| `a_follower_keeps_its_blocks_when_the_validators_begin_again…` | It adds a backup, and demands the proof of two chains. | Stricter. Not listed by its author. |
+| The lab's `notice_slander`; `honest`, in `answers.go` | An honest node may not call another a liar. | Stricter. "Other files" excuses only the new check. |
+| `one_clients_calls_take_no_more…`; `a_node_whose_store_is_older_than_a_handover…`; the unit tests of `passes.rs` and `doubt.rs`; the courted seeds | A message, a shared setup, a field that has gone, and an end where the wide seeds begin. | As strict. Not listed by their authors. |
+| The promises of a node that has not heard, and of the floor; a receipt's wait | A saved handover is no word. More blocks are kept. It also waits for a block that the node has heard of. | Stricter. |
+
+Of the looser ones in the section before:
+
+| test | since |
+|---|---|
+| `upgrade-healing`, `upgrade-heard` | Made good: with no peer, the node must confirm and write nothing. `a_saved_handover_is_no_word_from_a_peer` offers a second block with an early date. |
+| `random_networks_keep_every_promise_and_converge` | Made good: the first 400 seeds must have the other events, and "changes hidden" is staged in a test of its own. |
+| The check of a block's logs (P104) | Made good: an empty answer that the bloom allows is an error, with a test. |
+| The echo, now in `such_a_block_is_shown_to_no_peer…` | **Not restored.** The empty peer echoes block 0, not the draft. Its author holds that a peer which shows the draft is a real witness. The test should show the draft's header and demand the refusal, as a known issue if need be. |
+| P37 | In part. Its row names silent witnesses, and P45's names a peer's misdated handover. Both are still broken. |
+| The reproducer of a wrong block after a large heal | **Not restored.** It is unchanged, and not in the repository. Without `--kept`, its control should demand a confirmation. |
