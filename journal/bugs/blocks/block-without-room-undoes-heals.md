@@ -20,4 +20,4 @@ After room has been made, that block can be refused until the heal ends, or unti
 
 ## Test
 
-`a_block_that_does_not_fit_and_is_submitted_again_and_again_does_not_undo_every_heal` in `testing/simulator/src/tests.rs`.
+`a_block_that_does_not_fit_and_is_submitted_again_and_again_does_not_undo_every_heal` in `testing/simulator/src/tests/`.

@@ -24,4 +24,4 @@ Such a node waits beside peers that are behind its blocks, where it used to mend
 
 ## Test
 
-`a_damaged_store_does_not_heal_back_to_a_stale_root_from_before_its_blocks` in `testing/simulator/src/tests.rs`, and the three tests that begin with `a_node_that_has_lost_records` in `crates/sync/tests/traps/floor.rs`.
+`a_damaged_store_does_not_heal_back_to_a_stale_root_from_before_its_blocks` in `testing/simulator/src/tests/`, and the three tests that begin with `a_node_that_has_lost_records` in `crates/sync/tests/traps/floor.rs`.

@@ -23,4 +23,4 @@ Until then it refuses the winner and its child if they are submitted, and confir
 
 ## Test
 
-`a_node_does_not_leave_its_block_for_another_of_that_number_that_it_only_heard_of_first` and the test after it in `crates/sync/tests/traps/floor.rs`, and the seed in `testing/simulator/src/tests.rs`.
+`a_node_does_not_leave_its_block_for_another_of_that_number_that_it_only_heard_of_first` and the test after it in `crates/sync/tests/traps/floor.rs`, and the seed in `testing/simulator/src/tests/`.

@@ -56,4 +56,4 @@ While it is behind, the peer that it has just swapped out waits for a whole roun
 In `crates/net/src/peer_manager/tests/tenure.rs`: `one_reply_does_not_win_a_newcomer_the_only_dialled_slot_from_a_peer_that_still_delivers`, `a_node_that_is_behind_tries_every_subnet_in_one_round_however_many_keys_a_gang_makes`, and the test after each.
 `a_gang_that_is_heard_of_first_does_not_get_all_the_dials_of_a_node_that_is_behind` has the limits of the turns.
 
-In `testing/simulator/src/tests.rs`: `two_nodes_with_two_slots_find_and_keep_the_one_honest_peer_of_44`, and `two_nodes_with_two_slots_always_have_the_one_honest_peer_within_ten_minutes`.
+In `testing/simulator/src/tests/`: `two_nodes_with_two_slots_find_and_keep_the_one_honest_peer_of_44`, and `two_nodes_with_two_slots_always_have_the_one_honest_peer_within_ten_minutes`.

@@ -25,4 +25,4 @@ full.
 ## Test
 
 `a_large_block_that_a_slow_peer_holds_is_asked_of_an_idle_fast_one_within_two_roots` in `crates/sync/tests/traps/live_chain/`,
-and that seed in `testing/simulator/src/tests.rs`.
+and that seed in `testing/simulator/src/tests/`.

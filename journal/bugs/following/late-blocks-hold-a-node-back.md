@@ -28,5 +28,5 @@ A node whose only source of blocks is always two roots late heals, if a peer wit
 
 ## Test
 
-`peers_whose_blocks_are_three_roots_late_do_not_keep_a_node_from_one_that_has_the_head` and `a_peer_that_offers_blocks_and_sends_none_does_not_keep_a_node_trailing_far_laggards` in `testing/simulator/src/tests.rs`.
+`peers_whose_blocks_are_three_roots_late_do_not_keep_a_node_from_one_that_has_the_head` and `a_peer_that_offers_blocks_and_sends_none_does_not_keep_a_node_trailing_far_laggards` in `testing/simulator/src/tests/`.
 `a_peer_that_claims_the_head_and_never_answers_costs_a_node_on_late_blocks_at_most_a_root` in `crates/sync/tests/traps/live_chain/`.

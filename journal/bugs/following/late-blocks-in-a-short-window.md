@@ -24,4 +24,4 @@ That of the other fix.
 
 ## Test
 
-`laggards_with_blocks_do_not_keep_a_node_a_short_window_behind` in `testing/simulator/src/tests.rs`.
+`laggards_with_blocks_do_not_keep_a_node_a_short_window_behind` in `testing/simulator/src/tests/`.

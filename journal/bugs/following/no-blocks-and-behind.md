@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`nodes_that_get_no_blocks_settle_near_the_head` in `testing/simulator/src/tests.rs`. The seed passes now, though no cause was found.
+`nodes_that_get_no_blocks_settle_near_the_head` in `testing/simulator/src/tests/`. The seed passes now, though no cause was found.

@@ -54,6 +54,6 @@ A peer that holds none of the roots two or three after the node's own is not tri
 
 ## Test
 
-`peers_that_send_their_blocks_slowly_do_not_keep_a_node_behind` in `testing/simulator/src/tests.rs`. In `crates/sync/tests/traps`, `peers_that_send_their_blocks_slowly_do_not_keep_a_node_from_one_that_has_the_head`,
+`peers_that_send_their_blocks_slowly_do_not_keep_a_node_behind` in `testing/simulator/src/tests/`. In `crates/sync/tests/traps`, `peers_that_send_their_blocks_slowly_do_not_keep_a_node_from_one_that_has_the_head`,
 whose node was up to 14 roots behind and must now stay within three. `a_peer_that_claims_the_head_and_begins_heals_does_not_turn_a_jam_to_healing` guards the real jam.
 `a_try_to_get_ahead_of_slow_blocks_does_not_end_before_a_confirmed_block` guards the floor.

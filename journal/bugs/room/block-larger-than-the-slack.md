@@ -23,4 +23,4 @@ None for a real node, to which no block can be that large.
 ## Test
 
 `a_submitted_block_that_is_too_large_for_the_slack_is_refused_before_it_is_written` in `crates/sync/tests/traps/all_or_nothing.rs`, and
-`a_submitted_block_that_is_larger_than_the_slack_keeps_within_the_bound_on_disk` in `testing/simulator/src/tests.rs`.
+`a_submitted_block_that_is_larger_than_the_slack_keeps_within_the_bound_on_disk` in `testing/simulator/src/tests/`.

@@ -81,6 +81,6 @@ No format changes.
 
 ## Test
 
-`submitted_blocks_of_many_pieces_keep_a_node_within_its_size_limit` in `testing/simulator/src/tests.rs`. In `crates/store/tests/store/room.rs`:
+`submitted_blocks_of_many_pieces_keep_a_node_within_its_size_limit` in `testing/simulator/src/tests/`. In `crates/store/tests/store/room.rs`:
 `trees_that_are_just_too_large_to_merge_keep_within_the_size_limit_under_small_blocks`, `trees_of_any_size_keep_within_the_size_limit_under_small_blocks`,
 `pages_that_were_written_too_small_are_merged_when_they_change` and `a_block_of_many_pieces_is_kept_only_if_all_of_them_fit_the_size_limit`.

@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`blocks_in_pieces_keep_within_the_bound_on_disk_when_a_page_is_larger_than_a_write_may_be` in `testing/simulator/src/tests.rs`.
+`blocks_in_pieces_keep_within_the_bound_on_disk_when_a_page_is_larger_than_a_write_may_be` in `testing/simulator/src/tests/`.

@@ -22,4 +22,4 @@ None for a real node, which fetched at most those 8 MiB ahead before. Each step 
 
 ## Test
 
-`saved_blocks_keep_within_the_bound_on_disk_when_the_slack_is_small` in `testing/simulator/src/tests.rs`, and `saved_blocks_count_toward_the_size_limit` in `crates/store/tests/store/room.rs`.
+`saved_blocks_keep_within_the_bound_on_disk_when_the_slack_is_small` in `testing/simulator/src/tests/`, and `saved_blocks_count_toward_the_size_limit` in `crates/store/tests/store/room.rs`.

@@ -48,7 +48,7 @@ None.
 
 ## Test
 
-`known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` in `testing/simulator/src/tests.rs`.
+`known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` in `testing/simulator/src/tests/`.
 
 Seeds 403799912, 403803610 and 403806786 have pages of 4,000 bytes too. When they failed, the snapshot, its draft and the reserve took 31%, 28% and 22% of the folder.
 

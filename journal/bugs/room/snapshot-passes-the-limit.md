@@ -23,4 +23,4 @@ Near the limit the reserve is made again at each step of a snapshot, which takes
 
 ## Test
 
-`folders_that_have_room_for_their_snapshots_keep_within_their_limit` in `testing/simulator/src/tests.rs`.
+`folders_that_have_room_for_their_snapshots_keep_within_their_limit` in `testing/simulator/src/tests/`.

@@ -22,4 +22,4 @@ A late peer that answers nothing holds an awaited pivot for a few seconds longer
 
 ## Test
 
-`a_late_peer_that_has_failed_is_asked_for_the_pivot_that_was_kept_for_it`, in `testing/simulator/src/tests.rs`. Its seed fails without the fix.
+`a_late_peer_that_has_failed_is_asked_for_the_pivot_that_was_kept_for_it`, in `testing/simulator/src/tests/`. Its seed fails without the fix.

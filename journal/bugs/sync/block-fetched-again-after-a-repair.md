@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`an_empty_block_that_was_replayed_after_a_repair_is_not_fetched_again` in `testing/simulator/src/tests.rs`.
+`an_empty_block_that_was_replayed_after_a_repair_is_not_fetched_again` in `testing/simulator/src/tests/`.

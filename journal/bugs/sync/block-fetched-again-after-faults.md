@@ -21,4 +21,4 @@ Blocks that are replayed over a heal which then goes on for a checkpoint interva
 
 ## Test
 
-`several_faults_in_a_row_cost_no_block` and `a_block_that_came_during_a_heal_is_saved_if_that_heal_ends_just_before_it`, in `testing/simulator/src/tests.rs`.
+`several_faults_in_a_row_cost_no_block` and `a_block_that_came_during_a_heal_is_saved_if_that_heal_ends_just_before_it`, in `testing/simulator/src/tests/`.

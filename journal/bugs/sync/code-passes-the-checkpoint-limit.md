@@ -9,4 +9,4 @@ All four seeds pass once the limit is raised by the size of their largest code.
 
 **Fix.** None. To refuse such a code would stop the join. The default of 128 MiB is sixteen times the largest code.
 
-**Test.** `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it`, in `testing/simulator/src/tests.rs`, runs the four as drawn, and bounds the excess by one code.
+**Test.** `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it`, in `testing/simulator/src/tests/`, runs the four as drawn, and bounds the excess by one code.

@@ -23,5 +23,5 @@ A slow peer keeps its place for as long as it is asked only for what it can send
 ## Test
 
 `a_far_peer_whose_ranges_are_nearly_empty_is_not_useless` in `crates/sync/tests/traps/live_chain/`. The network in which it showed is
-`a_joiner_with_two_slots_keeps_a_far_honest_peer_whose_first_range_is_nearly_empty` in `testing/simulator/src/tests.rs`, which other fixes
+`a_joiner_with_two_slots_keeps_a_far_honest_peer_whose_first_range_is_nearly_empty` in `testing/simulator/src/tests/`, which other fixes
 have since made pass without this one.

@@ -41,4 +41,4 @@ A pass in a hurry fetches nodes that it does not need, and plain nodes where dif
 ## Test
 
 `a_node_heals_from_a_far_peer_that_keeps_only_the_newest_root` and `false_answers_to_guesses_are_never_used_and_use_up_the_allowance` in `crates/sync/tests/traps/live_chain/`.
-`a_node_whose_heals_would_outlast_what_is_fresh_hurries_and_becomes_synced` and the sweep of distant seeds in `testing/simulator/src/tests.rs`.
+`a_node_whose_heals_would_outlast_what_is_fresh_hurries_and_becomes_synced` and the sweep of distant seeds in `testing/simulator/src/tests/`.

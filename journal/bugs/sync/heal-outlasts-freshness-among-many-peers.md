@@ -34,5 +34,5 @@ More and smaller requests in a hurry, and up to 15 slots of a tree of which one 
 
 ## Test
 
-`a_node_that_heals_from_many_far_peers_on_thin_links_becomes_synced` in `testing/simulator/src/tests.rs`.
+`a_node_that_heals_from_many_far_peers_on_thin_links_becomes_synced` in `testing/simulator/src/tests/`.
 `a_heal_in_a_hurry_downloads_a_small_tree_whole_unless_it_can_have_diffs` and `guesses_that_came_before_the_peer_had_their_root_are_made_again` in `crates/sync/tests/traps/live_chain/`.

@@ -74,4 +74,4 @@ None.
 
 ## Test
 
-`known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` and `known_issue_a_node_whose_every_heal_is_too_large_to_keep_its_last_root_becomes_synced` in `testing/simulator/src/tests.rs`.
+`known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` and `known_issue_a_node_whose_every_heal_is_too_large_to_keep_its_last_root_becomes_synced` in `testing/simulator/src/tests/`.

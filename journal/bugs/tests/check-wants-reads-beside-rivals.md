@@ -25,5 +25,5 @@ None.
 
 ## Test
 
-`a_follower_that_hears_late_of_two_fresh_headers_refuses_reads_and_keeps_up` in `testing/simulator/src/tests.rs` is the seed.
+`a_follower_that_hears_late_of_two_fresh_headers_refuses_reads_and_keeps_up` in `testing/simulator/src/tests/` is the seed.
 `rivals_excuse_a_refusal_only_if_it_began_while_both_were_fresh_and_until_neither_is` in `testing/simulator/src/convergence.rs` has the limits.

@@ -27,5 +27,5 @@ None.
 
 ## Test
 
-`a_store_that_opens_on_a_full_disk_may_hold_the_root_at_its_mark` in `testing/simulator/src/tests.rs` is the seed.
+`a_store_that_opens_on_a_full_disk_may_hold_the_root_at_its_mark` in `testing/simulator/src/tests/` is the seed.
 `a_later_root_on_the_disk_is_excused_only_if_the_mark_is_at_the_held_one` in `testing/simulator/src/promises.rs` shows what the check still refuses.

@@ -29,4 +29,4 @@ They count toward the blocks that may wait, so no more memory.
 ## Test
 
 `without_a_later_head_those_blocks_are_fetched_once_and_applied_only_when_they_are_stale` in `crates/sync/tests/traps/handovers.rs`, and the seed, as
-`blocks_before_a_misdated_handover_are_fetched_once_beside_a_lagging_peer` in `testing/simulator/src/tests.rs`.
+`blocks_before_a_misdated_handover_are_fetched_once_beside_a_lagging_peer` in `testing/simulator/src/tests/`.
