@@ -100,7 +100,7 @@ impl Convergence {
                 now < dial_hangs_until[index] && env.links.of(End::Joiner(index)).is_empty();
             if !self.by_blocks
                 || is_cut_off
-                || setup.slow_times.iter().any(|(times, _)| times.contains(&now))
+                || is_slower_than_chain(setup, env.chain, now)
                 || !(has_good || must_find_good)
                 || joiner.troubled_until() + setup.root_interval * 2 >= now
             {
@@ -141,6 +141,13 @@ impl Convergence {
         let is_steady = now >= self.calm && joiners.iter().all(is_steady);
         self.steady_roots = if is_steady { self.steady_roots + 1 } else { 0 };
     }
+}
+
+/// Whether links are so slowed `now` that the first peer's cannot carry the newest block in one root interval.
+fn is_slower_than_chain(setup: &Setup, chain: &Chain, now: Duration) -> bool {
+    let chain_rate = chain.head_block.len() as f64 / setup.root_interval.as_secs_f64();
+    let slow = setup.slow_times.iter().find(|(times, _)| times.contains(&now));
+    slow.is_some_and(|(_, factor)| f64::from(setup.peers[0].bytes_per_second / factor) < chain_rate)
 }
 
 /// Whether two conflicting headers of these times keep a node from answering reads `now`: both have been `fresh`
