@@ -19,6 +19,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [`--go-on-from` counts again after the whole folder is rolled back](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [A peer of 0.1.0 that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
+| [Dropped records stay lost if the block log was away too, or another sector stays bad](damage/dropped-records-come-back.md#what-is-left) | `known_issue_the_root_comes_back_if_the_block_log_was_away_too`, `known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |

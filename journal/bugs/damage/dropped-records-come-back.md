@@ -1,6 +1,6 @@
 # Records that had been dropped stayed lost when the device came back
 
-Fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
+Partly fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
 
 ## How it showed
 
@@ -25,11 +25,19 @@ Each opening and the scrub try those places. When all can be read, a repair goes
 
 A field of format 12's commits. Such a node keeps its garbage, up to its size limit, until it has a root. Its scrub reads a bad sector again at the start of each pass, and ever more seldom within it.
 
+Going back also rolls back a heal that has begun since the drop, as any repair does with a heal over a whole root. A tester saw a node fetch 61 MB after that, where it would have needed 27.
+That was kept, since staying in the heal loses the confirmed root if the peers then vanish. Pinning the root under the heal would keep both, and has not been tried.
+
 ## What is left
 
-A store that is short of room compacts all the same, and the way back may then be gone. A node that has only followed notes nothing, since its peers have its state.
+A store that is near its size limit or the end of its disk compacts all the same, and the way back may then be gone. A node that has only followed notes nothing, since its peers have its state.
 A crash in the repair that drops the records can lose the way back too.
+
+A tester of this fix found two more cases. No fix has been tried for either.
+
+- The whole block log is away too, at a start. Only that says whether the node has confirmed a block, so it takes itself for a follower and notes nothing. Noting the drop on every node may cure that.
+- Another sector stays bad, though a saved block makes up for it. The store waits for all its places, and so never tries. Trying whenever one more place is back may cure that.
 
 ## Test
 
-`crates/store/tests/store/returning_sectors.rs`.
+`crates/store/tests/store/returning_sectors.rs`. Those two cases have `known_issue_the_root_comes_back_if_the_block_log_was_away_too` and `known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for`.

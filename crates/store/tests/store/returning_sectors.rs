@@ -9,7 +9,9 @@ use larkspur_store::{Error, Options, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
-use crate::validator::{Validator, code, deploy, options, recover, sectors_since};
+use crate::validator::{
+    Validator, assert_has_cut_nothing_off, code, deploy, options, recover, rot, sectors_since,
+};
 use crate::world::{World, in_case};
 
 /// One that has no saved blocks, and whose first files have been compacted.
@@ -117,4 +119,33 @@ fn an_opening_asks_for_that_repair_without_waiting_for_the_scrub() {
     disk.make_unreadable(&path, 0..0);
     let store = disk.open_store(validator.options.clone()).unwrap();
     assert!(matches!(store.ensure_recovered(), Err(Error::Damaged(_))));
+}
+
+#[test]
+#[should_panic(expected = "it has lost its confirmed root")]
+fn known_issue_the_root_comes_back_if_the_block_log_was_away_too() {
+    let validator = aged();
+    let (path, bytes) = needed_sectors(&validator).remove(0);
+    let disk = validator.disk.copy();
+    disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..usize::MAX));
+    drop(in_outage(&validator, &disk, (&path, bytes), false));
+    disk.files().iter().for_each(|it| disk.make_unreadable(it, 0..0));
+    let store = recover(&disk, &validator.options, None);
+    assert_has_cut_nothing_off(&store, &validator.head);
+    validator.assert_has_confirmed_root(&store);
+}
+
+#[test]
+#[should_panic(expected = "it has lost its confirmed root")]
+fn known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for() {
+    let mut validator = aged();
+    validator.confirm(|world| deploy(world, &code(1), 1));
+    let (path, bytes) = needed_sectors(&validator).remove(0);
+    let disk = validator.disk.copy();
+    rot(&disk, &code(1));
+    drop(in_outage(&validator, &disk, (&path, bytes), false));
+    disk.make_unreadable(&path, 0..0);
+    let store = recover(&disk, &validator.options, None);
+    assert_has_cut_nothing_off(&store, &validator.head);
+    validator.assert_has_confirmed_root(&store);
 }
