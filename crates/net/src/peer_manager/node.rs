@@ -140,6 +140,8 @@ pub(super) struct Node {
     idle_since: Duration,
     /// When we last had a connection to it, or its record.
     heard_at: Duration,
+    /// When its last connection that was no failure ended.
+    left_at: Option<Duration>,
     /// The last connection to it that was lost while it was useful.
     loss: Option<Loss>,
 }
@@ -297,10 +299,10 @@ impl Node {
         self.idle_since + if starving { wait.min(STARVING_BACKOFF) } else { wait }
     }
 
-    /// How long it has waited for a dial, as a share of how long it has been away. So a server that is restarting is
+    /// How long it has waited for a dial, as a share of how long it has been away. So a peer that is restarting is
     /// tried far more often than a node that is long gone, and yet no number of the first starves the second.
     pub(super) fn urgency(&self, now: Duration) -> f64 {
-        let away = if self.has_served() { now.saturating_sub(self.heard_at) } else { RETURN_TIME };
+        let away = self.left_at.map_or(RETURN_TIME, |at| now.saturating_sub(at));
         now.saturating_sub(self.idle_since)
             .div_duration_f64(away.clamp(USEFUL_BACKOFF.first, RETURN_TIME))
     }
@@ -416,6 +418,7 @@ impl Node {
             self.fail(now);
         } else {
             self.failures = 0;
+            self.left_at = Some(now);
         }
     }
 

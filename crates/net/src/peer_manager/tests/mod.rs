@@ -255,17 +255,17 @@ fn static_peers_that_are_down_share_the_rate_of_dials_with_each_other_and_with_t
 }
 
 #[test]
-fn a_static_server_that_restarts_does_not_wait_behind_those_that_have_long_been_down() {
-    for have_served in [false, true] {
+fn a_static_peer_that_restarts_does_not_wait_behind_those_that_have_long_been_down() {
+    for (reputation, have_served) in [(Useful, false), (Useful, true), (Unknown, false)] {
         let mut world = World::new(50, false);
         (0..=60).for_each(|n| world.manager.add_static(contact(n)));
-        world.run(15, |n| (n == 0 || have_served).then_some(Useful));
-        world.run(if have_served { 120 } else { 0 }, |n| (n == 0).then_some(Useful));
+        world.run(15, |n| (n == 0 || have_served).then_some(reputation));
+        world.run(if have_served { 120 } else { 0 }, |n| (n == 0).then_some(reputation));
         for seconds in [1, 3, 10] {
             world.run(seconds, |_| None);
-            world.run(2, |n| (n == 0).then_some(Useful));
+            world.run(2, |n| (n == 0).then_some(reputation));
             assert_eq!(world.connected(), [0].into(), "after {seconds} s");
-            world.run(5, |n| (n == 0).then_some(Useful));
+            world.run(5, |n| (n == 0).then_some(reputation));
         }
     }
 }
