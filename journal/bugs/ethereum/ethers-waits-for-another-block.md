@@ -8,7 +8,7 @@ Fixed, unless the block comes during the call. Found by a tester of clients. It 
 
 **Fix.** The wait was there so that the node does not deny a transaction of a block that it has given by hash. A receipt now waits only then, or if the node has heard of the block. Otherwise it is `null` at once, which is true of the node's newest block.
 
-**The first version** also said `null` if the block had come while the source was being asked. A tester of the fix saw `tx.wait()` hang for that in 9 tries of 32.
+**The first version** also said `null` if the block had come while the source was being asked, and let no transaction wait. A tester of the fix saw `tx.wait()` hang for that in 9 tries of 32.
 If the block comes between ethers' two calls, `waitForTransaction` waits for the next whatever the answer is. A far source makes that likelier.
 
 **Cost.** A client that has a block from another node can get `null` for its receipts until this one has it too.

@@ -26,6 +26,8 @@ use crate::source_client::{
 /// other may be a timeout, or a proxy's word for a backend that failed after it had taken the transaction.
 const NOT_SENT_CODES: [i64; 4] = [-32700, -32602, -32003, -32005];
 
+const RECEIPT: &str = "eth_getTransactionReceipt";
+
 /// Room for the six blobs that a transaction may have, with their proofs.
 const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 
@@ -201,7 +203,7 @@ fn as_pending(mut transaction: Object) -> Option<Object> {
 }
 
 pub(super) fn receipt(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
-    look_up("eth_getTransactionReceipt", source, params, |_| None)
+    look_up(RECEIPT, source, params, |_| None)
 }
 
 /// A client that is told of a mined transaction reads its effects next. So one in a block that we have not
@@ -223,8 +225,9 @@ fn look_up(
             let later =
                 found.as_ref().and_then(|it| it.get::<U64>("blockNumber")).filter(|it| *it > last);
             let found = if later.is_some() { found.and_then(unmined) } else { found };
-            // ethers watches for blocks only once it has this answer, and misses one that came during a wait.
-            let until = later.map(|it| it.to()).filter(|it| chain.is_known(*it));
+            // ethers watches for blocks only once it has asked for a receipt, and misses one that came during a wait.
+            let until =
+                later.map(|it| it.to()).filter(|it| method != RECEIPT || chain.is_known(*it));
             Ok(SoFar { json: to_json(&found), until })
         })));
     }
