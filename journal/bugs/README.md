@@ -448,7 +448,6 @@ Root sources, other clients, and forks of a pinned state.
 - [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
 - [A batch of 100 receipts got HTTP 408](ethereum/batch-of-receipts-times-out.md)
 - [A batch timed out when its round trips came to 30 s](ethereum/batch-from-a-far-source.md)
-- [A call that read many old block hashes always timed out](ethereum/old-hashes-fetched-again.md)
 - [Failed calls counted as agreement with an orphan](ethereum/failed-calls-count-as-agreement.md)
 - [A restart after a reorganisation hid every earlier block](ethereum/restart-after-a-reorganisation.md)
 - [ethers waited for one block more than a transaction needed](ethereum/ethers-waits-for-another-block.md)

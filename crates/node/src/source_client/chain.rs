@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
-use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -26,23 +25,6 @@ const WALK_TIME: Duration = Duration::from_secs(10);
 /// How many blocks a node that has just joined fetches before it believes a denial. A client that waits for
 /// a transaction has sent it lately, and a rate limit would not let a whole window through.
 pub(crate) const FETCHED_FOR_DENIAL: u64 = 16;
-
-/// Several times what `BLOCKHASH` can ask for.
-const KEPT_OLD_HASHES: usize = 2_048;
-
-/// The source's word for the hash of a block that is not near ours. It holds while our chain has the `head` of then.
-#[derive(Clone, Copy)]
-pub(super) struct OldHash {
-    hash: B256,
-    head_number: u64,
-    head: B256,
-}
-
-pub(super) type OldHashes = Cache<u64, OldHash>;
-
-pub(super) fn old_hashes() -> OldHashes {
-    Cache::new(KEPT_OLD_HASHES)
-}
 
 #[derive(Clone)]
 pub(crate) struct SourceChain {
@@ -186,20 +168,6 @@ impl SourceChain {
         if number < self.head.number && self.is_near(number) {
             return self.walk(self.head.number, self.head.hash(), number);
         }
-        let is_valid =
-            |it: &OldHash| self.source.own.hash_at(it.head_number, &self.head) == Some(it.head);
-        let hash = match self.source.old_hashes.get(&number).filter(is_valid) {
-            Some(kept) => kept.hash,
-            None => self.ask_for_hash(number)?,
-        };
-        if number < self.head.number {
-            let kept = OldHash { hash, head_number: self.head.number, head: self.head.hash() };
-            self.source.old_hashes.insert(number, kept);
-        }
-        Ok(hash)
-    }
-
-    fn ask_for_hash(&self, number: u64) -> Result<B256, SourceError> {
         let params = json!([U64::from(number), false]);
         let hash = self.ask("eth_getBlockByNumber", params, |block: Option<Outline>| {
             Ok(block.filter(|it| it.number() == number).ok_or(SourceError::Lacks(number))?.hash)

@@ -25,7 +25,6 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 pub(crate) use self::chain::{FETCHED_FOR_DENIAL, SourceChain};
-use self::chain::{OldHashes, old_hashes};
 use self::denials::{Unmined, unmined};
 pub use self::forks::Forks;
 pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
@@ -151,7 +150,6 @@ pub(crate) struct SourceClient {
     outlines: Arc<Outlines>,
     batches: Arc<Mutex<Batches>>,
     unmined: Arc<Unmined>,
-    old_hashes: Arc<OldHashes>,
     /// The number of the highest block that a client has been given by its hash.
     highest_given: Arc<AtomicU64>,
 }
@@ -167,7 +165,6 @@ impl SourceClient {
             outlines,
             batches: Arc::default(),
             highest_given: Arc::default(),
-            old_hashes: Arc::new(old_hashes()),
             unmined,
         }
     }

@@ -214,15 +214,3 @@ fn such_a_range_is_given_though_the_source_takes_no_wider_one() {
     });
     assert_eq!(old_logs(&it), Some(json!([in_block(OLD, log(0xa2))])));
 }
-
-#[test]
-fn the_hash_of_an_old_block_is_asked_for_once() {
-    let (it, chain) = Chain::joined(&[]);
-    let old_hash = || result(&it, "eth_getBlockByNumber", U64::from(OLD)).unwrap()["hash"].take();
-    assert_eq!(old_hash(), json!(hash(OLD)));
-    it.source.set_fault(move |method, params| {
-        let head = if params[0] == json!(U64::from(OLD)) { LATE_HEAD } else { HEAD };
-        Some(chain.reply(head, method, params))
-    });
-    assert_eq!(old_hash(), json!(hash(OLD)));
-}
