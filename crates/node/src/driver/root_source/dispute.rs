@@ -17,7 +17,7 @@ pub(super) struct Dispute {
     /// The time of the first rival.
     rival_ms: u64,
     last_dissent: Option<Instant>,
-    /// How often the source has named its head since then. A call that fails is no agreement.
+    /// How often the source has named its head since then, and since any dissent. A call that fails is no agreement.
     answers: usize,
 }
 
@@ -39,14 +39,19 @@ impl Dispute {
             return Ok(());
         }
         let mut failure = None;
+        let mut has_dissent = false;
         for head in heads(source) {
             match head {
                 Ok(head) if head.hash == ours.hash() || head.parent_hash == ours.hash() => {
-                    self.last_dissent = Some(Instant::now());
+                    has_dissent = true;
                 }
                 Ok(_) => self.answers += 1,
                 Err(error) => failure = Some(error),
             }
+        }
+        if has_dissent {
+            self.last_dissent = Some(Instant::now());
+            self.answers = 0;
         }
         if self.last_dissent.is_some_and(|at| at.elapsed() < patience) {
             return Err(SourceError::Disagrees { ours: ours.number, rival: rival.number });

@@ -345,3 +345,26 @@ fn a_stop_during_the_sources_pause_does_not_forget_the_head_that_is_being_linked
         status["reason_code"] == "root_source"
     });
 }
+
+#[test]
+fn nor_do_they_end_a_dispute() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
+    let (calls, named) = (Arc::<AtomicUsize>::default(), orphan.clone());
+    let counted = calls.clone();
+    // Each poll is followed by three checks.
+    it.source.set_fault(move |_, params| {
+        let call = (params[0] == "latest").then(|| counted.fetch_add(1, SeqCst))?;
+        match (call / 4, call % 4) {
+            (0..3, 1) => None,
+            (0..3, _) | (_, 0) => Some(json!({ "result": named })),
+            _ => Some(json!({ "status": 503 })),
+        }
+    });
+    it.node.wait_until("twenty polls", |status| {
+        assert_ne!(it.latest()["result"]["hash"], orphan["hash"], "{status}");
+        calls.load(SeqCst) > 80
+    });
+}
