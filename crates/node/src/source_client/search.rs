@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bloom, U64};
 
-use super::chain::LINKED_BLOCKS;
+use super::chain::{FETCHED_FOR_DENIAL, LINKED_BLOCKS};
 use super::logs::{GET_LOGS, allowed};
 use super::{Filter, Log, Outline, SourceChain, SourceError};
 
@@ -81,6 +81,23 @@ impl SourceChain {
         self.logs_up_to(blocks.start, (number, all), filter)
     }
 
+    /// Fails if one of `blocks` that is among our newest has a wanted log. No poll shows a backend that differs only in those.
+    fn ensure_newest_have_none(
+        &self,
+        blocks: Range<u64>,
+        filter: &Filter,
+    ) -> Result<(), SourceError> {
+        for block in self.known_down_from(self.head.hash()).take(FETCHED_FOR_DENIAL as usize) {
+            if blocks.contains(&block.number())
+                && !filter.is_ruled_out_in(&block)
+                && !self.source.logs_in_block(&block, filter)?.is_empty()
+            {
+                return Err(SourceError::Incomplete(block.number()));
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless a search's probe is enough to show that it went up to block `number`.
     fn ensure_needs_no_witness(&self, number: u64) -> Result<(), SourceError> {
         self.ensure_backends_have(number)?;
@@ -116,6 +133,7 @@ impl SourceChain {
                 if !logs.is_empty() {
                     return Err(SourceError::Incomplete(number));
                 }
+                self.ensure_newest_have_none(rest..first, filter)?;
                 self.ensure_needs_no_witness(first - 1)?;
             }
         }

@@ -263,3 +263,18 @@ fn no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out() {
     assert_eq!(search(0xb5, json!({ "fromBlock": "0x4" })), None);
     assert_eq!(search(0xb4, json!({ "fromBlock": "0x4" })), Some(json!([log(0xb4)])));
 }
+
+#[test]
+fn a_new_block_that_the_search_for_a_witness_cannot_cover_is_checked_by_its_hash() {
+    let (it, headers) = after_a_reorganisation();
+    it.source.set_fault(move |method, params| {
+        let addresses = params[0]["address"].as_array().map(Vec::len);
+        (method == "eth_getLogs").then(|| match (params[0]["fromBlock"].as_str(), addresses) {
+            (Some("0x2"), Some(1)) => json!({ "result": [] }),
+            (Some("0x2"), _) => json!({ "error": { "code": -32005 } }),
+            _ => Backend::On(OURS).reply(method, params, &headers),
+        })
+    });
+    let filter = json!({ "fromBlock": "0x2", "address": log(0xa2)["address"] });
+    assert_eq!(it.node.call("eth_getLogs", json!([filter]))["error"]["code"], -32603);
+}
