@@ -206,7 +206,7 @@ It ran nothing. Three changes were looser.
 | `slow_readers_do_not_hold_a_fast_newcomer_to_their_rate` | It got 69% of the link where 70% is asked, and now measures 120 s in place of 30. | **Looser.** The longer mean can hide a slow start. The first 30 s should be judged too, as a known issue if need be. |
 | `no_sector_of_a_heal_that_has_just_ended…` | It is a known issue. | **Looser.** What it asked for is no bug, though the way it was met was one. Any number of sectors may now cost both roots, and a lost end is sure to be rolled back only in a stopped store. |
 | The judge of `no_fresh_root` | It accepts a stale head on a branch that the source has left. | **Looser.** That holds for any length of time beside a healthy source, and the one failure did not need it. The excuse should go. |
-| `upgrade-healing`; two tests in `traps/votes.rs` | A replayed block is applied, but not confirmed until a peer is heard. | Right: the old ones demanded a vote before hearing. |
+| `upgrade-healing`; two tests in `traps/votes/` | A replayed block is applied, but not confirmed until a peer is heard. | Right: the old ones demanded a vote before hearing. |
 | Three tests in `cli/handovers.rs` and `cli/trust.rs` | They delete the keys' records before they sign twice. | Right: the old ones needed the bug. |
 | `verify` in `cli/standing.rs` | It must fail on a store that has gone back. | Right. |
 | `accounts_that_have_lost_the_slots…` | It opens with one root. | Right: the old one needed an opening to forget the largest recent size. The limit is the same. |
@@ -248,7 +248,7 @@ It ran nothing. Five tests and one reproducer were looser, and one promise is we
 | The reproducer of a batch that trips a rate limit | Its proxy takes batches, and charges each as one call. | **Looser.** It should charge each call, as the new one with a hundred receipts does. |
 | "Two valid chains leave a node syncing" (P45) | A submitted rival is only refused if either block is a handover. A peer's misdated one counts once its heirs sign. | **Weaker.** Not to halt is right. But even a sound rival is neither counted nor passed on, as "Two headers for one number" still promises. It should be counted for the alert, and both that promise and P45 should name the exception. |
 | The floor | Two more contradictions lower it. | Right: the node has confirmed neither block. |
-| `cli/handovers.rs`; `hear_of` and `a_refused_handover_that_is_sent_again…` in `traps/votes.rs` | Peers are complete, and say goodbye. A resent handover gets another exact error. | Right: the old ones voted on an empty or a dead peer's word. New tests have those cases. |
+| `cli/handovers.rs`; `hear_of` and `a_refused_handover_that_is_sent_again…` in `traps/votes/` | Peers are complete, and say goodbye. A resent handover gets another exact error. | Right: the old ones voted on an empty or a dead peer's word. New tests have those cases. |
 | `the_block_of_a_receipt_is_not_denied…`; `agreeOnFailures` | A receipt waits for its block. The caller returns the gas that it has left. | Right: the old ones demanded the bugs. A new test has the lost assertion. |
 | `limits/transfers.rs` | A fast peer overtakes where it evicted, and a sender has no line. | Right. Eviction, and room for a reply, are asserted in new tests. |
 | The known issues of a torn mark, and of a gang in the pool for servers | The store may refuse to serve. The honest servers deliver bytes. | Right: a node asks `ensure_recovered` too, and only bytes tell a server from a gang. |

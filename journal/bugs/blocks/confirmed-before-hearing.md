@@ -26,4 +26,4 @@ A node whose peers are all down confirms no replayed block without `--go-on-from
 
 ## Test
 
-`a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_a_peer` in `crates/sync/tests/traps/votes.rs`. Two tests there expected success for such a block, and now expect the new answer.
+`a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_a_peer` in `crates/sync/tests/traps/votes/`. Two tests there expected success for such a block, and now expect the new answer.

@@ -21,4 +21,4 @@ A new network needs `--go-on-from 0` if a named peer is down and all others are 
 
 ## Test
 
-`a_new_network_begins_among_empty_peers_once_all_named_ones_have_answered` and `a_named_peer_of_lark_2_that_has_nothing_counts_only_once_it_has_shown_that_its_store_is_open` in `crates/sync/tests/traps/votes.rs`.
+`a_new_network_begins_among_empty_peers_once_all_named_ones_have_answered` and `a_named_peer_of_lark_2_that_has_nothing_counts_only_once_it_has_shown_that_its_store_is_open` in `crates/sync/tests/traps/votes/`.

@@ -21,4 +21,4 @@ Such a node's first block after a start can wait 2 s. If nobody steps in before 
 
 ## Test
 
-`a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk` in `crates/sync/tests/traps/floor.rs`, and `a_node_that_names_nobody_gives_the_peers_that_it_remembers_a_moment_after_its_start` in `crates/sync/tests/traps/votes.rs`.
+`a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk` in `crates/sync/tests/traps/floor.rs`, and `a_node_that_names_nobody_gives_the_peers_that_it_remembers_a_moment_after_its_start` in `crates/sync/tests/traps/votes/`.

@@ -37,5 +37,5 @@ A whole folder that is rolled back to before `--go-on-from` was given, with the 
 
 ## Test
 
-In `crates/sync/tests/traps/votes.rs`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the seven after it.
+In `crates/sync/tests/traps/votes/`, `a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network` and the seven after it.
 In `crates/node/tests/cli/votes.rs`, `the_operators_word_counts_at_one_start_and_no_backup_brings_it_back` and the two after it.

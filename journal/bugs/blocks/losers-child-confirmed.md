@@ -20,4 +20,4 @@ The node cannot know that it has a loser before it is shown another, so it still
 
 ## Test
 
-`a_node_that_was_shown_the_winner_and_its_child_confirms_no_child_of_the_loser` in `crates/sync/tests/traps/votes.rs`.
+`a_node_that_was_shown_the_winner_and_its_child_confirms_no_child_of_the_loser` in `crates/sync/tests/traps/votes/`.

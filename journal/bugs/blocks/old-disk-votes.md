@@ -20,4 +20,4 @@ A node whose named peers are all down waits for its operator. Still possible: a 
 
 ## Test
 
-`crates/sync/tests/traps/votes.rs`, and `no_number_is_signed_twice_under_old_disks_pauses_restarts_and_a_chain_that_stands_still` in `crates/node/tests/cli/votes.rs`.
+`crates/sync/tests/traps/votes/`, and `no_number_is_signed_twice_under_old_disks_pauses_restarts_and_a_chain_that_stands_still` in `crates/node/tests/cli/votes.rs`.

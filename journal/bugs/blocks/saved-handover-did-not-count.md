@@ -17,4 +17,4 @@ It also overruled `--go-on-from`, which spent that flag before a restart from an
 
 ## Test
 
-`a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind` in `crates/sync/tests/traps/votes.rs`.
+`a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind` in `crates/sync/tests/traps/votes/`.

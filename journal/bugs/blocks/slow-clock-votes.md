@@ -20,4 +20,4 @@ A named peer that lies about its roots, and has a header that is dated ahead, st
 
 ## Test
 
-`a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_after_ours` in `crates/sync/tests/traps/votes.rs`.
+`a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_after_ours` in `crates/sync/tests/traps/votes/`.

@@ -16,4 +16,4 @@ To wait until a peer says that it has the block would delay most stops, since a 
 
 ## Test
 
-`known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block` in `crates/sync/tests/traps/votes.rs`. It shows the follower's side.
+`known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block` in `crates/sync/tests/traps/votes/`. It shows the follower's side.

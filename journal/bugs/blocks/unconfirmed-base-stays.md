@@ -29,5 +29,5 @@ A node on a draft waits until the next block is made elsewhere. If validators ha
 
 ## Test
 
-`a_draft_from_before_a_peer_was_heard_does_not_keep_the_node_from_that_peers_chain` and the three after it in `crates/sync/tests/traps/votes.rs`.
+`a_draft_from_before_a_peer_was_heard_does_not_keep_the_node_from_that_peers_chain` and the three after it in `crates/sync/tests/traps/votes/`.
 `the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal` in `crates/sync/tests/traps/blocks/during_heals.rs`.

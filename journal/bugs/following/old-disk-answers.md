@@ -20,4 +20,4 @@ A node that was given peers answers nothing after a start until one of them, or 
 
 ## Test
 
-`a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_was_shown_a_later_one` in `crates/sync/tests/traps/votes.rs`.
+`a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_was_shown_a_later_one` in `crates/sync/tests/traps/votes/`.

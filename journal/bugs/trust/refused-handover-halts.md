@@ -36,4 +36,4 @@ Nodes of this version never pass such a handover on, and [no longer apply one as
 
 ## Test
 
-`a_refused_handover_that_is_sent_again_halts_nothing` and the five after it in `crates/sync/tests/traps/votes.rs`.
+`a_refused_handover_that_is_sent_again_halts_nothing` and the five after it in `crates/sync/tests/traps/votes/`.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written` in `crates/sync/tests/traps/votes.rs`.
+`a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written` in `crates/sync/tests/traps/votes/`.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use alloy_primitives::hex;
+use larkspur_chain::SignedHeader;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -453,4 +455,24 @@ fn known_issue_a_failed_round_is_replaced_without_a_person() {
     make_block(&place, &json!([]), "--key a.key");
     change_the_changes(&place);
     place.output(&with_the_operators_word(&place, &format!("{BLOCK} --key a.key")));
+}
+
+/// It cannot tell that from a clock which has gone back with its disk.
+#[test]
+fn known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_person() {
+    let (place, node) = network();
+    make_block(&place, &json!([]), "");
+    let file: Value = serde_json::from_slice(&fs::read(place.path("block.json")).unwrap()).unwrap();
+    let rlp = hex::decode(file["header"].as_str().unwrap()).unwrap();
+    let mut early: SignedHeader = alloy_rlp::decode_exact(rlp).unwrap();
+    early.header.timestamp_ms += 86_400_000;
+    place.output(&format!("sign {} --key a.key", hex::encode_prefixed(alloy_rlp::encode(early))));
+
+    let round = format!("{BLOCK} --key a.key --key b.key");
+    place.write("block.json", &place.output(&round));
+    place.refuses(SUBMIT, 1, &["its timestamp"]);
+    change_the_changes(&place);
+    place.write("block.json", &place.output(&with_the_operators_word(&place, &round)));
+    place.output(SUBMIT);
+    node.wait_for_block(1);
 }

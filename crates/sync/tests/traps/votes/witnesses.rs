@@ -1,0 +1,271 @@
+//! Whose word counts as word of the network, and for how long.
+
+use super::*;
+
+#[test]
+fn a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(6);
+    let echo = Gossip::Headers(vec![chain.headers[1].signed().clone()]);
+    for gossip in [EMPTY, echo, Gossip::Stored(None), COMPLETE] {
+        joiner.gossip(6, &gossip);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard, "{gossip:?}");
+    }
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+}
+
+#[test]
+fn a_named_peer_that_is_empty_counts_once_it_has_said_so_and_nobody_else_is_left_to_ask() {
+    let (mut joiner, chain) = back_at_block_1(2);
+    for peer in [5, 6] {
+        joiner.connect_quietly(peer);
+        joiner.handle(Event::Named(peer));
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.gossip(peer, &EMPTY);
+    }
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
+#[test]
+fn a_released_peer_that_connects_before_its_store_is_open_counts_afterwards() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(5);
+    for (gossip, verdict) in [(EMPTY, CatchUp::NotHeard), (COMPLETE, CatchUp::CaughtUp)] {
+        joiner.gossip(5, &gossip);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+    }
+}
+
+#[test]
+fn a_new_network_begins_among_empty_peers_once_all_named_ones_have_answered() {
+    let (mut joiner, chain) = left_behind();
+    joiner.config.named_peers = 2;
+    come_back(&mut joiner, &chain);
+    for peer in [4, 5, 6] {
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.connect_quietly(peer);
+        if peer != 4 {
+            joiner.handle(Event::Named(peer));
+        }
+        joiner.gossip(peer, &EMPTY);
+    }
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
+#[test]
+fn a_node_says_nothing_of_what_it_holds_until_its_store_has_been_open() {
+    let (mut joiner, chain) = left_behind();
+    joiner.turn(&chain, |_| false);
+    joiner.engine = Engine::new(joiner.config.clone());
+    joiner.sent = Some(Vec::new());
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert!(joiner.sent.unwrap().iter().all(|(_, raw)| Gossip::decode(raw) != Ok(EMPTY)));
+}
+
+#[test]
+fn after_a_pause_a_node_votes_only_if_a_peer_stays_or_comes_back() {
+    for (is_suspended, stays) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        meet(&mut joiner, &chain, &chain.headers[1]);
+        joiner.unix_ms += 30_000;
+        if !is_suspended {
+            joiner.now += Duration::from_secs(30);
+        }
+        joiner.turn(&chain, |_| false);
+        assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard));
+        let new = signed_again(&joiner, &chain, 2);
+        if !stays {
+            part(&mut joiner, Parting::Goodbye);
+            assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
+            meet(&mut joiner, &chain, &chain.headers[1]);
+        }
+        let answer = submit_among(&mut joiner, &chain, &new, |it| it.show_header(&[]));
+        assert_eq!(answer, Ok(()));
+    }
+}
+
+#[test]
+fn of_two_nodes_that_lose_each_other_at_most_the_one_that_validators_use_goes_on() {
+    for (parting, of_the_used, of_the_follower) in [
+        (Parting::Goodbye, CatchUp::CaughtUp, CatchUp::CaughtUp),
+        (Parting::HungUp, CatchUp::CaughtUp, CatchUp::NotHeard),
+        (Parting::Silence, CatchUp::NotHeard, CatchUp::NotHeard),
+    ] {
+        for (has_followed, verdict) in [(false, of_the_used), (true, of_the_follower)] {
+            let (mut joiner, chain) = back_at_block_1(1);
+            meet(&mut joiner, &chain, &chain.headers[1]);
+            if has_followed {
+                follow(&mut joiner, &chain, 2);
+            }
+            submit_real(&mut joiner, &chain, 2).unwrap();
+            part(&mut joiner, parting);
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict, "{parting:?}");
+            let new = signed_again(&joiner, &chain, 3);
+            let is_confirmed = submit_and_wait(&mut joiner, &chain, &new).is_ok();
+            assert_eq!(is_confirmed, verdict != CatchUp::NotHeard);
+        }
+    }
+}
+
+#[test]
+fn a_named_peer_of_lark_2_that_has_nothing_counts_only_once_it_has_shown_that_its_store_is_open() {
+    let greeting = Gossip::Have(Have { is_joining: true, ..Have::default() });
+    let blocks = Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None };
+    for sign in [greeting, Gossip::Stored(None), blocks] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        joiner.connect_quietly(5);
+        joiner.handle(Event::Named(5));
+        joiner.gossip(5, &Gossip::NO_CHUNKS);
+        joiner.gossip(5, &EMPTY);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.gossip(5, &sign);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    }
+}
+
+#[test]
+fn a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_after_ours() {
+    for (is_named, newest, verdict) in
+        [(true, 4, CatchUp::Behind(4)), (true, 1, CatchUp::CaughtUp), (false, 4, CatchUp::CaughtUp)]
+    {
+        for our_root_is_fresh in [false, true] {
+            let (mut joiner, chain) = back_at_block_1(1);
+            if our_root_is_fresh {
+                joiner.unix_ms = 0;
+            }
+            meet(&mut joiner, &chain, &chain.headers[1]);
+            if is_named {
+                joiner.handle(Event::Named(5));
+            }
+            let roots = Some(newest..=newest);
+            joiner.gossip(5, &Gossip::Holding { roots, blocks: None, state_bytes: None });
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+            let early = chain.sign(Header { timestamp_ms: 3_600_000, ..**chain.head() });
+            joiner.gossip(5, &Gossip::Headers(vec![early.signed().clone()]));
+            assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+            let new = signed_again(&joiner, &chain, 2);
+            assert_eq!(submit(&mut joiner, &chain, new).is_ok(), verdict == CatchUp::CaughtUp);
+        }
+    }
+}
+
+/// A node whose store has been restored to block 1, and that still has the handover of block 4.
+fn below_a_saved_handover() -> (Joiner, Chain) {
+    let (mut joiner, chain) = with_a_trust_period();
+    let old = joiner.disk.copy();
+    (2..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let heirs = vec![address_of(&chain.validator)];
+    let signed = SignedHeader::sign_handover(*chain.headers[4], heirs, &[chain.validator]);
+    submit(&mut joiner, &chain, chain.network.trust(signed).unwrap()).unwrap();
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    joiner.restart(|disk| {
+        disk.restore(&old);
+        disk.open_store(options()).unwrap()
+    });
+    (joiner, chain)
+}
+
+#[test]
+fn a_saved_handover_does_not_overrule_the_operator() {
+    for (go_on_from, verdict) in [(1, CatchUp::CaughtUp), (0, CatchUp::Behind(4))] {
+        let (mut joiner, chain) = below_a_saved_handover();
+        joiner.config.named_peers = 1;
+        joiner.config.go_on_from = Some(go_on_from);
+        come_back(&mut joiner, &chain);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+    }
+}
+
+/// That looks just like a cut. The block is confirmed when it is sent again.
+#[test]
+fn known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]).is_err());
+    joiner.withheld.retain_mut(|exchange| exchange.show_header(&[]));
+    joiner.deliver_withheld();
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn a_saved_handover_is_no_word_from_a_peer() {
+    let (mut joiner, chain) = below_a_saved_handover();
+    joiner.config.named_peers = 1;
+    for _ in 0..2 {
+        come_back(&mut joiner, &chain);
+        let early = chain.sign(Header { timestamp_ms: 899_999, ..*chain.headers[2] });
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &early), Err(Rejection::NotHeard(1)));
+    }
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+#[test]
+fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
+    let (mut joiner, chain) = below_a_saved_handover();
+    joiner.unix_ms += 1;
+    let second = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit(&mut joiner, &chain, second), Err(Rejection::Behind(4)));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+}
+
+/// A peer of 0.1.0 then says just what an empty one does. The node is behind as soon as the peer's store is open.
+#[test]
+fn known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(5);
+    joiner.handle(Event::Named(5));
+    joiner.gossip(5, &EMPTY);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
+}
+
+#[test]
+fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silent() {
+    let (mut joiner, chain) = back_at_block_1(0);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    joiner.now += Duration::from_secs(30);
+    part(&mut joiner, Parting::Silence);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
+#[test]
+fn a_node_that_names_nobody_gives_the_peers_that_it_remembers_a_moment_after_its_start() {
+    for peer_comes in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(0);
+        joiner.config.remembers_peers = true;
+        come_back(&mut joiner, &chain);
+        let new = signed_again(&joiner, &chain, 2);
+        let (submission, answer) = Submission::new(new, chain.blocks[2].clone()).unwrap();
+        joiner.handle(Event::Submitted(submission));
+        joiner.run_for(&chain, Duration::from_secs(1), |_| false);
+        if peer_comes {
+            meet(&mut joiner, &chain, chain.head());
+        }
+        joiner.run_for(&chain, A_WHILE, |_| false);
+        let expected = if peer_comes { Err(Rejection::Behind(4)) } else { Ok(()) };
+        assert_eq!(answer.try_recv().unwrap(), expected);
+    }
+}
+
+/// It goes on once the validators have submitted that block to it too.
+#[test]
+fn known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    hear_of(&mut joiner, &chain, &chain.headers[2]);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+}
+
+/// It cannot tell that from an old disk, which must catch up first. It takes the block as soon as a peer is heard.
+#[test]
+fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_own() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    let next = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &next), Err(Rejection::NotHeard(1)));
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit(&mut joiner, &chain, next), Ok(()));
+}
