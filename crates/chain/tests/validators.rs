@@ -141,11 +141,14 @@ fn a_clock_that_was_once_ahead_hides_no_second_chain() {
     assert!(known.equivocation().is_some());
 }
 
+/// That ends when the handover's date comes.
 #[test]
-fn nor_does_one_that_was_ahead_for_the_handover_itself() {
+fn known_issue_a_clock_that_was_ahead_for_the_handover_itself_hides_no_second_chain() {
     let mut known = history(network(), &[]);
     take(&mut known, &dated(&header(Header::default(), 10, 1, Some(2)), 70), 70);
     take(&mut known, &header(Header::default(), 12, 1, None), 30);
+    assert!(known.equivocation().is_none());
+    take(&mut known, &header(Header::default(), 70, 1, None), 70);
     assert!(known.equivocation().is_some());
 }
 

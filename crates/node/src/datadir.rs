@@ -104,7 +104,7 @@ impl DataDir {
 
     /// Where `larkspur block` notes the date of a block that no key's record has.
     pub fn last_block(&self) -> PathBuf {
-        self.0.join("last-block.json")
+        self.0.join("last-block.larkspur-date")
     }
 
     /// Where the handovers between validators are kept.

@@ -41,6 +41,7 @@ The record has the date, and `block --key` makes the very same block from the sa
 
 A loop that drops the failed changes and goes on with others now halts, and so does one whose block was refused for its date. That is the price: the signer cannot know that no node has the first block.
 The tester of this rule showed both, and a third: a loop whose proposer has no record, so that `sign` gets a new date. For that one `block` now notes the date in the node's folder. The note allows nothing: it only makes the same block again.
+Its tester had an old preview backdate a handover by 13 days, so the note now lapses an hour after the last try (`an_old_preview_gives_its_date_to_no_block`). It also serves keys in read-only folders, and has a name that no operator's file has.
 To give up a block by itself once its date is in the future would bring back the loss on a machine whose clock has gone back with its disk.
 A key that is piped, or whose record is rolled back with the machine, has no guard of its own.
 

@@ -1,6 +1,6 @@
 # A clock that was once ahead hid a second chain
 
-Fixed. A tester of leads found it.
+Fixed, unless the clock was ahead for the handover. A tester of leads found it.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A header counted as misdated if it was dated well before its signers were last s
 
 ## Fix
 
-It must be dated well before the handover too, as the manual says. The fix's tester moved the wrong clock to the handover itself, so an end that is still in the future now excuses nothing. No saved time changes, so [a clock that is behind](clock-once-ahead.md) still costs no trust.
+It must be dated well before the handover too, as the manual says. The fix's tester moved the wrong clock to the handover itself, which is still open. To let an end in the future excuse nothing was tried and undone: a clock that is behind then made a stray header an equivocation, for good. No saved time changes, so [a clock that is behind](clock-once-ahead.md) still costs no trust.
 
 ## Test
 

@@ -292,9 +292,7 @@ impl ValidatorHistory {
         // A header with an impossible timestamp is put down to a wrong clock, and is no
         // equivocation.
         let ended_ms = retired_ms.min(end.timestamp_ms);
-        // An end that is still to come was noted by a clock that was ahead.
-        let has_ended = age(now_ms, ended_ms) <= drift;
-        let is_misdated = is_early || (has_ended && age(header.timestamp_ms, ended_ms) > drift);
+        let is_misdated = is_early || age(header.timestamp_ms, ended_ms) > drift;
         if header.is_handover() || !is_misdated {
             known.equivocation = Some(Equivocation { first: end.clone(), second: header.clone() });
         }

@@ -476,3 +476,15 @@ fn known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_pe
     place.output(SUBMIT);
     node.wait_for_block(1);
 }
+
+#[test]
+fn an_old_preview_gives_its_date_to_no_block() {
+    let (place, _node) = network();
+    make_block(&place, &json!([]), "");
+    let preview = place.output(BLOCK);
+    let name = "data/last-block.larkspur-date";
+    let mut note: Value = serde_json::from_slice(&fs::read(place.path(name)).unwrap()).unwrap();
+    note[2] = json!(0);
+    place.write(name, &note.to_string());
+    assert_ne!(place.output(BLOCK), preview);
+}

@@ -12,10 +12,14 @@ use std::path::{Path, PathBuf};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
 use larkspur_chain::Header;
+use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 /// The record has so many of the epochs that were last signed in, at 300 bytes each.
 const MAX_EPOCHS: usize = 1024;
+
+/// A block that nobody has tried to make for an hour was only a preview. With that old date it would renew no trust.
+const MAX_RETRY_PAUSE_MS: u64 = 3_600_000;
 
 /// The highest header that a key has signed in one epoch.
 #[derive(Serialize, Deserialize)]
@@ -54,7 +58,8 @@ pub(crate) fn as_before(
     given_up: &GivenUp,
     note: &Path,
 ) -> Result<Header> {
-    if files(keys).next().is_none() {
+    let can_keep_record = |key: PathBuf| access(key.with_file_name("."), Access::WRITE_OK).is_ok();
+    if !files(keys).any(can_keep_record) {
         return Ok(as_noted(new, parent, given_up, note));
     }
     for key in files(keys) {
@@ -69,15 +74,17 @@ pub(crate) fn as_before(
 
 /// The note guards nothing. So a wrong date in it is dropped, and a folder that cannot be written does without it.
 fn as_noted(new: Header, parent: &Header, given_up: &GivenUp, note: &Path) -> Header {
-    if let Ok((hash, timestamp_ms)) = serde_json::from_slice(&fs::read(note).unwrap_or_default())
+    let mut header = new;
+    if let Ok((hash, timestamp_ms, tried_ms)) =
+        serde_json::from_slice(&fs::read(note).unwrap_or_default())
         && (parent.timestamp_ms..=new.timestamp_ms).contains(&timestamp_ms)
-        && let Some(before) = redated(new, hash, timestamp_ms, given_up)
+        && new.timestamp_ms.saturating_sub(tried_ms) <= MAX_RETRY_PAUSE_MS
     {
-        return before;
+        header = redated(new, hash, timestamp_ms, given_up).unwrap_or(new);
     }
-    crate::network::replace(note, &serde_json::json!([new.hash(), new.timestamp_ms]).to_string())
-        .ok();
-    new
+    let noted = serde_json::json!([header.hash(), header.timestamp_ms, new.timestamp_ms]);
+    crate::network::replace(note, &noted.to_string()).ok();
+    header
 }
 
 /// `new` with this date, if that gives this `hash`.
