@@ -109,6 +109,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [After a handover, a block that was sent to a node with a stalled disk got no answer](blocks/handover-hangs-on-a-stalled-disk.md)
 - [After a heal, a node no longer confirms a block that it had confirmed](blocks/heal-unconfirms-a-block.md)
 - [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md)
+- [Gaps in what a node does when validators go back](blocks/gaps-in-going-back.md)
 
 ## Trust
 
@@ -540,6 +541,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A shorter branch took `latest` below `finalized`](ethereum/shorter-branch-drops-the-floor.md)
 - [A receipt came before its state](ethereum/receipt-before-its-state.md)
 - [A late backend led a node to an orphan that it had never seen](ethereum/unseen-orphan-is-followed.md)
+- [Three faults under a root source that stay open](ethereum/left-by-the-last-tester.md)
 
 ## Operating
 
