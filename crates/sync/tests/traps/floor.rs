@@ -587,3 +587,17 @@ fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_unknown_he
     joiner.gossip(5, &Gossip::Headers(between.collect()));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
 }
+
+/// A heal leaves it so, and so does a backup of blocks that were applied together.
+#[test]
+fn known_issue_a_follower_that_knows_no_parent_of_its_block_keeps_it_when_validators_go_back() {
+    let (mut joiner, mut chain) = left_behind();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    assert_keeps(&joiner, chain.head());
+    joiner.disconnect(5);
+    joiner.unix_ms = 900_000;
+    joiner.crash();
+    date(&mut chain, &[900_000; 2]);
+    meet_peer_at(&mut joiner, &mut chain, 2);
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
+}

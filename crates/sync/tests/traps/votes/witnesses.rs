@@ -269,3 +269,16 @@ fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_o
     meet(&mut joiner, &chain, &chain.headers[1]);
     assert_eq!(submit(&mut joiner, &chain, next), Ok(()));
 }
+
+/// A restart from before the handover needs that flag to count.
+#[test]
+fn known_issue_a_wrong_word_of_the_operator_confirms_no_second_block_below_a_saved_handover() {
+    let (mut joiner, chain) = below_a_saved_handover();
+    joiner.config.named_peers = 1;
+    joiner.config.go_on_from = Some(1);
+    joiner.crash();
+    // It takes a handover that is still fresh.
+    joiner.unix_ms += 1;
+    let second = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &second), Ok(()));
+}
