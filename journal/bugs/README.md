@@ -541,7 +541,8 @@ Root sources, other clients, and forks of a pinned state.
 - [A shorter branch took `latest` below `finalized`](ethereum/shorter-branch-drops-the-floor.md)
 - [A receipt came before its state](ethereum/receipt-before-its-state.md)
 - [A late backend led a node to an orphan that it had never seen](ethereum/unseen-orphan-is-followed.md)
-- [Three faults under a root source that stay open](ethereum/left-by-the-last-tester.md)
+- [Two faults under a root source that stay open](ethereum/left-by-the-last-tester.md)
+- [A stop while the source hung made a node forget a reorganisation](ethereum/stop-forgets-a-head.md)
 
 ## Operating
 

@@ -280,9 +280,9 @@ impl Watcher {
         };
         *self.shared.linking_since.lock() = Some(Instant::now());
         let newer = Some(head.clone()).filter(|it| !is_next && self.seen.sort(it) != Sort::Same);
-        // Linking takes long after a pause, and a stop meanwhile must not make the node forget this head.
+        // Linking can take long, and a stop meanwhile must not make the node forget this head.
         self.unchecked.clone_from(&newer);
-        if !self.pace.is_zero() {
+        if newer.is_some() {
             self.save_notes();
         }
         let (mut checked, branch) = thread::scope(|scope| {
@@ -385,7 +385,6 @@ impl Watcher {
     fn retry_parent(&mut self, child: &TrustedHeader) -> Option<TrustedHeader> {
         let mut deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
         let mut pauses = 0;
-        self.save_notes();
         while Instant::now() < deadline && !self.shared.is_stopping() {
             thread::sleep(self.interval);
             let fetched = header(&self.source, "eth_getBlockByHash", json!(child.parent));

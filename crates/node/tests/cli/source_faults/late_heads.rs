@@ -329,13 +329,36 @@ fn calls_that_fail_are_not_taken_for_agreement_with_an_orphan() {
 
 #[test]
 fn a_stop_during_the_sources_pause_does_not_forget_the_head_that_is_being_linked() {
+    assert_outlasts_a_stop(|it, head| {
+        it.source.reply_to("eth_getBlockByHash", json!({ "status": 429, "retry-after": 30 }));
+        it.source.blocks.lock().push(head);
+        it.node.wait_for_log("the root source cannot be used");
+    });
+}
+
+#[test]
+fn nor_does_a_stop_while_the_source_hangs() {
+    assert_outlasts_a_stop(|it, head| {
+        let (on_asked, asked) = std::sync::mpsc::channel();
+        it.source.set_fault(move |method, _| {
+            (method == "eth_getBlockByHash").then(|| {
+                on_asked.send(()).ok();
+                std::thread::sleep(std::time::Duration::from_secs(5));
+                json!({ "status": 504 })
+            })
+        });
+        it.source.blocks.lock().push(head);
+        asked.recv_timeout(crate::harness::PATIENCE).unwrap();
+    });
+}
+
+/// A node that has begun to link a head of another branch is restarted, and its source goes back to the old head.
+fn assert_outlasts_a_stop(begin_to_link: fn(&Sourced, Value)) {
     let mut it = Sourced::start();
     let now = Now::unix_ms() / 1_000;
     let a2 = dated(&it, 0xa2, 0xa1, now);
     it.reach_block(a2.clone());
-    it.source.reply_to("eth_getBlockByHash", json!({ "status": 429, "retry-after": 30 }));
-    it.source.blocks.lock().push(dated(&it, 0xb3, 0xb2, now + 1));
-    it.node.wait_for_log("the root source cannot be used");
+    begin_to_link(&it, dated(&it, 0xb3, 0xb2, now + 1));
     it.node.stop();
     it.source.blocks.lock().push(a2);
     it.source.set_fault(|_, _| None);
