@@ -747,3 +747,11 @@ At first a clean stop was excused too. It no longer is: two plain runs passed so
 The excuse for crashes has to stay. The wait is the released node's own, and a caller that is killed can do nothing about it.
 
 Six plain runs, three with each release, at a load of 100 to 250, passed and met no such gaps. A copy that killed two callers in the middle of their replies recorded the issue 16 times with 0.1.0 and 5 times with 0.2.0, and all else held.
+
+## Two statuses that overlapped
+
+At `82c1daaa`, `kept` failed in 1 of 193,822 checks (`-seed 1799506643034797069`, story `old-disk`). A new node ended its join while two requests for `/status` were open, both sent in one millisecond and answered in another.
+The one with `stored_bytes` 0 was recorded second, and the judge took it for a store that had been emptied. There was no restart between them, and after the next kill the node had all its bytes.
+The judge now holds an answer only against requests that were sent after it came.
+
+That status also had `number` 1 beside `stored_bytes` 0, since those are read at different moments. That was not changed.

@@ -43,7 +43,7 @@ type floor struct {
 type marks struct {
 	since           int64
 	storing         int64 // since when it has said that it stores something
-	hasStored       bool  // for so long that some of it was durable
+	stored          int64 // when it had said so for so long that some of it was durable
 	latest, atStart struct{ confirmed, claimed uint64 }
 }
 
@@ -197,14 +197,15 @@ func (h *history) remember(e event) {
 // rememberStored lets no node call its store empty once that has had something for longer than a checkpoint.
 func (h *history) rememberStored(e event) {
 	m, s := &h.marks, e.Status
-	if m.hasStored {
+	// Of two requests that overlap, either may have been answered first.
+	if m.stored > 0 && e.Sent > m.stored {
 		h.hold("kept", e, !s.IsEmpty || h.during(e, "no accounts", "repairing"))
 	}
 	if s.Stored > 0 && m.storing == 0 {
 		m.storing = e.Got
 	}
-	if s.Stored > 0 && (s.Number != nil || e.Sent > h.hiccups.after(m.storing, 2000) && !h.during(e, "disk_stalled", "disk_full")) {
-		m.hasStored = true
+	if s.Stored > 0 && m.stored == 0 && (s.Number != nil || e.Sent > h.hiccups.after(m.storing, 2000) && !h.during(e, "disk_stalled", "disk_full")) {
+		m.stored = e.Got
 	}
 }
 
