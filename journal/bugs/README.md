@@ -450,6 +450,11 @@ Root sources, other clients, and forks of a pinned state.
 
 - [A stream got an ancestor of its last head](ethereum/ancestor-after-its-descendant.md)
 - [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
+- [A backend that had missed a fork gave calls the old rules](ethereum/backend-that-missed-a-fork.md)
+- [The first call after an unannounced fork fixed the old rules for its block](ethereum/first-call-fixes-the-old-rules.md)
+- [A batch with reads at `finalized` got HTTP 408 while the source hung](ethereum/batch-at-finalized-times-out.md)
+- [A subscriber in a first join lost the logs of a new branch](ethereum/first-join-loses-a-branchs-logs.md)
+- [A source that wants an address in each search ended every subscription to logs](ethereum/source-wants-an-address.md)
 - [A batch of 100 receipts got HTTP 408](ethereum/batch-of-receipts-times-out.md)
 - [A batch timed out when its round trips came to 30 s](ethereum/batch-from-a-far-source.md)
 - [Failed calls counted as agreement with an orphan](ethereum/failed-calls-count-as-agreement.md)

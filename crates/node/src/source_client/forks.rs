@@ -1,10 +1,15 @@
 //! What the root source has said of its forks, in `eth_config` (EIP-7910).
 //!
 //! Each good answer is kept. A failure, a refusal or a late backend's answer takes nothing away.
+//!
+//! A backend that was not told of a fork stops there, and says for ever that none is coming. An answer names no block,
+//! so only a probe tells it from a sound backend's. Where answers differ on when a fork ends, nothing is known from the
+//! earlier time on, until a later fork has begun or a backend that has a block of that time has answered.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::U64;
 use larkspur_evm::ForkConfig;
@@ -12,18 +17,27 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{SourceClient, SourceError};
+use super::{SourceChain, SourceClient, SourceError};
 
 const METHOD: &str = "eth_config";
 
+/// A source that takes longer is failing, and calls go on with what it has said before.
+const ANSWER_TIME: Duration = Duration::from_secs(2);
+
 /// The forks that a node's root source has described. Clones share them.
 #[derive(Clone, Default)]
-pub struct Forks(Arc<Mutex<Answers>>);
+pub struct Forks {
+    answers: Arc<Mutex<Answers>>,
+    /// Held while the question that follows a new head is on its way.
+    asking: Arc<Mutex<()>>,
+}
 
 #[derive(Clone, Default)]
 struct Answers {
     /// Whether the source has answered, if only to say that it lacks the method.
     has_any: bool,
+    /// Whether one of the answers is known to be of a backend that had our head.
+    has_probed: bool,
     /// The forks that have begun, by that time, and when each ends. Those that have ended stay, for the held roots.
     begun: BTreeMap<u64, (ForkConfig, u64)>,
     next: Option<ForkConfig>,
@@ -35,53 +49,106 @@ struct Answer {
     next: Option<ForkConfig>,
 }
 
-impl Forks {
-    /// Asks `source`, and keeps and returns its answer. That is null if it lacks the method.
-    pub(crate) fn ask(&self, source: &SourceClient) -> Result<Value, SourceError> {
-        let json: Value = match source.call_unchecked(METHOD, json!([])) {
-            Err(SourceError::NoMethod(..)) => Value::Null,
-            answer => answer?,
-        };
-        match U64::deserialize(&json["current"]["chainId"]) {
-            Ok(theirs) => source.ensure_is_our_chain(theirs)?,
-            Err(_) => source.check_chain()?,
-        }
-        let mut answers = self.0.lock();
-        answers.has_any = true;
-        if let Ok(Answer { current, next }) = Answer::deserialize(&json) {
-            let start = current.activation_time;
-            let end = next.as_ref().map_or(u64::MAX, |next| next.activation_time);
-            answers.begun.insert(start, (current, end));
-            if answers.begun.keys().next_back() == Some(&start) {
-                answers.next = next;
+impl Answers {
+    /// Keeps the answer of a backend that may be known to have our chain `up_to` some time.
+    fn keep(&mut self, json: &Value, up_to: Option<u64>) {
+        self.has_any = true;
+        self.has_probed |= up_to.is_some();
+        let Ok(Answer { current, mut next }) = Answer::deserialize(json) else { return };
+        let start = current.activation_time;
+        let mut end = next.as_ref().map_or(u64::MAX, |next| next.activation_time);
+        if let Some(&(_, known_end)) = self.begun.get(&start)
+            && up_to < Some(known_end)
+        {
+            if end != known_end || self.next.is_none() {
+                next = None;
             }
+            end = end.min(known_end);
         }
+        self.begun.insert(start, (current, end));
+        if self.begun.keys().next_back() == Some(&start) {
+            self.next = next;
+        }
+    }
+
+    fn disagree_at(&self, timestamp: u64) -> bool {
+        self.next.is_none() && self.begun.values().next_back().is_some_and(|it| it.1 <= timestamp)
+    }
+
+    fn at(&self, timestamp: u64) -> Option<(&ForkConfig, Range<u64>)> {
+        let begun = self.begun.values().map(|(fork, end)| (fork, fork.activation_time..*end));
+        let next = self.next.iter().map(|fork| (fork, fork.activation_time..u64::MAX));
+        begun.chain(next).rfind(|(_, times)| times.contains(&timestamp))
+    }
+}
+
+/// The answer of a `source` that is on our chain. That is null if it lacks the method.
+fn checked(
+    answer: Result<Value, SourceError>,
+    source: &SourceClient,
+) -> Result<Value, SourceError> {
+    let json = match answer {
+        Err(SourceError::NoMethod(..)) => Value::Null,
+        answer => answer?,
+    };
+    match U64::deserialize(&json["current"]["chainId"]) {
+        Ok(theirs) => source.ensure_is_our_chain(theirs)?,
+        Err(_) => source.check_chain()?,
+    }
+    Ok(json)
+}
+
+impl Forks {
+    /// Asks whichever backend of `source`, and keeps and returns its answer.
+    pub(crate) fn ask(&self, source: &SourceClient) -> Result<Value, SourceError> {
+        let _asking = self.asking.lock();
+        let json = checked(source.call_unchecked(METHOD, json!([])), source)?;
+        self.answers.lock().keep(&json, None);
         Ok(json)
+    }
+
+    /// Waits for an answer that is on its way. A new head may be the first of a fork that was not announced.
+    pub(crate) fn await_answer(&self) {
+        drop(self.asking.try_lock_for(ANSWER_TIME));
+    }
+
+    /// Asks a backend that has the head of `chain`, and keeps its answer.
+    pub(crate) fn ask_with_probe(&self, chain: &SourceChain) -> Result<(), SourceError> {
+        let json = checked(chain.ask(METHOD, json!([]), Ok), &chain.source)?;
+        self.answers.lock().keep(&json, Some(chain.head.timestamp_ms / 1_000));
+        Ok(())
     }
 
     /// Adds what the node that this one replaces was told. The source describes no fork that has ended.
     pub fn inherit(&self, earlier: &Self) {
-        let earlier = earlier.0.lock().clone();
-        let mut answers = self.0.lock();
+        let earlier = earlier.answers.lock().clone();
+        let mut answers = self.answers.lock();
         answers.has_any |= earlier.has_any;
-        if answers.begun.keys().next_back() < earlier.begun.keys().next_back() {
+        answers.has_probed |= earlier.has_probed;
+        if answers.begun.keys().next_back() <= earlier.begun.keys().next_back() {
             answers.next = earlier.next;
         }
-        for (start, fork) in earlier.begun {
-            answers.begun.entry(start).or_insert(fork);
-        }
+        answers.begun.extend(earlier.begun);
     }
 
-    pub(crate) fn has_answer(&self) -> bool {
-        self.0.lock().has_any
+    /// Whether there is no answer yet, or all that describe a fork may be those of a backend that has stopped.
+    pub(crate) fn wants_probe(&self) -> bool {
+        let answers = self.answers.lock();
+        if answers.begun.is_empty() { !answers.has_any } else { !answers.has_probed }
+    }
+
+    /// Whether the answers differ on the fork at `timestamp`.
+    pub(crate) fn disagree_at(&self, timestamp: u64) -> bool {
+        self.answers.lock().disagree_at(timestamp)
     }
 
     /// The fork at `timestamp`, and all of its times.
     pub(crate) fn at(&self, timestamp: u64) -> Option<(ForkConfig, Range<u64>)> {
-        let answers = self.0.lock();
-        let begun = answers.begun.values().map(|(fork, end)| (fork, fork.activation_time..*end));
-        let next = answers.next.iter().map(|fork| (fork, fork.activation_time..u64::MAX));
-        let (fork, times) = begun.chain(next).rfind(|(_, times)| times.contains(&timestamp))?;
-        Some((fork.clone(), times))
+        self.answers.lock().at(timestamp).map(|(fork, times)| (fork.clone(), times))
+    }
+
+    /// When that fork began.
+    pub(crate) fn start_at(&self, timestamp: u64) -> Option<u64> {
+        self.answers.lock().at(timestamp).map(|(_, times)| times.start)
     }
 }

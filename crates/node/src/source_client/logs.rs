@@ -167,7 +167,7 @@ pub(crate) fn ensure_are_all<'a>(
 }
 
 impl SourceClient {
-    /// All logs of `block`, on whichever branch it is, unless they are too many for one answer.
+    /// All logs of `block`, on whichever branch it is, unless the source gives not so many in one answer.
     pub(crate) fn logs_of(&self, block: &Outline) -> Result<Option<Vec<Log>>, SourceError> {
         if block.has_too_many_logs.load(Relaxed) {
             return Ok(None);
@@ -180,7 +180,10 @@ impl SourceClient {
         match self.ask(GET_LOGS, json!([{ "blockHash": block.hash }]), judge) {
             Err(
                 SourceError::TooLarge(_)
-                | SourceError::Objects { words: "query returned more than", .. },
+                | SourceError::Objects {
+                    words: "query returned more than" | "specify an address",
+                    ..
+                },
             ) => {
                 block.has_too_many_logs.store(true, Relaxed);
                 Ok(None)

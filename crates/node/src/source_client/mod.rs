@@ -81,6 +81,8 @@ pub(crate) enum SourceError {
     Behind { now: u64, before: u64 },
     #[error("names heads of two branches, blocks {ours} and {rival}: the next block will decide")]
     Disagrees { ours: u64, rival: u64 },
+    #[error("has backends that differ on the fork of block {0}")]
+    TwoForks(u64),
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

@@ -15,7 +15,7 @@ const NO_METHOD_WORDS: [&str; 7] = [
 ];
 
 /// The refusals of a transaction or of a search for logs that clients know by their words, and act on.
-const OBJECTIONS: [&str; 25] = [
+const OBJECTIONS: [&str; 26] = [
     "already known",
     "nonce too low",
     "nonce too high",
@@ -40,6 +40,7 @@ const OBJECTIONS: [&str; 25] = [
     "rlp:",
     "block range",
     "query returned more than",
+    "specify an address",
     "pruned history",
 ];
 

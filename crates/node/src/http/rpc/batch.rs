@@ -264,9 +264,7 @@ impl Batch {
                 }
             }
             Need::Tag(tag) => {
-                if let Err(error) =
-                    self.tags.learn(tag, self.rpc.source.clone(), &self.caller).await
-                {
+                if let Err(error) = self.learn_in_time(tag).await {
                     self.finish_call(Err(error));
                 }
             }
@@ -275,6 +273,16 @@ impl Batch {
         if !self.calls.is_empty() {
             self.caller.take_turn().await;
         }
+    }
+
+    async fn learn_in_time(&mut self, tag: BlockId) -> Result<(), Error> {
+        let learn = self.tags.learn(tag, self.rpc.source.clone(), &self.caller);
+        if Instant::now() < self.deadline
+            && let Ok(learnt) = tokio::time::timeout_at(self.deadline.into(), learn).await
+        {
+            return learnt;
+        }
+        Err(SourceError::OutOfTime.into())
     }
 
     async fn ask_in_time(

@@ -70,27 +70,34 @@ impl LogFeed {
         if has_gap {
             return None;
         }
-        if let (None, Some(first)) = (&last, heads.first()) {
-            let known = self.rpc.heads.streams.log.first_known();
-            *last = known.filter(|known| known.number < first.number);
-        }
         for head in heads {
-            self.go(last.replace(head.clone()), head).await?;
+            let steps = match last.replace(head.clone()) {
+                Some(last) => self.steps(last, head).await?,
+                None => self.first_steps(head).await?,
+            };
+            for step in &steps {
+                self.deliver(step).await?;
+            }
         }
         Some(())
     }
 
-    async fn go(&self, from: Option<TrustedHeader>, to: TrustedHeader) -> Option<()> {
-        let Some(from) = from.filter(|from| from.hash() != to.parent) else {
-            return self.deliver(&Step { hash: to.hash(), is_removed: false }).await;
-        };
+    /// Those to a client's first `head`. A join may end at an ancestor of the first header that it heard of.
+    async fn first_steps(&self, head: TrustedHeader) -> Option<Vec<Step>> {
+        let alone = vec![Step { hash: head.hash(), is_removed: false }];
+        let Some(known) = self.rpc.heads.streams.log.first_known() else { return Some(alone) };
+        let steps = self.steps(known, head).await?;
+        Some(if steps.iter().all(|step| step.is_removed) { alone } else { steps })
+    }
+
+    async fn steps(&self, from: TrustedHeader, to: TrustedHeader) -> Option<Vec<Step>> {
+        if from.hash() == to.parent {
+            return Some(vec![Step { hash: to.hash(), is_removed: false }]);
+        }
         let key = (from.hash(), to.hash());
         let turn = self.caller.take_source_turn(AnswerSize::Small);
         let make = |turn| ask(&self.rpc, turn, move |source| logs::steps(source, &from, &to));
-        for step in self.rpc.fetched.steps.get(key, turn, make).await?.as_deref()? {
-            self.deliver(step).await?;
-        }
-        Some(())
+        self.rpc.fetched.steps.get(key, turn, make).await?.as_deref().map(Vec::from)
     }
 
     async fn deliver(&self, &Step { hash, is_removed }: &Step) -> Option<()> {

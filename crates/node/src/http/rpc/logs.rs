@@ -173,6 +173,7 @@ struct Link {
 }
 
 /// A block that the chain gains or loses.
+#[derive(Clone)]
 pub(super) struct Step {
     pub hash: B256,
     pub is_removed: bool,

@@ -188,3 +188,15 @@ fn an_outage_that_ends_just_before_a_single_call_does_not_end_the_probes() {
         assert_eq!(it.receipt()["error"]["code"], -32603);
     }
 }
+
+#[test]
+fn a_batch_keeps_its_other_answers_while_the_source_hangs_on_a_tag() {
+    let it = Sourced::start();
+    let (_waiting, _release) = it.hold("eth_getBlockByNumber");
+    let read = |block| call("eth_getBalance", json!([USER, block]));
+    let mut calls = vec![read("finalized"); 10];
+    calls.push(read("latest"));
+    let answers = results(&it, &calls);
+    assert!(answers[..10].iter().all(|it| it["error"]["code"] == -32603), "{answers:?}");
+    assert_eq!(answers[10], it.balance_at("latest")["result"]);
+}

@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
 
-use alloy_primitives::{B256, U256};
+use alloy_primitives::{B256, U64, U256};
 use larkspur_evm::Header;
 use larkspur_sync::Now;
+use parking_lot::Mutex;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Sourced;
@@ -94,4 +98,106 @@ fn a_refusal_is_read_under_http_400_too() {
     it.source.reply_to("eth_sendRawTransaction", refusal(-32000, "nonce too low"));
     let answer = it.node.call("eth_sendRawTransaction", json!(["0x02c0"]));
     assert_eq!(answer["error"]["message"], "nonce too low", "{answer}");
+}
+
+/// An answer to `eth_config`, whose current fork is the first of `forks`. Each has its time and its fraction.
+fn config(forks: &[(u64, u64)]) -> Value {
+    let mut forks = forks.iter().map(|(time, fraction)| {
+        let blobs = json!({ "baseFeeUpdateFraction": fraction });
+        json!({ "activationTime": time, "blobSchedule": blobs, "precompiles": {} })
+    });
+    json!({ "result": { "current": forks.next(), "next": forks.next() } })
+}
+
+/// Gives `eth_config`, and all that comes in a batch with it, to a backend that has no block after `last`.
+/// Then it reaches block `name`, and waits until the node has that answer.
+fn reach_with_backend(it: &Sourced, name: u8, config: Value, last: u64) {
+    it.source.set_batcher(move |calls, answer| {
+        let reply = |call: &Value| match U64::deserialize(&call["params"][0]) {
+            Ok(number) if number > last => json!({ "id": call["id"], "result": null }),
+            _ => answer(call),
+        };
+        if calls.iter().any(|call| call["method"] == "eth_config") {
+            return calls.iter().map(reply).collect();
+        }
+        calls.iter().map(answer).collect()
+    });
+    // This source never gives its `net_version`, so the node asks for that after each `eth_config`.
+    let methods = Arc::<Mutex<Vec<String>>>::default();
+    let called = methods.clone();
+    it.source.set_fault(move |method, _| {
+        called.lock().push(method.to_owned());
+        (method == "eth_config").then(|| config.clone())
+    });
+    reach(it, name);
+    it.node.wait_until("the answer", |_| {
+        methods.lock().iter().skip_while(|it| *it != "eth_config").any(|it| it == "net_version")
+    });
+}
+
+fn price(wei: u64) -> Value {
+    json!(B256::from(U256::from(wei)))
+}
+
+/// A fork between blocks 3 and 4, after which blob gas costs e wei.
+fn cheaper_blobs() -> (u64, u64) {
+    (Now::unix_ms() / 1_000 + 399, 3 * FRACTION)
+}
+
+#[test]
+fn a_backend_that_has_missed_a_fork_does_not_make_calls_run_under_the_old_one() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(config(&[old, new]));
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    reach_with_backend(&it, 0xa3, config(&[old]), 3);
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    reach_with_backend(&it, 0xa4, config(&[old]), 3);
+    assert_eq!(blob_fee(&it)["error"]["code"], -32603);
+    reach_with_backend(&it, 0xa5, config(&[new]), 5);
+    assert_eq!(blob_fee(&it)["result"], price(2));
+    reach_with_backend(&it, 0xa6, config(&[old]), 3);
+    assert_eq!(blob_fee(&it)["result"], price(2));
+}
+
+#[test]
+fn nor_does_it_if_it_is_the_first_to_answer() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(json!({ "error": { "code": -32603 } }));
+    reach(&it, 0xa3);
+    reach_with_backend(&it, 0xa4, config(&[old]), 3);
+    assert_eq!(blob_fee(&it)["error"]["code"], -32603);
+    reach_with_backend(&it, 0xa5, config(&[new]), 5);
+    assert_eq!(blob_fee(&it)["result"], price(2));
+}
+
+#[test]
+fn a_fork_that_is_called_off_changes_no_call() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(config(&[old, new]));
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    for name in [0xa3, 0xa4] {
+        reach_with_backend(&it, name, config(&[old]), 4);
+        assert_eq!(blob_fee(&it)["result"], price(20));
+    }
+}
+
+#[test]
+fn a_call_at_the_first_block_of_an_unannounced_fork_waits_for_its_rules() {
+    let it = node_with_a_chosen_fork(config(&[(0, FRACTION)]));
+    reach_with_backend(&it, 0xa3, config(&[(0, FRACTION)]), 4);
+    assert_eq!(blob_fee(&it)["result"], price(20));
+
+    let (new, asked) = (config(&[cheaper_blobs()]), Arc::<AtomicUsize>::default());
+    let count = asked.clone();
+    it.source.set_fault(move |method, _| {
+        (method == "eth_config").then(|| {
+            count.fetch_add(1, SeqCst);
+            // The source is far away.
+            thread::sleep(Duration::from_millis(500));
+            new.clone()
+        })
+    });
+    reach(&it, 0xa4);
+    it.node.wait_until("the question", |_| asked.load(SeqCst) > 0);
+    assert_eq!(blob_fee(&it)["result"], price(2));
 }

@@ -220,7 +220,10 @@ fn a_search_that_the_blooms_rule_out_fetches_no_other_contracts_logs() {
 #[test]
 fn one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer() {
     let too_many = json!({ "code": -32005, "message": "query returned more than 10000 results" });
-    for all in [json!({ "error": too_many }), json!({ "result": ["a".repeat(21 << 20)] })] {
+    let too_wide =
+        json!({ "code": -32701, "message": "Please specify an address in your request" });
+    let too_large = json!({ "result": ["a".repeat(21 << 20)] });
+    for all in [json!({ "error": too_many }), json!({ "error": too_wide }), too_large] {
         let it = Sourced::start();
         it.source.set_fault(move |method, params| {
             let is_narrow = params[0]["address"].is_array();

@@ -1,6 +1,7 @@
 //! Filters and subscriptions get each head once, whatever the store holds by the time that they ask.
 
 use std::io::{BufRead, BufReader, Write};
+use std::iter;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -11,6 +12,7 @@ use serde_json::{Value, json};
 use tungstenite::{Message, WebSocket};
 
 use super::{NETWORK, Sourced};
+use crate::RUN;
 use crate::source::block;
 use crate::websockets::{call, connect, next_text};
 
@@ -23,6 +25,19 @@ fn subscribe(it: &Sourced, kind: &str) -> WebSocket<TcpStream> {
 
 fn next_news(socket: &mut WebSocket<TcpStream>) -> Value {
     serde_json::from_str::<Value>(&next_text(socket).unwrap()).unwrap()["params"]["result"].take()
+}
+
+fn give_each_block_a_log(it: &Sourced) {
+    it.source.set_fault(|method, params| {
+        let hash: B256 = serde_json::from_value(params[0]["blockHash"].clone()).ok()?;
+        let log = json!({
+            "address": crate::common::USER,
+            "topics": [],
+            "blockHash": hash,
+            "blockNumber": U64::from(hash[0] & 0xf),
+        });
+        (method == "eth_getLogs").then(|| json!({ "result": [log] }))
+    });
 }
 
 pub(super) fn reload(it: &Sourced) {
@@ -82,16 +97,7 @@ fn a_subscriber_that_comes_before_the_node_is_synced_gets_the_logs_of_the_blocks
     let [mut heads, mut logs] = ["newHeads", "logs"].map(|kind| subscribe(&it, kind));
 
     it.source.add(&[(0xa3, 0xa2, B256::repeat_byte(1)), (0xa4, 0xa3, it.root)]);
-    it.source.set_fault(|method, params| {
-        let hash: B256 = serde_json::from_value(params[0]["blockHash"].clone()).ok()?;
-        let log = json!({
-            "address": crate::common::USER,
-            "topics": [],
-            "blockHash": hash,
-            "blockNumber": U64::from(hash[0] & 0xf),
-        });
-        (method == "eth_getLogs").then(|| json!({ "result": [log] }))
-    });
+    give_each_block_a_log(&it);
     for name in [0xa3, 0xa4] {
         assert_eq!(next_news(&mut logs)["blockHash"], json!(B256::repeat_byte(name)));
     }
@@ -114,4 +120,24 @@ fn a_connection_answers_while_its_logs_wait_for_the_source() {
     it.node.wait_until("the search", |_| searches.load(SeqCst) > 0);
     socket.send(Message::text(call("eth_blockNumber", json!([])).to_string())).unwrap();
     assert!(next_text(&mut socket).unwrap().contains(r#""result":"0x2""#));
+}
+
+#[test]
+fn a_subscriber_in_a_first_join_gets_the_logs_of_a_branch_that_replaces_the_first_head() {
+    let it = Sourced::start();
+    give_each_block_a_log(&it);
+    let unserved = B256::repeat_byte(1);
+    it.source.add(&[(0xa2, 0xa1, unserved), (0xa3, 0xa2, unserved)]);
+    let flags = format!("--root-source {} --peer {}", it.source.url, it.node.enode());
+    let joiner = it.place.start(&format!("{RUN} --datadir new --fresh-intervals 1000 {flags}"));
+    joiner.wait_until("the first head", |status| status["head"] == 3);
+    let _server = it.node;
+    let it = Sourced { node: joiner, ..it };
+    let mut logs = subscribe(&it, "logs");
+
+    it.source.add(&[(0xb2, 0xa1, unserved), (0xb3, 0xb2, it.root)]);
+    for name in [0xb2, 0xb3] {
+        let log = iter::repeat_with(|| next_news(&mut logs)).find(|log| log["removed"] == false);
+        assert_eq!(log.unwrap()["blockHash"], json!(B256::repeat_byte(name)));
+    }
 }

@@ -33,11 +33,14 @@ const LONG_CALL: Duration = Duration::from_millis(10);
 /// A block, as a call sees it.
 type Block = Arc<(Header, Rules)>;
 
+/// A block's hash, and the start of the fork that the root source has it in.
+type BlockKey = (B256, Option<u64>);
+
 pub(super) struct Evm {
     hot: Arc<Hot>,
     forks: Forks,
     /// Reading a block's JSON and finding its rules takes longer than most calls do, and nearly all are at one block.
-    last_block: Mutex<Option<(B256, Block)>>,
+    last_block: Mutex<Option<(BlockKey, Block)>>,
 }
 
 impl Evm {
@@ -88,8 +91,9 @@ impl Evm {
 
     /// The header and the rules for a call that may override the block's `time`.
     fn block(&self, trusted: &TrustedHeader, time: Option<u64>) -> Result<Block, Error> {
-        if let Some((hash, block)) = &*self.last_block.lock()
-            && *hash == trusted.hash()
+        let key = (trusted.hash(), self.forks.start_at(trusted.timestamp_ms / 1_000));
+        if let Some((last, block)) = &*self.last_block.lock()
+            && *last == key
             && time.is_none()
         {
             return Ok(block.clone());
@@ -98,7 +102,7 @@ impl Evm {
         let rules = rules::at(&self.forks, &*self.hot.source, trusted, &header, time)?;
         let block = Arc::new((header, rules));
         if time.is_none() {
-            *self.last_block.lock() = Some((trusted.hash(), block.clone()));
+            *self.last_block.lock() = Some((key, block.clone()));
         }
         Ok(block)
     }

@@ -5,7 +5,9 @@ use larkspur_evm::{Fork, Header, Rules};
 
 use crate::Forks;
 use crate::http::rpc::error::Error;
+use crate::http::rpc::params::BlockId;
 use crate::http::rpc::source::StateSource;
+use crate::source_client::SourceError;
 
 /// The rules of a chain of our own, which executes nothing and so has no forks. A later release must
 /// keep them, or the same call would give another result after an upgrade.
@@ -24,14 +26,28 @@ pub(super) fn at(
     if !trusted.is_from_root_source() {
         return Ok(chosen.unwrap_or(OWN_FORK).into());
     }
-    // A node asks at each head, but a call may come before the first answer. A pinned state has no heads.
+    forks.await_answer();
     let mut failure = None;
-    if let Some(root_source) = source.root_source().filter(|_| !forks.has_answer()) {
-        failure = forks.ask(&root_source).err();
+    if let Some(root_source) = source.root_source()
+        && (forks.wants_probe() || forks.disagree_at(header.timestamp))
+    {
+        let (head, _) = source.open(BlockId::Latest)?;
+        failure = forks.ask_with_probe(&root_source.through(&head)).err();
+    }
+    let described = forks.at(header.timestamp);
+    // What a source has said holds while it is down, but not once it has proved to be behind.
+    match (&described, &failure) {
+        (Some(_), Some(SourceError::OtherBranch(number))) => {
+            return Err(SourceError::OtherBranch(*number).into());
+        }
+        (None, _) if forks.disagree_at(header.timestamp) => {
+            return Err(failure.unwrap_or(SourceError::TwoForks(header.number)).into());
+        }
+        _ => {}
     }
     let chain_id = source.network();
     let time = time.unwrap_or(header.timestamp);
-    let (rules, is_in_fork) = match forks.at(header.timestamp) {
+    let (rules, is_in_fork) = match described {
         Some((config, times)) => {
             let rules = Rules::from_config(chain_id, &config, header);
             let chosen = chosen.map(|fork| Rules::from(fork).with_blobs_of(&config));

@@ -1,0 +1,17 @@
+# A backend that had missed a fork gave calls the old rules
+
+Fixed in part. A tester of the clients and connectors found it, against go-ethereum.
+
+**How it showed.** One of two backends was not given the time of Osaka, and stopped there. At the first Osaka block `P256VERIFY` called a valid signature invalid, with no error: 3 of 3 runs.
+
+**Cause.** The last answer to `eth_config` overwrote the end of the current fork. That answer names no block, so nothing showed that its backend had stopped.
+
+**Options.** To keep the announced fork whatever comes later is wrong when a fork is called off. A probe beside every `eth_config` would add a call to each head, also on a node that runs no calls and under a tight rate limit.
+
+**Fix.** Where answers differ on a fork's end, nothing is known from the earlier time on. A call there, and the node's first call, asks with a probe for the node's head. If only late backends answer, the call fails.
+
+**Cost.** One round trip for those calls. A node's first call fails while its source is behind it.
+
+**What is left.** If every `eth_config` since before the fork was announced has gone to the stopped backend, calls have the old rules until one goes to another. A balancer that splits batches defeats the probe.
+
+**Tests.** `a_backend_that_has_missed_a_fork_does_not_make_calls_run_under_the_old_one` and `nor_does_it_if_it_is_the_first_to_answer` fail without the fix. `a_fork_that_is_called_off_changes_no_call` guards against the first option.
