@@ -15,3 +15,4 @@ Fixed in part. A tester of the clients and connectors found it, against go-ether
 **What is left.** If every `eth_config` since before the fork was announced has gone to the stopped backend, calls have the old rules until one goes to another. A balancer that splits batches defeats the probe.
 
 **Tests.** `a_backend_that_has_missed_a_fork_does_not_make_calls_run_under_the_old_one` and `nor_does_it_if_it_is_the_first_to_answer` fail without the fix. `a_fork_that_is_called_off_changes_no_call` guards against the first option.
+`known_issue_a_backend_that_has_had_every_question_since_before_a_fork_hides_that` shows what is left.

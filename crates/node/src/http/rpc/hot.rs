@@ -123,3 +123,34 @@ impl HotState<'_> {
         self.hot.proofs.get_or_read([root, key], || Ok(prove()?.into()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_wire::Host;
+    use rustix::process::getpriority_process;
+    use rustix::thread::gettid;
+
+    use super::*;
+    use crate::http::rpc::evm;
+    use crate::http::rpc::workers::Workers;
+
+    /// A value is copied under its cache's lock. The copy has the niceness of the thread that held that.
+    struct Niceness(i32);
+
+    impl Clone for Niceness {
+        fn clone(&self) -> Self {
+            Self(getpriority_process(Some(gettid())).unwrap())
+        }
+    }
+
+    #[tokio::test]
+    async fn known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor()
+    {
+        let kept = Kept::new(1 << 20, |_| 0);
+        kept.0.insert((), Niceness(0));
+        let read = move || kept.get_or_read((), || Err(Error::Interrupted));
+        let calls = Workers::new(evm::threads(1, 0), 1);
+        let holder = calls.run(Host::of([127, 0, 0, 1].into()), read).await.unwrap().unwrap();
+        assert!(holder.0 >= 15, "the lock was held with niceness {}", holder.0);
+    }
+}

@@ -201,3 +201,15 @@ fn a_call_at_the_first_block_of_an_unannounced_fork_waits_for_its_rules() {
     it.node.wait_until("the question", |_| asked.load(SeqCst) > 0);
     assert_eq!(blob_fee(&it)["result"], price(2));
 }
+
+#[test]
+fn known_issue_a_backend_that_has_had_every_question_since_before_a_fork_hides_that() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(config(&[old]));
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    reach_with_backend(&it, 0xa3, config(&[old]), 3);
+    reach_with_backend(&it, 0xa4, config(&[old]), 3);
+    assert_eq!(blob_fee(&it)["result"], price(20), "the old price is no longer given");
+    reach_with_backend(&it, 0xa5, config(&[new]), 5);
+    assert_eq!(blob_fee(&it)["result"], price(2));
+}
