@@ -555,6 +555,8 @@ Root sources, other clients, and forks of a pinned state.
 
 Commands, backups, RPC and `/status`.
 
+- [With `state` linked to another disk, the alerts measured the wrong one](operating/linked-store-wrong-disk.md)
+- [`init` left a state if it could not write the network file](operating/failed-init-leaves-a-state.md)
 - [Four calls answered where they should have failed, or gave a default](operating/answers-that-should-be-errors.md)
 - [A backup could link the files of another store](operating/backup-links-another-store.md)
 - [A backup took a dead disk for bad sectors, and copied zeros for hours](operating/backup-of-a-dead-disk.md)

@@ -217,9 +217,10 @@ impl DataDir {
         !self.state().is_symlink() && entries.all(|entry| entry.is_ok_and(is_ours))
     }
 
-    /// The room on its disk, if the system says.
+    /// The room on the store's disk, which a link or a mount may make another than the folder's.
     pub(crate) fn free_bytes(&self) -> Option<u64> {
-        let disk = rustix::fs::statvfs(&self.0).ok()?;
+        let state = self.state();
+        let disk = rustix::fs::statvfs(if state.exists() { &state } else { &self.0 }).ok()?;
         Some(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 

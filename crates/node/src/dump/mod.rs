@@ -92,6 +92,17 @@ pub fn load(
     network: &Network,
     timestamp_ms: u64,
 ) -> Result<TrustedHeader, Error> {
+    load_and_record(input, datadir, network, timestamp_ms, |_| Ok(()))
+}
+
+/// [`load`], where the store appears only once `record` has succeeded for its header.
+pub fn load_and_record(
+    input: impl Read,
+    datadir: &DataDir,
+    network: &Network,
+    timestamp_ms: u64,
+    record: impl FnOnce(&Header) -> io::Result<()>,
+) -> Result<TrustedHeader, Error> {
     let _lock = datadir.lock()?;
     if datadir.state().exists() && !datadir.discard_empty_state() {
         return Err(Error::Occupied);
@@ -100,7 +111,11 @@ pub fn load(
     let draft = datadir.state_draft();
     fs::remove_dir_all(&draft).ok();
     let header = Header { network: network.id, timestamp_ms, ..Header::default() };
-    let header = build(input, &draft, header, network.genesis).inspect_err(|_| {
+    let recorded = build(input, &draft, header, network.genesis).and_then(|header| {
+        record(&header)?;
+        Ok(header)
+    });
+    let header = recorded.inspect_err(|_| {
         fs::remove_dir_all(&draft).ok();
     })?;
     fs::rename(&draft, datadir.state())?;

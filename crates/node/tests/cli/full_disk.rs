@@ -102,6 +102,21 @@ fn a_network_file_that_has_no_room_for_its_genesis_is_left_as_it_was() {
     let init = "init --network disk/network.toml --datadir data genesis.json";
     place.refuses(init, 1, &["you must add this"]);
     assert!(fs::read_to_string(place.path("disk/network.toml")).unwrap() == text);
+    assert!(!place.path("data/state").exists());
+
+    File::create(place.path("disk/filler")).unwrap();
+    place.output(init);
+}
+
+#[test]
+fn the_free_room_is_that_of_the_disk_to_which_the_store_is_linked() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    place.output("key enode --datadir data --at localhost:1");
+    common::genesis(&place.path("disk/state"));
+    symlink(place.path("disk/state"), place.path("data/state")).unwrap();
+    let status = place.start(RUN).wait_until("the figure", |it| it["disk_free_bytes"].is_u64());
+    assert!(status["disk_free_bytes"].as_u64() <= Some(32 << 20), "{status}");
 }
 
 #[test]

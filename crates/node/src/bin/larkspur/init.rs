@@ -48,12 +48,15 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);
     // After a reset to the same state, only the timestamp makes the genesis a new one.
     let timestamp_ms = args.timestamp_ms.or(network.genesis.map(|genesis| genesis.timestamp_ms));
+    let timestamp_ms = timestamp_ms.unwrap_or(now_ms);
+    let is_new = network.genesis.is_none() && !network.validators.is_empty();
+    let record = |header: &Header| if is_new { add_genesis(&args.network, header) } else { Ok(()) };
     let loaded =
-        dump::load(input, &(&args.datadir).into(), &network, timestamp_ms.unwrap_or(now_ms));
+        dump::load_and_record(input, &(&args.datadir).into(), &network, timestamp_ms, record);
     bar.finish_and_clear();
     let header = loaded.with_context(context)?;
-    if network.genesis.is_none() && !network.validators.is_empty() {
-        add_genesis(&args.network, &header)?;
+    if is_new {
+        note!("added the genesis to {}; give that file to every node", args.network.display());
     }
     let encoded = Bytes::from(alloy_rlp::encode(header.signed()));
     let summary = json!({ "root": header.root, "hash": header.hash(), "header": encoded });
@@ -61,15 +64,15 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 }
 
 /// Appends the table, so that the file's comments and order stay as they are.
-fn add_genesis(path: &Path, header: &Header) -> Result<()> {
+fn add_genesis(path: &Path, header: &Header) -> io::Result<()> {
     let name = path.display();
     let Header { genesis, timestamp_ms, .. } = header;
     let table = format!("\n[genesis]\nhash = \"{genesis}\"\ntimestamp_ms = {timestamp_ms}\n");
-    append(path, &table).with_context(|| {
-        format!("the state is loaded, but you must add this to {name}:\n{table}")
-    })?;
-    note!("added the genesis to {name}; give that file to every node");
-    Ok(())
+    append(path, &table).map_err(|error| {
+        io::Error::other(format!(
+            "cannot write to {name}: {error}. If that stays so, you must add this to it before you try again:\n{table}"
+        ))
+    })
 }
 
 /// Adds all of `text` to the file, or none.
