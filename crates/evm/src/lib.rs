@@ -16,6 +16,7 @@ mod transaction;
 mod watchdog;
 
 pub use alloy_consensus::Header;
+pub use alloy_eips::eip2935;
 pub use alloy_rpc_types_eth::state::StateOverride;
 pub use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
 use super::{Extras, metrics};
-use crate::source_client::SourceClient;
+use crate::source_client::{OwnChain, SourceClient, recorded_hash};
 use crate::{RpcClient, VERSION};
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
@@ -59,8 +59,8 @@ impl Pinned {
         commit: &'static str,
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        let root_source = root_source
-            .map(|client| SourceClient::new(client, header.network, Some(header.clone())));
+        let own = PinnedChain { header: header.clone(), state: state.clone() };
+        let root_source = root_source.map(|client| SourceClient::new(client, header.network, own));
         Some(Self { reader, header, state, extras, root_source, evm_fork, commit })
     }
 
@@ -88,6 +88,22 @@ fn page() -> Response {
 }
 
 /// A backup may hold older roots too, but only this one has been verified.
+/// What a backup knows of its chain.
+struct PinnedChain {
+    header: TrustedHeader,
+    state: View,
+}
+
+impl OwnChain for PinnedChain {
+    fn header(&self, hash: B256) -> Option<TrustedHeader> {
+        (self.header.hash() == hash).then(|| self.header.clone())
+    }
+
+    fn recorded_hash(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        recorded_hash(&self.state, &self.header(head.hash())?, number).ok()?
+    }
+}
+
 impl StateSource for Pinned {
     fn network(&self) -> u64 {
         self.header.network

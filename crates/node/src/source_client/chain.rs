@@ -1,7 +1,7 @@
 //! The chain that ends at one of our blocks, with the older headers that only the root source has.
 //!
 //! This decides whether a block that the source names is ours. It goes by parent hashes, so it does not
-//! matter which backend gives a header. Below any reorganisation it takes the source's word.
+//! matter which backend gives a header. Below any reorganisation it takes the source's word, unless our state records the hash.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -162,7 +162,9 @@ impl SourceChain {
 
     /// The hash of block `number`.
     pub(crate) fn hash_at(&self, number: u64) -> Result<B256, SourceError> {
-        if let Some(hash) = self.source.own.hash_at(number, &self.head) {
+        let own = &self.source.own;
+        let known = own.hash_at(number, &self.head);
+        if let Some(hash) = known.or_else(|| own.recorded_hash(number, &self.head)) {
             return Ok(hash);
         }
         if number < self.head.number && self.is_near(number) {

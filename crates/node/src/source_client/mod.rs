@@ -5,11 +5,13 @@
 //! Its URL may hold a key, which its refusals may quote in any form. So no error here repeats a
 //! word of what the source sent, nor any part of the URL. Only [`OBJECTIONS`] are told, in our own copy.
 
+mod ancestors;
 mod chain;
 mod denials;
 mod forks;
 mod logs;
 mod outline;
+mod pace;
 mod probes;
 mod refusals;
 mod search;
@@ -24,12 +26,15 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+pub(crate) use self::ancestors::{Ancestors, recorded_hash};
+use self::ancestors::{Parents, parents};
 pub(crate) use self::chain::{FETCHED_FOR_DENIAL, SourceChain};
 use self::denials::{Unmined, unmined};
 pub use self::forks::Forks;
 pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
 pub(crate) use self::outline::Outline;
 use self::outline::{Outlines, outlines};
+pub(crate) use self::pace::Pace;
 use self::probes::Batches;
 use self::refusals::refusal;
 pub(crate) use self::search::MAX_SEARCHED_BLOCKS;
@@ -37,6 +42,10 @@ use crate::{CallError, RpcClient};
 
 /// How often a call is made whose answer is a late backend's. A load balancer gives the next to another.
 pub(crate) const ATTEMPTS: usize = 3;
+
+/// The most blocks that are asked for at once. One at a time, a source that takes a root interval to
+/// answer would never be caught up with.
+pub(crate) const BLOCKS_AT_ONCE: usize = 16;
 
 /// go-ethereum's refusal of the logs of a block that it lacks.
 pub(crate) const UNKNOWN_BLOCK: SourceError =
@@ -125,6 +134,11 @@ pub(crate) trait OwnChain: Send + Sync {
         head.hash_at(number)
     }
 
+    /// See [`recorded_hash`]. There is none if that state cannot be read.
+    fn recorded_hash(&self, _number: u64, _head: &TrustedHeader) -> Option<B256> {
+        None
+    }
+
     /// See [`Backend::hidden_lag`](crate::Backend::hidden_lag).
     fn hidden_lag(&self) -> Option<u64> {
         None
@@ -136,9 +150,10 @@ pub(crate) trait OwnChain: Send + Sync {
     }
 }
 
-impl OwnChain for Option<TrustedHeader> {
-    fn header(&self, hash: B256) -> Option<TrustedHeader> {
-        self.clone().filter(|header| header.hash() == hash)
+/// For a client that judges no answer by our headers.
+impl OwnChain for () {
+    fn header(&self, _hash: B256) -> Option<TrustedHeader> {
+        None
     }
 }
 
@@ -150,6 +165,7 @@ pub(crate) struct SourceClient {
     pub chain_id: u64,
     own: Arc<dyn OwnChain>,
     outlines: Arc<Outlines>,
+    parents: Arc<Parents>,
     batches: Arc<Mutex<Batches>>,
     unmined: Arc<Unmined>,
     /// The number of the highest block that a client has been given by its hash.
@@ -165,6 +181,7 @@ impl SourceClient {
             chain_id,
             own: Arc::new(own),
             outlines,
+            parents: Arc::new(parents()),
             batches: Arc::default(),
             highest_given: Arc::default(),
             unmined,

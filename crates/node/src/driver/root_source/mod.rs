@@ -12,6 +12,7 @@
 mod dispute;
 mod lag;
 mod seen;
+mod throttle;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -30,6 +31,7 @@ use ureq::http::Uri;
 use self::dispute::Dispute;
 pub(super) use self::lag::Lag;
 use self::seen::{Seen, Sort};
+use self::throttle::Throttle;
 use super::eth_status;
 use super::shared::Shared;
 use crate::RpcClient;
@@ -49,15 +51,11 @@ const UNLINKED_POLLS: u32 = 4 * POLLS_PER_INTERVAL;
 /// Keeps a very short root interval from flooding the endpoint.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Skipped blocks that are asked for at once. One at a time, a source that takes a root interval to
-/// answer would never be caught up with.
-const BLOCKS_AT_ONCE: usize = 16;
-
 /// Watches the source at `url` until the node stops. Nobody waits for its threads, because a call
 /// may hang for longer than a stop may take.
 pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) -> io::Result<()> {
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
-    let source = SourceClient::new(RpcClient::new(url), network.id, None);
+    let source = SourceClient::new(RpcClient::new(url), network.id, ());
     let new_heads =
         eth_status::keep_current(source.clone(), shared.forks.clone(), network.eth, net.clone())?;
     let window = network.retained_roots as usize;
@@ -76,11 +74,13 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             unchecked,
             dispute: None,
             void_above: None,
-            pace: Duration::ZERO,
+            throttle: Throttle::OPEN,
         };
         let mut last = None;
         while !shared.is_stopping() {
+            let before = watcher.head_number();
             let polled = watcher.poll();
+            let rest = watcher.rest_after_poll(before, polled.is_ok());
             watcher.save_notes();
             *shared.lead_over_source.lock() = Some(watcher.source.clock_lead());
             note_trouble(&shared, polled.as_ref().err());
@@ -89,7 +89,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
                 net.set_follows_by_healing(!head.has_access_list());
                 new_heads.try_send(()).ok();
             }
-            thread::sleep(interval);
+            thread::sleep(rest);
         }
     };
     thread::Builder::new().name("root-source".into()).spawn(watch)?;
@@ -153,8 +153,7 @@ struct Watcher {
     dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
     void_above: Option<u64>,
-    /// The time between calls for skipped blocks. A pause sets it to that between polls, and each poll without one halves it.
-    pace: Duration,
+    throttle: Throttle,
 }
 
 impl Watcher {
@@ -165,9 +164,23 @@ impl Watcher {
             self.source.check_chain()?;
         }
         let taken = self.latest_noting_lag().and_then(|head| self.take(head));
-        self.pace = if self.source.pause_left().is_zero() { self.pace / 2 } else { self.interval };
         self.is_on_other_chain = matches!(taken, Err(SourceError::OtherChain { .. }));
         taken
+    }
+
+    fn head_number(&self) -> u64 {
+        self.seen.head().map_or(0, |head| head.number)
+    }
+
+    /// The time until the next poll, after one that began with the head at number `before`.
+    fn rest_after_poll(&mut self, before: u64, has_succeeded: bool) -> Duration {
+        let mut polls = 1;
+        if !self.source.pause_left().is_zero() {
+            self.throttle = Throttle::AFTER_A_PAUSE;
+        } else if has_succeeded {
+            polls += self.throttle.note_poll(self.head_number().saturating_sub(before));
+        }
+        self.interval * polls
     }
 
     fn take(&mut self, head: TrustedHeader) -> Result<(), SourceError> {
@@ -291,7 +304,7 @@ impl Watcher {
             (checked.join().expect("a call does not panic"), branch)
         });
         // The check may have met the limit too, which must not cost the whole branch.
-        if !self.pace.is_zero() && matches!(checked, Err(SourceError::Unreachable(_))) {
+        if self.throttle.is_slowing() && matches!(checked, Err(SourceError::Unreachable(_))) {
             checked = check_chain();
         }
         *self.shared.linking_since.lock() = None;
@@ -367,14 +380,14 @@ impl Watcher {
     /// The parent of `child`, and some blocks before it from number `first` on, as far as the source
     /// gives them. Those are asked for by number, and so may be of another branch.
     fn fetch_before(&self, child: &TrustedHeader, first: u64) -> Vec<TrustedHeader> {
-        let numbers = (first..child.number - 1).rev().take(BLOCKS_AT_ONCE - 1);
+        if self.throttle.is_slowing() {
+            thread::sleep(self.interval);
+        }
+        let numbers = (first..child.number - 1).rev().take(self.throttle.width - 1);
         let mut calls = vec![("eth_getBlockByHash", json!(child.parent))];
         calls.extend(numbers.map(|number| ("eth_getBlockByNumber", json!(U64::from(number)))));
         thread::scope(|scope| {
-            let start = |(method, block)| {
-                thread::sleep(self.pace);
-                scope.spawn(move || header(&self.source, method, block))
-            };
+            let start = |(method, block)| scope.spawn(move || header(&self.source, method, block));
             let threads: Vec<_> = calls.into_iter().map(start).collect();
             threads.into_iter().filter_map(|thread| thread.join().ok()?.ok()).collect()
         })
@@ -396,7 +409,7 @@ impl Watcher {
             let pause = self.source.pause_left();
             if !pause.is_zero() && pauses < ATTEMPTS {
                 pauses += 1;
-                self.pace = self.interval;
+                self.throttle = Throttle::AFTER_A_PAUSE;
                 note_trouble(&self.shared, fetched.as_ref().err());
                 thread::sleep(pause);
                 deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;

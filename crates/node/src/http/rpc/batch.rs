@@ -2,7 +2,7 @@
 //!
 //! Handing a call to another thread costs more than most reads do. So the calls that follow each other and need
 //! the same kind of thread go there together. A call that has to wait for the root source, or for a
-//! block, comes back, and waits without a thread or a turn. Later reads may be passed on with it: see `pace`.
+//! block, comes back, and waits without a thread or a turn. Later reads may be passed on with it: see [`Pace`].
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -18,13 +18,12 @@ use larkspur_evm::Failure;
 use super::answer::{Answer, Question, SoFar, pass_on};
 use super::error::Error;
 use super::methods::{Waits, is_read_of_chain, is_send};
-use super::pace::Pace;
 use super::params::{BlockId, Params};
 use super::request::{Call, Request, refusal, write_reply};
 use super::tags::Tags;
 use super::{MAX_REQUEST_BYTES, Rpc};
 use crate::http::listener::Caller;
-use crate::source_client::SourceError;
+use crate::source_client::{Pace, SourceError};
 
 /// Room for the largest code in hex, and for the largest `eth_getProof`: a thousand proofs, ten nodes
 /// deep.

@@ -17,7 +17,6 @@ mod methods;
 mod metrics;
 mod node;
 mod object;
-mod pace;
 mod params;
 mod ranges;
 mod reads;

@@ -10,7 +10,9 @@ mod heads;
 mod late_heads;
 mod logs;
 mod memory;
+mod old_hashes;
 mod pinned;
+mod rate_limits;
 mod streams;
 mod tags;
 mod transactions;
@@ -18,7 +20,7 @@ mod transactions;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U64};
 use serde_json::{Value, json};
 
 use crate::RUN;
@@ -132,4 +134,23 @@ fn with_fees() -> (Sourced, String) {
     it.reach_block(a2);
     let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
     (it, line)
+}
+
+fn numbered_hash(number: u64) -> B256 {
+    B256::left_padding_from(&number.to_be_bytes())
+}
+
+/// A block like `model`, of a long chain whose hashes are their numbers.
+fn numbered(model: &Value, number: u64) -> Value {
+    let mut block = model.clone();
+    block["number"] = json!(U64::from(number));
+    block["hash"] = json!(numbered_hash(number));
+    block["parentHash"] = json!(numbered_hash(number.saturating_sub(1)));
+    block
+}
+
+/// Which block of that chain a call names, by number or by hash.
+fn number_in(param: &Value) -> Option<u64> {
+    let hex = param.as_str()?.strip_prefix("0x")?;
+    u64::from_str_radix(&hex[hex.len().saturating_sub(8)..], 16).ok()
 }

@@ -76,9 +76,9 @@ impl Evm {
         let source = &*self.hot.source;
         let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
-        let state = HeldState::new(source, state);
         let start = Instant::now();
         let deadline = start + TIMEOUT;
+        let state = HeldState::new(source, state, deadline);
         // The other calls of a batch still get their answers.
         let answer = pool::catch_panic(|| {
             method(Call::new(request, state, header, source.network(), *rules, deadline)?)

@@ -1,5 +1,8 @@
 //! A held root, as the EVM reads it.
 
+use std::cell::RefCell;
+use std::time::Instant;
+
 use alloy_primitives::{B256, U256};
 use larkspur_evm::Code;
 use larkspur_trie::Account;
@@ -7,15 +10,19 @@ use larkspur_trie::Account;
 use crate::http::rpc::error::Error;
 use crate::http::rpc::hot::HotState;
 use crate::http::rpc::source::StateSource;
+use crate::source_client::Ancestors;
 
 pub(super) struct HeldState<'a> {
     source: &'a dyn StateSource,
     state: HotState<'a>,
+    deadline: Instant,
+    /// Few calls need any.
+    ancestors: RefCell<Option<Ancestors>>,
 }
 
 impl<'a> HeldState<'a> {
-    pub(super) fn new(source: &'a dyn StateSource, state: HotState<'a>) -> Self {
-        Self { source, state }
+    pub(super) fn new(source: &'a dyn StateSource, state: HotState<'a>, deadline: Instant) -> Self {
+        Self { source, state, deadline, ancestors: RefCell::default() }
     }
 }
 
@@ -40,6 +47,7 @@ impl larkspur_evm::State for HeldState<'_> {
             return Ok(hash);
         }
         let root_source = self.source.root_source().ok_or(Error::UnknownBlockHash(number))?;
-        Ok(root_source.through(head).hash_at(number)?)
+        let begin = || Ancestors::new(root_source.through(head), self.deadline);
+        Ok(self.ancestors.borrow_mut().get_or_insert_with(begin).hash_at(number)?)
     }
 }
