@@ -132,8 +132,7 @@ impl Told {
 
     fn ask_network_id(&mut self, source: &SourceClient) -> Result<(), SourceError> {
         if self.network_id.is_none() {
-            let told: U64 = source.call_unchecked("net_version", json!([]))?;
-            source.check_chain()?;
+            let told: U64 = source.call_on_our_chain("net_version", json!([]))?;
             self.network_id = Some(told.to());
         }
         Ok(())
@@ -143,8 +142,7 @@ impl Told {
 fn ask_genesis(source: &SourceClient) -> Result<B256, SourceError> {
     // A client that has pruned its old blocks still has their headers.
     let genesis: Genesis = source
-        .call_unchecked("eth_getBlockByNumber", json!(["0x0", false]))
-        .or_else(|_| source.call_unchecked("eth_getHeaderByNumber", json!(["0x0"])))?;
-    source.check_chain()?;
+        .call_on_our_chain("eth_getBlockByNumber", json!(["0x0", false]))
+        .or_else(|_| source.call_on_our_chain("eth_getHeaderByNumber", json!(["0x0"])))?;
     Ok(genesis.hash)
 }

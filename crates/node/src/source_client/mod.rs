@@ -239,6 +239,27 @@ impl SourceClient {
         self.client.call(method, params).map_err(|failure| self.explain(failure))
     }
 
+    /// The result of `method`, if the chain's id after it is ours. Both go in one request if the source takes that,
+    /// so that a balancer gives them to one backend.
+    pub(crate) fn call_on_our_chain<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, SourceError> {
+        match self.client.call_both((method, params.clone()), ("eth_chainId", json!([]))) {
+            Ok((answer, Ok(theirs))) => {
+                self.ensure_is_our_chain(theirs)?;
+                answer.map_err(|failure| self.explain(failure))
+            }
+            Err(failure) if failure.is_passing() => Err(self.explain(failure)),
+            _ => {
+                let answer = self.call_unchecked(method, params);
+                self.check_chain()?;
+                answer
+            }
+        }
+    }
+
     fn explain(&self, failure: CallError) -> SourceError {
         match failure {
             CallError::Unreachable(why @ ureq::Error::Timeout(_)) => {

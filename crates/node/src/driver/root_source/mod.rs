@@ -71,6 +71,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             is_on_other_chain: false,
             late_since: None,
             left_since: None,
+            new_branch: unchecked.clone(),
             unchecked,
             dispute: None,
             void_above: None,
@@ -150,6 +151,8 @@ struct Watcher {
     left_since: Option<Instant>,
     /// A newer head that may be of another branch, if the source failed before that was checked, or disputes it.
     unchecked: Option<TrustedHeader>,
+    /// The head after the last reorganisation, which the store may not show. It is `unchecked` after a restart.
+    new_branch: Option<TrustedHeader>,
     dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
     void_above: Option<u64>,
@@ -185,16 +188,20 @@ impl Watcher {
 
     fn take(&mut self, head: TrustedHeader) -> Result<(), SourceError> {
         // No real block would ever be dated after one from the future.
-        let is_dated_right =
-            |ours: &&TrustedHeader| !self.shared.freshness.is_from_future(ours, Now::unix_ms());
+        let is_misdated =
+            |ours: &TrustedHeader| self.shared.freshness.is_from_future(ours, Now::unix_ms());
         let sort = self.seen.sort(&head);
-        if let Some(newer) = self.unchecked.as_ref().filter(is_dated_right)
-            && (sort == Sort::Same || head.timestamp_ms < newer.timestamp_ms)
+        let is_known = sort == Sort::Same || self.seen.is_abandoned(head.hash());
+        if let Some(newer) = self.unchecked.as_ref().filter(|it| !is_misdated(it))
+            && head.hash() != newer.hash()
+            && (is_known || head.timestamp_ms < newer.timestamp_ms)
         {
             return Err(SourceError::Behind { now: head.number, before: newer.number });
         }
-        let ours = match self.seen.head().filter(is_dated_right) {
-            Some(ours) if !matches!(sort, Sort::Same | Sort::New) => ours.clone(),
+        let is_current = matches!(sort, Sort::Same | Sort::New)
+            || self.seen.is_only_outdated_by(is_misdated, &head);
+        let ours = match self.seen.head() {
+            Some(ours) if !is_current => ours.clone(),
             _ => return self.follow(head),
         };
         let has_left = sort == Sort::OlderBranch && self.has_source_left(&ours);
@@ -284,13 +291,13 @@ impl Watcher {
         // Reads do not wait for the rest of a branch that turns out to be another chain's.
         let source = self.source.clone();
         let shared = self.shared.clone();
-        let check_chain = || {
-            let checked = source.check_chain();
+        let note_check = |checked| {
             if let Err(SourceError::OtherChain { .. }) = checked {
                 *shared.awaited_head.lock() = awaited_before;
             }
             checked
         };
+        let check_chain = || note_check(source.check_chain());
         *self.shared.linking_since.lock() = Some(Instant::now());
         let newer = Some(head.clone()).filter(|it| !is_next && self.seen.sort(it) != Sort::Same);
         // Linking can take long, and a stop meanwhile must not make the node forget this head.
@@ -307,6 +314,9 @@ impl Watcher {
         if self.throttle.is_slowing() && matches!(checked, Err(SourceError::Unreachable(_))) {
             checked = check_chain();
         }
+        if checked.is_ok() {
+            checked = note_check(self.ensure_is_of_our_chain(&branch));
+        }
         *self.shared.linking_since.lock() = None;
         let is_settled = matches!(checked, Ok(()) | Err(SourceError::OtherChain { .. }));
         self.unchecked = if is_settled { None } else { newer };
@@ -314,6 +324,26 @@ impl Watcher {
         self.ensure_is_undisputed(&branch)?;
         self.tell(branch);
         Ok(())
+    }
+
+    /// Another backend may have given the chain's id. So if no parent hash links `branch` to our blocks, one request
+    /// must show both that id and its head.
+    fn ensure_is_of_our_chain(&self, branch: &[TrustedHeader]) -> Result<(), SourceError> {
+        let is_ours = |hash| self.seen.get(hash).is_some();
+        let is_linked = branch.iter().any(|it| is_ours(it.parent) || is_ours(it.hash()));
+        let Some(head) = branch.last().filter(|_| !is_linked) else { return Ok(()) };
+        for _ in 0..ATTEMPTS {
+            // A pause must not cost the whole branch.
+            thread::sleep(self.source.pause_left());
+            let params = json!([head.hash(), false]);
+            match self.source.call_on_our_chain::<Option<Block>>("eth_getBlockByHash", params) {
+                Ok(Some(_)) | Err(SourceError::NoMethod(..)) => return Ok(()),
+                Err(failure) if self.source.pause_left().is_zero() => return Err(failure),
+                Err(failure) => note_trouble(&self.shared, Some(&failure)),
+                Ok(None) => {}
+            }
+        }
+        Err(SourceError::Lacks(head.number))
     }
 
     fn ensure_is_undisputed(&mut self, branch: &[TrustedHeader]) -> Result<(), SourceError> {
@@ -425,10 +455,15 @@ impl Watcher {
         {
             self.void_above = Some(head.number);
         }
+        let before = self.seen.head().map(TrustedHeader::hash);
+        let replaces_saved = self.told_from.is_none() && self.new_branch.is_some();
         for header in &branch {
             let is_linked = self.seen.follow(header.clone());
             let first = self.told_from.filter(|_| is_linked).unwrap_or(header.number);
             self.told_from = Some(first.min(header.number));
+        }
+        if replaces_saved || before.is_some_and(|hash| self.seen.is_abandoned(hash)) {
+            self.new_branch = branch.last().cloned();
         }
         // The engine goes below its store's block only if it has seen the source leave that.
         if let Some(left) = from_disk
@@ -445,7 +480,8 @@ impl Watcher {
     fn save_notes(&mut self) {
         let Some(reader) = self.shared.store.reader() else { return };
         let abandoned = self.seen.to_save();
-        let unchecked = self.unchecked.as_ref().map(|it| TrustedHeader::vouched(**it, it.hash()));
+        let unchecked = self.unchecked.as_ref().or(self.new_branch.as_ref());
+        let unchecked = unchecked.map(|it| TrustedHeader::vouched(**it, it.hash()));
         let saved = reader.change_source_notes(|notes| {
             notes.abandoned.clone_from(&abandoned);
             notes.unchecked.clone_from(&unchecked);

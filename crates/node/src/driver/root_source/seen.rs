@@ -64,7 +64,7 @@ impl Seen {
         blocks.into()
     }
 
-    fn is_abandoned(&self, hash: B256) -> bool {
+    pub(super) fn is_abandoned(&self, hash: B256) -> bool {
         self.abandoned.iter().any(|it| it.hash == hash)
     }
 
@@ -90,8 +90,7 @@ impl Seen {
         if age(head) > age(ours) {
             return if was_abandoned { Sort::OlderBranch } else { Sort::New };
         }
-        let is_ancestor = self.chain.iter().any(|it| it.hash_at(head.number) == Some(head.hash()));
-        if is_ancestor || was_abandoned {
+        if self.is_ancestor(head) || was_abandoned {
             return Sort::Late;
         }
         let is_higher = head.number > ours.number;
@@ -103,6 +102,22 @@ impl Seen {
         } else {
             Sort::Late
         }
+    }
+
+    fn is_ancestor(&self, block: &TrustedHeader) -> bool {
+        self.chain.iter().any(|it| it.hash_at(block.number) == Some(block.hash()))
+    }
+
+    /// Whether nothing speaks against `head` but the dates of blocks that are misdated.
+    pub(super) fn is_only_outdated_by(
+        &self,
+        is_misdated: impl Fn(&TrustedHeader) -> bool,
+        head: &TrustedHeader,
+    ) -> bool {
+        self.head().is_some_and(&is_misdated)
+            && !self.is_ancestor(head)
+            && !self.is_abandoned(head.hash())
+            && self.chain.iter().all(|it| it.timestamp_ms <= head.timestamp_ms || is_misdated(it))
     }
 
     /// Makes `header` our head. Returns whether it is linked to what was known before.

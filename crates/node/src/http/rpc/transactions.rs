@@ -45,8 +45,7 @@ pub(super) fn pending_nonce(source: &dyn StateSource, sender: Address, latest: U
     Answer::passed_on(move || {
         root_source.check_chain()?;
         let pending =
-            root_source.call_unchecked("eth_getTransactionCount", json!([sender, "pending"]));
-        root_source.check_chain()?;
+            root_source.call_on_our_chain("eth_getTransactionCount", json!([sender, "pending"]));
         match pending {
             Ok(pending) => Ok(json!(latest.max(pending))),
             // A source that gives only headers has no pool.

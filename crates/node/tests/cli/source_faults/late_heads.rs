@@ -12,7 +12,7 @@ use crate::RUN;
 use crate::source::block;
 
 /// A block that is dated at this Unix `second`.
-fn dated(it: &Sourced, name: u8, parent: u8, second: u64) -> Value {
+pub(super) fn dated(it: &Sourced, name: u8, parent: u8, second: u64) -> Value {
     let mut block = block((name, parent, it.root));
     block["timestamp"] = json!(U64::from(second));
     block

@@ -1,0 +1,109 @@
+//! One backend is late or of another chain, at a moment when the node has little to compare it with.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use alloy_primitives::B256;
+use larkspur_sync::Now;
+use serde_json::{Value, json};
+
+use super::Sourced;
+use super::late_heads::dated;
+use crate::common::USER;
+
+/// Waits until the node calls its source behind. It must not give the `late` block meanwhile.
+fn assert_is_refused(it: &Sourced, late: &Value) {
+    it.node.wait_until("the true reason", |status| {
+        assert_ne!(it.latest()["result"]["hash"], late["hash"]);
+        status["reason"].to_string().contains("has fallen behind")
+    });
+}
+
+#[test]
+fn a_head_from_the_future_lets_no_late_backend_take_the_node_back() {
+    // The late one stands at an ancestor, at an abandoned block, or at an orphan that the node never saw.
+    for (name, parent) in [(0xa2, 0xa1), (0xa3, 0xa2), (0xc3, 0xa2)] {
+        let it = Sourced::start();
+        let now = Now::unix_ms() / 1_000;
+        it.reach_block(dated(&it, 0xa2, 0xa1, now));
+        it.reach_block(dated(&it, 0xa3, 0xa2, now));
+        it.reach_block(dated(&it, 0xb3, 0xa2, now + 1));
+        it.source.blocks.lock().push(dated(&it, 0xb4, 0xb3, now + 5_000));
+        it.node.wait_until("B4", |status| status["head"] == 4 || status["number"] == 4);
+        let late = dated(&it, name, parent, now);
+        *it.source.blocks.lock() = vec![late.clone()];
+        assert_is_refused(&it, &late);
+    }
+}
+
+#[test]
+fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reached() {
+    for seconds_later in [0, 1] {
+        let mut it = Sourced::start();
+        let now = Now::unix_ms() / 1_000;
+        let unreachable = |name, parent, second| {
+            let mut block = dated(&it, name, parent, second);
+            block["stateRoot"] = json!(B256::repeat_byte(1));
+            block
+        };
+        let a2 = unreachable(0xa2, 0xa1, now);
+        let branch = [(0xb2, 0xa1), (0xb3, 0xb2)]
+            .map(|(name, parent)| unreachable(name, parent, now + seconds_later));
+        it.source.blocks.lock().push(a2.clone());
+        it.node.wait_until("A2", |status| status["head"] == 2);
+        it.source.blocks.lock().extend(branch);
+        for is_last in [false, true] {
+            it.node.wait_until("B3", |status| status["head"] == 3);
+            it.node.stop();
+            if is_last {
+                it.source.blocks.lock().truncate(2);
+            }
+            it.node = Sourced::run(&it.place, &it.source);
+        }
+        it.node.wait_until("the true reason", |status| {
+            assert_ne!(status["head"], 2);
+            status["reason_code"] == "root_source"
+        });
+        it.source.blocks.lock().push(dated(&it, 0xb4, 0xb3, now + 2));
+        it.node.wait_for_block(4);
+    }
+}
+
+#[test]
+fn a_head_of_another_chain_is_not_followed_though_other_backends_give_our_chain_id() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    let (stray, is_given) = (dated(&it, 0xf9, 0xf8, now + 1), AtomicBool::new(false));
+    it.source.set_fault(move |_, params| {
+        (params[0] == "latest" && !is_given.swap(true, SeqCst)).then(|| json!({ "result": stray }))
+    });
+    assert_eq!(it.node.wait_for("root_source")["head"], 1);
+    it.reach_block(dated(&it, 0xa2, 0xa1, now + 2));
+    assert_eq!(it.balance_at("0x1")["result"], "0x64");
+}
+
+#[test]
+fn a_pending_nonce_is_not_taken_from_a_backend_of_another_chain() {
+    let it = Sourced::start();
+    // It gets each request that asks for a nonce, and no other.
+    it.source.reply_to("eth_getTransactionCount", json!({ "result": "0x8" }));
+    it.source.set_batcher(|calls, _| {
+        calls.iter().map(|call| json!({ "id": call["id"], "result": "0x8" })).collect()
+    });
+    let answer = it.node.call("eth_getTransactionCount", json!([USER, "pending"]));
+    assert!(answer["error"].to_string().contains("on chain 8"), "{answer}");
+}
+
+/// A single machine says just the same at a real reorganisation.
+#[test]
+fn known_issue_an_orphan_whose_backend_gets_all_four_calls_is_followed_until_the_next_block() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now));
+    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
+    it.name_as_latest(&orphan, 4);
+    it.node.wait_until("the orphan", |_| it.latest()["result"]["hash"] == orphan["hash"]);
+    it.source.set_fault(|_, _| None);
+    it.node.wait_for("root_source");
+    assert_eq!(it.latest()["error"]["code"], -32002);
+    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
+}
