@@ -26,7 +26,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
 | [One client can spend the root source's quota](ethereum/client-spends-the-quota.md) | `known_issue_one_client_can_spend_the_sources_whole_quota` |
-| [A stop forgets a head that is being linked; catching up trips a tight limit; 256 block hashes time out](ethereum/left-by-the-last-tester.md) | none |
+| [A backend of another chain gives its own block for an old number if batches are split](ethereum/old-hash-of-another-chain.md) | `known_issue_a_backend_of_another_chain_gives_its_block_for_a_number_that_is_over_128_old` |
+| [An orphan is followed if its backend gets every call that checks it](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_whose_backend_gets_all_four_calls_is_followed_until_the_next_block` |
 | [A late backend that no poll has met denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
@@ -548,7 +549,12 @@ Root sources, other clients, and forks of a pinned state.
 - [A shorter branch took `latest` below `finalized`](ethereum/shorter-branch-drops-the-floor.md)
 - [A receipt came before its state](ethereum/receipt-before-its-state.md)
 - [A late backend led a node to an orphan that it had never seen](ethereum/unseen-orphan-is-followed.md)
-- [Two faults under a root source that stay open](ethereum/left-by-the-last-tester.md)
+- [Catching up tripped a tight rate limit again and again](ethereum/tight-limit-trips-for-ever.md)
+- [A call that read many old block hashes always timed out](ethereum/old-block-hashes-time-out.md)
+- [A backend of another chain gave its own hash for an old block](ethereum/old-hash-of-another-chain.md)
+- [A head that was ahead of the clock let a late backend take the node back](ethereum/future-head-lets-a-late-backend-in.md)
+- [A restart forgot a reorganisation of blocks that the store had not reached](ethereum/reorganisation-above-the-store.md)
+- [One backend of another chain was believed, since others gave the chain id](ethereum/chain-id-from-another-backend.md)
 - [A stop while the source hung made a node forget a reorganisation](ethereum/stop-forgets-a-head.md)
 
 ## Operating

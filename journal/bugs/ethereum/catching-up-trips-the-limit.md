@@ -1,6 +1,6 @@
 # Catching up tripped the source's rate limit, and cost every held block
 
-Fixed. A tester of clients found both.
+Fixed, and the rate [has since been changed](tight-limit-trips-for-ever.md). A tester of clients found both.
 
 **How it showed.** After a stop of 35 s, a node met its provider's ban of 30 s each time that the last had ended. And after one HTTP 429 with a pause of over a root interval, no held block could be read, `finalized` included.
 

@@ -1,6 +1,6 @@
 # A late backend led a node to an orphan that it had never seen
 
-Fixed. It was what the fix of [an abandoned head](abandoned-head-followed-again.md), which a tester of root sources had found, left open.
+Fixed if another backend gets one of three calls, and otherwise open. It was what the fix of [an abandoned head](abandoned-head-followed-again.md), which a tester of root sources had found, left open.
 
 ## How it showed
 
@@ -31,6 +31,12 @@ But the node cannot tell the two apart, so it must either wait in both or be wro
 
 Each reorganisation takes three more calls and one more round trip. One that any backend has not heard of yet stops reads for up to a block. A dissenter that gets none of the three calls is not heard: the source has then said only what a single machine says at a reorganisation. Our branch's next block ends a dispute even if it is of the rival's second, and so may be an orphan itself.
 
+## Why the rest has no fix
+
+Let a balancer give the poll and the three calls to the backend at the orphan. The node has then had, byte for byte, the replies of one sound machine whose chain has gone to that block. It must follow that machine, since a chain that
+mines on demand may have no further block. So whatever number of calls it makes, a balancer that gives them all to that backend misleads it. More calls only make that rarer, and not even that after a failover.
+To wait for the next block would stop reads in every reorganisation, and an orphan can have a child too. Only the chain's consensus tells the two apart, and a node does not run that.
+
 ## Test
 
-`an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents`, which fails without the fix, and the two after it.
+`an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents`, which fails without the fix, and the two after it. `known_issue_an_orphan_whose_backend_gets_all_four_calls_is_followed_until_the_next_block` bounds the rest.

@@ -1,0 +1,13 @@
+# A head that was ahead of the clock let a late backend take the node back
+
+Fixed. Found by a tester of clients and connectors.
+
+**How it showed.** A burst of blocks ran ahead of the clock. One poll then reached a late backend, and the node went from block 50 back to an abandoned block 4, below `finalized`: 148 of 153 reads.
+
+**Cause.** No real block is dated after a stray head from the future, so the node followed any head at all in its place.
+
+**Fix.** Only the dates of such blocks are left out. A head must still be no ancestor, not abandoned, and no older than the node's other blocks.
+
+**Cost.** After a stray head that is linked to nothing, the old head counts as abandoned, so the node waits for the next block.
+
+**Test.** `a_head_from_the_future_lets_no_late_backend_take_the_node_back`, which fails without the fix.
