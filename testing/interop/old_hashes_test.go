@@ -26,8 +26,8 @@ func TestOldBlockHashesComeFromTheStateOfAChainThatRecordsThem(tt *testing.T) {
 	}
 	var isSynced atomic.Bool
 	source := t.sourceWith(chain, func(call string, _ http.ResponseWriter) string {
-		isForHead := strings.Contains(call, "latest") || strings.Contains(call, hexutil.EncodeBig(head.Number))
-		if isSynced.Load() && strings.Contains(call, "eth_getBlockByNumber") && !isForHead {
+		forHead := strings.Count(call, "latest") + strings.Count(call, hexutil.EncodeBig(head.Number))
+		if isSynced.Load() && strings.Count(call, "eth_getBlockByNumber") > forHead {
 			t.Errorf("it took the source's word: %s", call)
 		}
 		return call
