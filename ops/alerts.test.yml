@@ -8,6 +8,8 @@ tests:
       - { series: 'up{job="larkspur", instance="down"}', values: 0x60 }
       - { series: 'larkspur_stuck{instance="well"}', values: 1 0x59 }
       - { series: 'larkspur_stuck{instance="stuck"}', values: 1x60 }
+      - { series: 'larkspur_stuck{instance="recovered"}', values: 0x41 1 0 1 0x15 }
+      - { series: 'larkspur_stuck{instance="fitful"}', values: 0x38 1 1 0 1 1 0 1 1 0 1 1 0 }
       - { series: 'larkspur_reason{instance="well", reason="starting"}', values: 1x3 stale }
       - { series: 'larkspur_reason{instance="frozen", reason="starting"}', values: 1x60 }
       - { series: 'larkspur_equivocations_total{instance="well"}', values: 0x60 }
@@ -39,6 +41,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LarkspurDown", instance="down"}', value: 1 }
           - { labels: '{alertname="LarkspurStuck", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="LarkspurStuck", instance="fitful"}', value: 1 }
           - { labels: '{alertname="LarkspurNotStarting", instance="frozen"}', value: 1 }
           - { labels: '{alertname="LarkspurValidatorsEquivocated", instance="witness"}', value: 1 }
           - { labels: '{alertname="LarkspurFellBehind", instance="behind"}', value: 1 }

@@ -10,7 +10,8 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: LarkspurStuck
-        expr: larkspur_stuck == 1
+        # A join that is slower than the state grows gains a little now and then, and is soon stuck again.
+        expr: larkspur_stuck == 1 or changes(larkspur_stuck[5m]) > 2
         for: 5m
         labels: { severity: critical }
         annotations:

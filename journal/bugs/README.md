@@ -32,6 +32,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A backend that has missed a fork can hide it](ethereum/backend-that-missed-a-fork.md) | `known_issue_a_backend_that_has_had_every_question_since_before_a_fork_hides_that` |
+| [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside full pages of short values passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_full_pages_of_short_values` |
@@ -53,6 +54,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 Applying, confirming and taking back blocks; two headers of one number.
 
+- [A validator's node confirms no block while it sends a large code to its witnesses](blocks/large-code-holds-up-a-vote.md)
 - [A block of an abandoned branch was passed on, and an old block was said not to have come](blocks/abandoned-block-passed-on.md)
 - [After a large heal, a block that leaves out what the heal wrote is confirmed](blocks/block-confirmed-after-a-large-heal.md)
 - [A wrong block was confirmed for a root that a heal had brought](blocks/block-confirmed-for-a-heals-work.md)
@@ -561,6 +563,9 @@ Root sources, other clients, and forks of a pinned state.
 
 Commands, backups, RPC and `/status`.
 
+- [A join that was slower than the state grew raised no alert](operating/hopeless-join-raises-no-alert.md)
+- [Without git, two builds of the package differed](operating/package-without-git-differs.md)
+- [A limit on file size killed the node](operating/file-size-limit-kills.md)
 - [With `state` linked to another disk, the alerts measured the wrong one](operating/linked-store-wrong-disk.md)
 - [`init` left a state if it could not write the network file](operating/failed-init-leaves-a-state.md)
 - [Four calls answered where they should have failed, or gave a default](operating/answers-that-should-be-errors.md)

@@ -11,6 +11,7 @@ Fixed. Found by a tester of clients.
 **Cost.** An empty answer for such a block is still an error if its bloom allows a match. The first version believed that answer, and those for the blocks before it, and a tester of the fix lost logs by it. Each subscriber asks for it separately. A search that a bloom does not rule out still fetches the whole block's logs.
 
 The next tester put such a block inside a range. The search for a witness then narrowed past it, and its logs were lost. So those of the newest 16 blocks that it leaves out are checked by hash
-(`a_new_block_that_the_search_for_a_witness_cannot_cover_is_checked_by_its_hash`).
+(`a_new_block_that_the_search_for_a_witness_cannot_cover_is_checked_by_its_hash`). A third found that a node which has just joined checked none of them, since it lacks their headers.
+It now fetches those (`a_node_that_has_just_joined_fetches_the_headers_of_such_blocks`, which fails without that).
 
 **Test.** `a_search_that_the_blooms_rule_out_fetches_no_other_contracts_logs` and `one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer`, which both fail without the fix.

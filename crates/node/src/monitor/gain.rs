@@ -352,6 +352,16 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times() {
+        let stuck = Watched::new(Reason::Healing, Phase::Heal).stuck_seconds(|_, status| {
+            status.progress.heal_passes += 1;
+            status.progress.heal_bytes += 1 << 20;
+            status.progress.stored_bytes = status.progress.stored_bytes.map(|it| it + (1 << 20));
+        });
+        assert!((100..250).contains(&stuck), "stuck for {stuck} of 300 s");
+    }
+
+    #[test]
     fn a_node_that_gains_again_is_soon_no_longer_stuck() {
         let mut node = Watched::new(Reason::CatchingUp, Phase::Follow);
         assert!(node.catch_up(50, 1) > 200);

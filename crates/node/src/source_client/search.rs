@@ -87,7 +87,13 @@ impl SourceChain {
         blocks: Range<u64>,
         filter: &Filter,
     ) -> Result<(), SourceError> {
-        for block in self.known_down_from(self.head.hash()).take(FETCHED_FOR_DENIAL as usize) {
+        if blocks.end + FETCHED_FOR_DENIAL <= self.head.number + 1 {
+            return Ok(());
+        }
+        let count = FETCHED_FOR_DENIAL.min(self.head.number + 1 - blocks.start);
+        for block in self.blocks_down_from(self.head.number, self.head.hash()).take(count as usize)
+        {
+            let block = block?;
             if blocks.contains(&block.number())
                 && !filter.is_ruled_out_in(&block)
                 && !self.source.logs_in_block(&block, filter)?.is_empty()

@@ -141,3 +141,17 @@ fn a_backup_that_fails_or_is_killed_can_be_made_again() {
 fn skip() {
     crate::harness::skip("a mount namespace: a command on a full disk");
 }
+
+#[test]
+fn a_write_past_the_limit_on_file_size_is_an_error_and_no_signal() {
+    let place = Place::new();
+    let mut limited = Command::new("sh");
+    limited.args([
+        "-c",
+        r#"ulimit -f 0 && exec "$0" key new "$1""#,
+        env!("CARGO_BIN_EXE_larkspur"),
+    ]);
+    let output = limited.arg(place.path("new.key")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("File too large"), "{output:?}");
+}

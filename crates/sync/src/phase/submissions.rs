@@ -83,8 +83,8 @@ pub enum Rejection {
     /// The store is at this number, and may have missed blocks.
     #[error(
         "this node has not heard from a peer since it started, was paused or was cut off, so it may have \
-         missed blocks. If you know that the chain has not gone past block {0}, start the node with \
-         --go-on-from {0}"
+         missed blocks. If one is connected, its answer may only be held up by a full link, so try again. \
+         If you know that the chain has not gone past block {0}, start the node with --go-on-from {0}"
     )]
     NotHeard(u64),
     /// The pages that it writes again do not fit on the disk beside the old ones.

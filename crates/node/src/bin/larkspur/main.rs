@@ -39,9 +39,11 @@ mod vote;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::SIGXFSZ;
 
 /// Following a block takes a tenth less CPU than with glibc's allocator.
 #[global_allocator]
@@ -127,6 +129,8 @@ fn main() -> ExitCode {
     // 1,024 files.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+    // A write past `ulimit -f` then fails like any other, and does not end the process.
+    signal_hook::flag::register(SIGXFSZ, Arc::default()).ok();
     // mimalloc forbids huge pages to the whole process. Where only those who ask get them, the store's appends may.
     #[cfg(target_os = "linux")]
     if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")

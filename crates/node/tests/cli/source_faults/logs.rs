@@ -281,3 +281,25 @@ fn a_new_block_that_the_search_for_a_witness_cannot_cover_is_checked_by_its_hash
     let filter = json!({ "fromBlock": "0x2", "address": log(0xa2)["address"] });
     assert_eq!(it.node.call("eth_getLogs", json!([filter]))["error"]["code"], -32603);
 }
+
+#[test]
+fn a_node_that_has_just_joined_fetches_the_headers_of_such_blocks() {
+    let it = after_a_late_join_with_logs_up_to(0x3f);
+    it.source.set_fault(|method, params| {
+        let found = |name: u8| {
+            let mut log = log(name);
+            log["blockNumber"] = json!(U64::from(name));
+            json!({ "result": [log] })
+        };
+        let block = serde_json::from_value::<B256>(params[0]["blockHash"].clone());
+        let addresses = params[0]["address"].as_array().map(Vec::len);
+        (method == "eth_getLogs").then(|| match (params[0]["fromBlock"].as_str(), addresses) {
+            (Some("0x3c"), Some(1)) => json!({ "result": [] }),
+            (Some("0x3c"), _) => json!({ "error": { "code": -32005 } }),
+            _ => found(block.map_or(0x3f, |hash| hash[0])),
+        })
+    });
+    let filter = json!({ "fromBlock": "0x3c", "address": log(0x3c)["address"] });
+    let answer = it.node.call("eth_getLogs", json!([filter]));
+    assert_eq!(answer["error"]["code"], -32603, "{answer}");
+}
