@@ -112,6 +112,11 @@ impl Engine {
         self.syncer.is_some().then(|| self.chain.catch_up())
     }
 
+    /// Whether the operator's word on where the chain is would be out of date, even under a new network file.
+    pub fn is_overtaken(&self) -> bool {
+        self.syncer.is_some() && self.chain.is_overtaken()
+    }
+
     /// Takes in all that has happened since the last step, and returns what to do next.
     ///
     /// Call it whenever there are events, and otherwise after [`Self::next_step_in`].

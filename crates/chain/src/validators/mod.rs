@@ -114,6 +114,11 @@ impl ValidatorHistory {
         self.known.equivocation.as_ref()
     }
 
+    /// Takes in a `proof` of two chains that both have confirmed blocks. It ends all trust, as a second handover does.
+    pub fn record_two_chains(&mut self, proof: Equivocation) {
+        self.known.equivocation.get_or_insert(proof);
+    }
+
     /// The conflicting headers that [`Self::record_conflict`] has kept, for as long as either is fresh.
     pub fn fresh_conflict(&self, now_ms: u64, drift: Duration) -> Option<&Equivocation> {
         let is_fresh = |header: &Header| is_fresh(header, now_ms, drift);

@@ -51,9 +51,8 @@ pub(super) fn run(
         let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
-        let verdict = sync_loop.engine.catch_up();
-        vote_lock.set(verdict == Some(CatchUp::CaughtUp));
-        if verdict.is_some_and(|it| it != CatchUp::CaughtUp) {
+        vote_lock.set(sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp));
+        if sync_loop.engine.is_overtaken() {
             crate::go_on::on_overtaken();
         }
         if trust.is_save_due(&shared.chain) {

@@ -63,7 +63,29 @@ impl Hearing {
 impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
-        let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
+        self.verdict_beside(self.highest())
+    }
+
+    /// Whether the node is behind, or may be, by more than a saved handover. A restart of the network gives that up.
+    pub(crate) fn is_overtaken(&self) -> bool {
+        let highest = self.highest().filter(|it| it.is_refused || it.heard_number > 0);
+        self.verdict_beside(highest) != CatchUp::CaughtUp
+    }
+
+    /// Whether a saved handover shows that the node is behind. The operator's word does not change that.
+    pub(crate) fn is_below_saved_handover(&self) -> bool {
+        self.saved_handover().is_some_and(|it| self.counts(&it))
+    }
+
+    /// The history of validators is kept beside the store, and so outlasts a restore of that.
+    fn saved_handover(&self) -> Option<Highest> {
+        let validators = &self.known.validators;
+        let last = validators.handovers_from(validators.newest_epoch().saturating_sub(1)).last()?;
+        Some(Highest { heard_number: 0, ..Highest::heard(last) })
+    }
+
+    fn verdict_beside(&self, highest: Option<Highest>) -> CatchUp {
+        let reached = highest.map_or(0, |highest| highest.number()).max(self.floor());
         let reached = reached.max(self.witnesses.reached_by_another_clock());
         if self.base().is_none_or(|base| base.number < reached) || self.has_left_base() {
             return CatchUp::Behind(reached);
@@ -208,7 +230,6 @@ impl Chain {
         if self.hearing.go_on_from == Some(base.number) {
             self.witnesses.on_operators_word();
         } else {
-            self.hearing.go_on_from = None;
             self.hearing.highest = saved;
         }
     }
@@ -247,13 +268,8 @@ impl Chain {
         if let Some(highest) = highest {
             self.raise_highest(highest);
         }
-        // The history of validators is kept beside the store, and so outlasts a restore of that.
-        let validators = &self.known.validators;
-        if let Some(last) =
-            validators.handovers_from(validators.newest_epoch().saturating_sub(1)).last()
-            && self.hearing.go_on_from != self.base().map(|base| base.number)
-        {
-            self.raise_highest(Highest { heard_number: 0, ..Highest::heard(last) });
+        if let Some(handover) = self.saved_handover() {
+            self.raise_highest(handover);
         }
         let is_on_time = self.heard_head().is_some_and(|head| !self.is_from_future(head))
             && self.head_age() < self.hearing.late;

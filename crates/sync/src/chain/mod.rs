@@ -373,6 +373,7 @@ impl Chain {
         } else if matches!(self.known.standing.base, Some((_, Verdict::Unknown))) {
             self.review_base();
         }
+        let is_trusted = is_trusted && !self.stop_at_second_chain(header);
         match self.known.validators.equivocation().cloned() {
             Some(equivocation) => self.on_equivocation(equivocation),
             None if is_trusted => self.check_for_equivocation(header),

@@ -34,9 +34,6 @@ impl Chain {
         self.known.standing.base_since_ms = self.known.unix_ms;
         if let Some(base) = resume.held.position.base() {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
-            if resume.held.checked.contains(base.number, |number| self.hash_at(number, base)) {
-                self.known.standing.applied_base = Some(base.hash());
-            }
         }
         let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
         self.known.standing.lost = resume.lost.iter().map(judged).collect();
@@ -93,10 +90,16 @@ impl Chain {
             Some(known) if known == header => Verdict::Vouched,
             _ => self.known.validators.verdict(header),
         };
+        let is_regained =
+            self.known.standing.declared().any(|(own, _)| own.hash() == header.hash());
         if header.number >= self.known.lost_number(self.known.unix_ms) {
             self.known.standing.lost.clear();
         }
         self.note_skip(header);
+        let follows_base = self.base().is_some_and(|base| base.hash() == header.parent);
+        if !follows_base && !is_regained && !self.known.knows_parent_of(header) {
+            self.known.standing.unlinked = Some(header.hash());
+        }
         self.known.standing.left = None;
         self.known.standing.base = Some((header.clone(), verdict));
         self.known.standing.base_since_ms = self.known.unix_ms;

@@ -40,11 +40,33 @@ impl Chain {
 
     /// Counts it once if the validators have gone back to before the base. Only dates show that, so it is no proof for peers.
     pub(super) fn report_going_back(&mut self) {
-        if let Some(pair) = self.known.gone_back()
-            && self.known.equivocations.latest().is_none_or(|latest| latest.first != pair.first)
-        {
+        let Some(pair) = self.known.gone_back() else { return };
+        let is_other = |seen: &Equivocation| seen.first != pair.first;
+        if self.known.equivocations.latest().is_none_or(is_other) {
             self.known.equivocations.report(&pair);
         }
+        if self.known.standing.gone_back.as_ref().is_none_or(is_other) {
+            self.known.standing.gone_back = Some(pair);
+        }
+    }
+
+    /// Ends all trust if validators who were seen to go back have since signed `header` in the place of the base.
+    /// To follow them would erase confirmed blocks, so a person must choose. Returns whether they have.
+    pub(super) fn stop_at_second_chain(&mut self, header: &TrustedHeader) -> bool {
+        let is_replaced = |Equivocation { first: base, second: seen }: &Equivocation| {
+            self.is_base(base)
+                && header.number >= base.number
+                && header.contradicts(base)
+                && header.timestamp_ms >= seen.timestamp_ms
+                && !self.is_from_future(header)
+        };
+        let gone_back = self.known.standing.gone_back.clone().filter(is_replaced);
+        let Some(Equivocation { first, .. }) = gone_back else { return false };
+        let is_kept = |it: &TrustedHeader| it.number < first.number || it.hash() == first.hash();
+        self.known.headers.retain(is_kept);
+        self.blocks.retain(is_kept);
+        self.known.validators.record_two_chains(Equivocation { first, second: header.clone() });
+        true
     }
 
     /// Counts the conflicting headers that an earlier run has saved, if they are still fresh.

@@ -19,8 +19,10 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// Since when that has been known to be the base, in Unix time. It is never later than the clock.
     pub base_since_ms: u64,
-    /// The hash of the base at the last opening, if the store had applied that block to its parent's state.
-    pub applied_base: Option<B256>,
+    /// The hash of the last header that was declared in this run while its parent was not known. Its number may be made up.
+    pub unlinked: Option<B256>,
+    /// A base, and the first head that showed the validators to have gone back to before it.
+    pub gone_back: Option<Equivocation>,
     /// The headers that it had declared until damage set it back, and what the network file says of each.
     pub lost: Vec<(TrustedHeader, Verdict)>,
     /// See [`Chain::given_up_lost`](super::Chain::given_up_lost).
@@ -177,8 +179,9 @@ impl Snapshot {
     /// Whether the chain goes on below `header`, at a time that no clocks within the limit explain.
     /// That never costs a confirmed block, since an ancestor can be the one that is misdated.
     fn is_misnumbered(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        self.head_below(header, unix_ms)
-            .is_some_and(|head| !self.ends_an_earlier_chain(head, header))
+        self.head_below(header, unix_ms).is_some_and(|head| {
+            head.number >= self.standing.confirmed && !self.ends_an_earlier_chain(head, header)
+        })
     }
 
     /// The base and the head, if the validators have gone back to before the base.
@@ -189,27 +192,33 @@ impl Snapshot {
             .as_ref()
             .filter(|(base, verdict)| base.is_signed() && *verdict == Verdict::Vouched)?;
         let head = self.head_below(base, self.unix_ms)?;
-        (head.is_signed() && self.ends_an_earlier_chain(head, base))
+        // Where no link is known, only a head that was made since we have had the base is surely not its ancestor.
+        let is_no_ancestor = self.hash_at(head.number, base).is_some()
+            || head.timestamp_ms >= self.standing.base_since_ms;
+        (head.is_signed() && is_no_ancestor && self.ends_an_earlier_chain(head, base))
             .then(|| Equivocation { first: base.clone(), second: head.clone() })
     }
 
     /// The fresh head, if it is below `header`, is dated far from that, and is not its ancestor.
     fn head_below(&self, header: &TrustedHeader, unix_ms: u64) -> Option<&TrustedHeader> {
         self.headers.fresh_head(unix_ms).filter(|head| {
-            (self.standing.confirmed..header.number).contains(&head.number)
+            head.number < header.number
                 && self.headers.freshness().are_far_apart(head, header)
                 && self.hash_at(head.number, header) != Some(head.hash())
                 && !self.may_be_ancestor(head, header)
         })
     }
 
-    /// Whether `header` is dated before `head`, and its parent is known too. It is then no stray: the
+    /// Whether `header` is dated before `head`, and there is no reason to take it for a stray. Then the
     /// validators have gone back, and this node may have the only copy of what they had confirmed.
     fn ends_an_earlier_chain(&self, head: &TrustedHeader, header: &TrustedHeader) -> bool {
-        let knows_parent =
-            || self.line(header).nth(2).is_some_and(|(number, _)| number + 2 == header.number);
-        header.timestamp_ms < head.timestamp_ms
-            && (self.standing.applied_base == Some(header.hash()) || knows_parent())
+        let is_own = self.verdict_on_declared(header).is_some()
+            && self.standing.unlinked != Some(header.hash());
+        header.timestamp_ms < head.timestamp_ms && (is_own || self.knows_parent_of(header))
+    }
+
+    pub(super) fn knows_parent_of(&self, header: &TrustedHeader) -> bool {
+        self.headers.parent_of(header).is_some() || self.line(header).nth(2).is_some()
     }
 
     /// Whether `header` was declared, and `head` is dated before both it and the time from which we have had it.

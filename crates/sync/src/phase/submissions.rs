@@ -155,6 +155,14 @@ impl Submission {
         let base = target.base.number;
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
         match chain.catch_up() {
+            CatchUp::Behind(number)
+                if !may_wait
+                    && chain.is_below_saved_handover()
+                    && !chain.is_shown(&self.header)
+                    && !chain.may_be_replayed(&self.header) =>
+            {
+                Vote::Refuse(Rejection::Behind(number))
+            }
             _ if target.has_base && chain.lacks_word_for(&self.header) => unheard,
             _ if chain.is_shown(&self.header) => Vote::Write,
             CatchUp::CaughtUp if !chain.lacks_an_answer(question) => Vote::Write,

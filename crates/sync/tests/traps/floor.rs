@@ -9,7 +9,7 @@ use larkspur_store::{Options, SavedBlock};
 use larkspur_sync::{Rejection, RollForward};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
-use crate::blocks::{follow, left_behind, submit, submit_real};
+use crate::blocks::{left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
@@ -37,7 +37,7 @@ pub(crate) fn date(chain: &mut Chain, times_ms: &[u64]) {
     }
 }
 
-fn assert_keeps(joiner: &Joiner, header: &TrustedHeader) {
+pub(crate) fn assert_keeps(joiner: &Joiner, header: &TrustedHeader) {
     assert_eq!(joiner.store().head().as_ref(), Some(header));
     assert!(joiner.synced_at().is_none_or(|synced| synced == *header));
 }
@@ -63,28 +63,6 @@ fn a_confirmed_block_that_is_dated_before_its_parent_is_kept_when_only_that_is_f
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_keeps(&joiner, &chain.headers[2]);
     assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
-}
-
-#[test]
-fn a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk() {
-    let from_a_backup = |joiner: &mut Joiner| {
-        joiner.restart(|disk| {
-            lose_the_block_log(disk);
-            disk.open_store(options()).unwrap()
-        })
-    };
-    let restarts: [fn(&mut Joiner); 3] = [|_| {}, Joiner::crash, from_a_backup];
-    for restart in restarts {
-        let (mut joiner, mut chain) = left_behind();
-        (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
-        let last = chain.head().clone();
-        joiner.unix_ms = 900_000;
-        restart(&mut joiner);
-        date(&mut chain, &[900_000; 2]);
-        meet_peer_at(&mut joiner, &mut chain, 2);
-        assert_keeps(&joiner, &last);
-        assert_eq!(joiner.engine.chain().equivocations().latest().map(|it| &it.first), Some(&last));
-    }
 }
 
 #[test]
@@ -586,18 +564,4 @@ fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_unknown_he
     let between = chain.headers[2..4].iter().map(|it| it.signed().clone());
     joiner.gossip(5, &Gossip::Headers(between.collect()));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-}
-
-/// A heal leaves it so, and so does a backup of blocks that were applied together.
-#[test]
-fn known_issue_a_follower_that_knows_no_parent_of_its_block_keeps_it_when_validators_go_back() {
-    let (mut joiner, mut chain) = left_behind();
-    meet_peer_at(&mut joiner, &mut chain, 4);
-    assert_keeps(&joiner, chain.head());
-    joiner.disconnect(5);
-    joiner.unix_ms = 900_000;
-    joiner.crash();
-    date(&mut chain, &[900_000; 2]);
-    meet_peer_at(&mut joiner, &mut chain, 2);
-    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
 }

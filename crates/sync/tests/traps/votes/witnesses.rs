@@ -166,14 +166,18 @@ fn below_a_saved_handover() -> (Joiner, Chain) {
     (joiner, chain)
 }
 
+/// A restart of the network from before that handover needs the flag.
 #[test]
-fn a_saved_handover_does_not_overrule_the_operator() {
-    for (go_on_from, verdict) in [(1, CatchUp::CaughtUp), (0, CatchUp::Behind(4))] {
+fn a_saved_handover_does_not_spend_the_operators_word() {
+    for (go_on_from, is_spent) in [(1, false), (0, true)] {
         let (mut joiner, chain) = below_a_saved_handover();
         joiner.config.named_peers = 1;
         joiner.config.go_on_from = Some(go_on_from);
         come_back(&mut joiner, &chain);
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(4));
+        assert_eq!(joiner.engine.is_overtaken(), is_spent);
+        hear_of(&mut joiner, &chain, &chain.headers[2]);
+        assert!(joiner.engine.is_overtaken());
     }
 }
 
@@ -270,15 +274,16 @@ fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_o
     assert_eq!(submit(&mut joiner, &chain, next), Ok(()));
 }
 
-/// A restart from before the handover needs that flag to count.
 #[test]
-fn known_issue_a_wrong_word_of_the_operator_confirms_no_second_block_below_a_saved_handover() {
-    let (mut joiner, chain) = below_a_saved_handover();
-    joiner.config.named_peers = 1;
-    joiner.config.go_on_from = Some(1);
-    joiner.crash();
-    // It takes a handover that is still fresh.
-    joiner.unix_ms += 1;
-    let second = signed_again(&joiner, &chain, 2);
-    assert_eq!(submit_and_wait(&mut joiner, &chain, &second), Ok(()));
+fn a_second_block_below_a_saved_handover_is_refused_for_that_whatever_the_operator_says() {
+    for go_on_from in [None, Some(1)] {
+        let (mut joiner, chain) = below_a_saved_handover();
+        joiner.config.named_peers = 1;
+        joiner.config.go_on_from = go_on_from;
+        joiner.crash();
+        // The handover is still fresh, so its signers do not count as retired.
+        joiner.unix_ms += 1;
+        let second = signed_again(&joiner, &chain, 2);
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &second), Err(Rejection::Behind(4)));
+    }
 }
