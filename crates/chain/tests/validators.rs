@@ -141,9 +141,24 @@ fn a_clock_that_was_once_ahead_hides_no_second_chain() {
     assert!(known.equivocation().is_some());
 }
 
-/// That ends when the handover's date comes.
 #[test]
-fn known_issue_a_clock_that_was_ahead_for_the_handover_itself_hides_no_second_chain() {
+fn a_clock_that_was_ahead_for_the_handover_itself_hides_no_second_chain_that_goes_on() {
+    let mut known = history(network(), &[]);
+    take(&mut known, &dated(&header(Header::default(), 10, 1, Some(2)), 70), 70);
+    take(&mut known, &header(Header::default(), 30, 1, None), 30);
+    assert!(known.equivocation().is_some());
+}
+
+#[test]
+fn a_refused_block_in_the_place_of_a_handover_halts_no_node_whose_clock_is_behind() {
+    let mut known = history(network(), &[header(Header::default(), 60, 1, Some(2))]);
+    take(&mut known, &dated(&header(Header::default(), 60, 1, None), 30), 30);
+    assert!(known.equivocation().is_none());
+}
+
+/// A stray under a clock that is behind looks the same.
+#[test]
+fn known_issue_a_handover_that_was_dated_ahead_hides_no_second_chain_that_has_stopped() {
     let mut known = history(network(), &[]);
     take(&mut known, &dated(&header(Header::default(), 10, 1, Some(2)), 70), 70);
     take(&mut known, &header(Header::default(), 12, 1, None), 30);

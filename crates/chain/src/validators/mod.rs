@@ -298,7 +298,9 @@ impl ValidatorHistory {
         // equivocation.
         let ended_ms = retired_ms.min(end.timestamp_ms);
         let is_misdated = is_early || age(header.timestamp_ms, ended_ms) > drift;
-        if header.is_handover() || !is_misdated {
+        // It may be the handover that was dated ahead. A block that was refused for its date has no successor.
+        let goes_on = header.number > end.number && is_fresh(header, now_ms, drift);
+        if header.is_handover() || !is_misdated || goes_on {
             known.equivocation = Some(Equivocation { first: end.clone(), second: header.clone() });
         }
         false
