@@ -31,6 +31,11 @@ impl CheckedBlocks {
         })
     }
 
+    /// Whether a block with this `number` is among them, of whatever chain.
+    pub fn has_number(&self, number: u64) -> bool {
+        self.0.iter().any(|run| (run.first..=run.last).contains(&number))
+    }
+
     /// Notes that blocks have led from all of `base`'s state to `header`.
     pub(crate) fn add(&mut self, base: Option<&TrustedHeader>, header: &TrustedHeader) {
         // Nobody submits the blocks of a root source.

@@ -136,7 +136,9 @@ impl Chain {
         peer: PeerId,
         header: Option<SignedHeader>,
     ) -> Result<(), Untrusted> {
-        if let Some(header) = header {
+        if let Some(header) = header
+            && !self.insert_link(&header)
+        {
             self.on_announced(peer, header)?;
         }
         self.questions.on_answer(peer);

@@ -4,11 +4,11 @@
 //! root is held, in the block log, or in a saved [`Skip`]. All but the first outlast a restart.
 
 use alloy_primitives::B256;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_store::Skip;
 
-use super::Chain;
 use super::reader::Snapshot;
+use super::{Chain, Source};
 
 /// Every floor is written with them, at 70 bytes each. A node that skips more often within a window heals to
 /// each root, and a restart then hides its oldest.
@@ -43,6 +43,25 @@ impl Chain {
     /// See [`ChainReader::hash_at`](super::ChainReader::hash_at).
     pub(crate) fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
         self.known.hash_at(number, head)
+    }
+
+    /// The number of the base's oldest known ancestor, if a header for it would fit in the window. It has the next link.
+    pub(crate) fn missing_link(&self) -> Option<u64> {
+        let (number, _) = self.known.line(self.base()?).last()?;
+        (number >= self.headers().oldest_number()).then_some(number)
+    }
+
+    /// Takes in a header that a peer was asked for, if it is that link. Returns whether it was.
+    pub(super) fn insert_link(&mut self, signed: &SignedHeader) -> bool {
+        let number = signed.header.number;
+        let hash = self.base().and_then(|base| self.hash_at(number, base));
+        if hash == Some(signed.header.hash())
+            && self.missing_link() == Some(number)
+            && let Ok(header) = self.known.validators.verify(signed.clone(), self.known.unix_ms)
+        {
+            return self.insert_header(header, Source::Past);
+        }
+        false
     }
 
     /// Notes that the store goes from its base to `next`, if that skips roots. The headers between are

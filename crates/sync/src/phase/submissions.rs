@@ -148,6 +148,15 @@ impl Submission {
         Question { number: self.header.number, serial: self.serial }
     }
 
+    /// The question for the next header on the way back from the base, if the store has once applied a block of
+    /// this number and a witness may yet answer. A heal leaves such a gap.
+    fn question_for_link(&self, target: &Target<'_>, chain: &Chain) -> Option<Question> {
+        let number = chain.missing_link().filter(|number| *number > self.header.number)?;
+        let question = Question { number, serial: self.serial };
+        (target.checked.has_number(self.header.number) && chain.expects_an_answer(question))
+            .then_some(question)
+    }
+
     /// Whether its block, which is the next, may be written. Unless it `may_wait`, the answer is final.
     /// `is_coming` says whether a peer has a block of that number.
     fn vote(&self, target: &Target<'_>, chain: &Chain, may_wait: bool, is_coming: bool) -> Vote {
@@ -405,6 +414,18 @@ impl Submissions {
                         self.writing = Some(submission);
                     } else {
                         self.waiting.push((submission, came));
+                    }
+                }
+                Some(outcome @ Err(Rejection::Passed(_))) if may_wait => {
+                    match submission.question_for_link(target, chain) {
+                        Some(question) => {
+                            // A peer that owes this answer is not waited for, if a node that is behind has to vote.
+                            if chain.catch_up() == CatchUp::CaughtUp {
+                                self.question = Some(question);
+                            }
+                            self.waiting.push((submission, came));
+                        }
+                        None => self.finished.push((submission, outcome)),
                     }
                 }
                 Some(outcome) => self.finished.push((submission, outcome)),

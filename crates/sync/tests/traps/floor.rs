@@ -14,6 +14,7 @@ use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
 use crate::losses::{lose_saved_block, lose_the_block_log};
+use crate::votes::{submit_among, submit_and_wait};
 
 /// Long enough for any heal here.
 const A_WHILE: Duration = Duration::from_secs(10);
@@ -554,14 +555,33 @@ fn a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next
     }
 }
 
-/// It is not refused either, and it is confirmed once a peer has shown those headers.
 #[test]
-fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_unknown_headers() {
+fn a_confirmed_block_is_confirmed_again_after_a_heal_if_a_peer_has_the_headers_between() {
     let (mut joiner, mut chain) = left_behind();
     submit_real(&mut joiner, &chain, 1).unwrap();
     meet_peer_at(&mut joiner, &mut chain, 4);
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(4)));
-    let between = chain.headers[2..4].iter().map(|it| it.signed().clone());
-    joiner.gossip(5, &Gossip::Headers(between.collect()));
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    let first = &chain.headers[1];
+    for (known_from, answer) in [(3, Err(Rejection::Passed(4))), (2, Ok(()))] {
+        let show = |exchange: &mut Exchange| exchange.show_header(&chain.headers[known_from..]);
+        assert_eq!(submit_among(&mut joiner, &chain, first, show), answer);
+    }
+}
+
+#[test]
+fn a_loser_that_the_node_has_healed_away_from_is_not_confirmed_again() {
+    let (mut joiner, mut chain) = left_behind();
+    let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
+    submit(&mut joiner, &chain, loser.clone()).unwrap();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    let answer = submit_among(&mut joiner, &chain, &loser, |it| it.show_header(&chain.headers));
+    assert_eq!(answer, Err(Rejection::Equivocation(chain.headers[1].hash())));
+}
+
+/// It is not refused either.
+#[test]
+fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_headers_that_no_peer_shows() {
+    let (mut joiner, mut chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[1]), Err(Rejection::Passed(4)));
 }
