@@ -10,7 +10,7 @@ mod replies;
 
 use std::time::Duration;
 
-use larkspur_chain::{TrustedHeader, ValidatorHistory};
+use larkspur_chain::{Header, TrustedHeader, ValidatorHistory};
 
 use crate::chain::{Announcer, CatchUp, Chain, ChainReader, ChunkFetcher, OldNews};
 use crate::clock::{Clock, Now, TICK};
@@ -115,6 +115,13 @@ impl Engine {
     /// Whether the operator's word on where the chain is would be out of date, even under a new network file.
     pub fn is_overtaken(&self) -> bool {
         self.syncer.is_some() && self.chain.is_overtaken()
+    }
+
+    /// The header of its newest block, if it has confirmed that, some peer could apply it, and none says that it has it.
+    pub fn unshared_block(&self) -> Option<Header> {
+        let base = self.syncer.as_ref()?.base()?;
+        (self.chain.is_last_confirmed(base) && self.announcer.do_all_lack(base.number))
+            .then_some(**base)
     }
 
     /// Takes in all that has happened since the last step, and returns what to do next.

@@ -18,6 +18,7 @@ mod eth_status;
 mod head_watch;
 mod inbox;
 mod known_peers;
+mod last_block;
 mod offenders;
 mod own_delay;
 mod peer_clocks;
@@ -268,6 +269,7 @@ impl Node {
             threads.remove(at).join().ok();
             self.net.take_leave();
         }
+        self.server.stop_serving_blocks();
         self.net.stop();
         // The folder may be another node's by the time of a second call.
         if threads.is_empty() {

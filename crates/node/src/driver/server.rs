@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use larkspur_wire::{Answer, Encoding, Host, Raw, Request, Response};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::last_block::LastBlock;
 use super::shared::Shared;
 use crate::allocator::{NoSpareMemory, release_spare_memory};
 
@@ -118,6 +119,8 @@ pub(super) struct Server {
     askers: Mutex<HashMap<PeerId, Asker>>,
     served_bytes: AtomicU64,
     to_joiners_bytes: AtomicU64,
+    /// New blocks are served until a node that is stopping has taken its leave.
+    has_left: AtomicBool,
 }
 
 impl Server {
@@ -134,6 +137,7 @@ impl Server {
             askers: Mutex::default(),
             served_bytes: AtomicU64::new(0),
             to_joiners_bytes: AtomicU64::new(0),
+            has_left: AtomicBool::new(false),
         }
     }
 
@@ -167,6 +171,11 @@ impl Server {
 
     pub(super) fn to_joiners_bytes(&self) -> u64 {
         self.to_joiners_bytes.load(Relaxed)
+    }
+
+    pub(super) fn stop_serving_blocks(&self) {
+        self.has_left.store(true, Relaxed);
+        self.wake_all();
     }
 
     pub(super) fn wake_all(&self) {
@@ -245,7 +254,14 @@ impl Server {
                 pending.wake_by_ref();
             }
         };
+        let part = match &answer {
+            Answer::Plain(response) => LastBlock::part_in(response),
+            _ => None,
+        };
         net.answer(asked.peer, asked.id, asked.encoding, &asked.request, answer, ask_again);
+        if let Some((number, chunks)) = part {
+            self.shared.last_block.on_sent(number, chunks);
+        }
         charge
     }
 
@@ -294,7 +310,7 @@ impl Server {
         loop {
             let mut queue = pending.queue.lock();
             pending.idle.lock().retain(|(thread, _)| thread.id() != this.id());
-            if self.shared.is_stopping() {
+            if self.shared.is_stopping() && (role != Role::Blocks || self.has_left.load(Relaxed)) {
                 return None;
             }
             let now = self.now();

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use super::clock::ClockCheck;
 use super::config::large_block_bytes;
 use super::inbox::{Inbox, Input};
+use super::last_block::LastBlock;
 use super::offenders::Offenders;
 use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
@@ -47,6 +48,7 @@ pub(super) struct Shared {
     pub lead_over_source: Mutex<Option<Duration>>,
     pub peer_clocks: Mutex<PeerClocks>,
     pub offenders: Mutex<Offenders>,
+    pub last_block: LastBlock,
     pub forks: Forks,
     pub source_lag: Mutex<Lag>,
     /// Why the root source cannot be used, if it cannot.
@@ -95,6 +97,7 @@ impl Shared {
             offenders: Mutex::default(),
             lead_over_source: Mutex::default(),
             peer_clocks: Mutex::default(),
+            last_block: LastBlock::default(),
             forks: Forks::default(),
             source_lag: Mutex::default(),
             source_trouble: Mutex::default(),

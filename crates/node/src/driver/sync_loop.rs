@@ -70,6 +70,13 @@ pub(super) fn run(
             sync_loop.report();
         }
     }
+    let unshared = sync_loop.engine.unshared_block();
+    // The store closes meanwhile.
+    drop(sync_loop);
+    drop(vote_lock);
+    if let Some(header) = unshared {
+        shared.last_block.wait_until_sent(&header);
+    }
 }
 
 struct SyncLoop<'a> {

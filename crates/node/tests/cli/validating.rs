@@ -4,6 +4,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use alloy_primitives::{Address, B256};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::RUN;
@@ -216,4 +217,26 @@ fn a_node_that_has_joined_at_a_block_neither_confirms_nor_refuses_it_and_confirm
     place.refuses("submit block.json --datadir joiner", 3, &words);
     place.output(SUBMIT);
     set_balance(&place, "joiner", KEPT, 10);
+}
+
+#[test]
+fn a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_that() {
+    let (place, node) = network();
+    let follower = place.start(&format!("{RUN} --datadir other --peer {}", node.enode()));
+    set_balance(&place, "data", KEPT, 10);
+    follower.wait_for_block(1);
+    // With this block the node learns that its peer is complete.
+    set_balance(&place, "other", KEPT, 11);
+    node.wait_for_block(2);
+
+    follower.signal(Signal::STOP);
+    set_balance(&place, "data", KEPT, 12);
+    node.signal(Signal::TERM);
+    node.wait_for_log("waiting for a peer to fetch block 3");
+    follower.signal(Signal::CONT);
+    // On a busy machine the follower may be too late, and the operator is then told.
+    follower.wait_until("it has the block", |status| {
+        status["number"] == 3 || node.log().contains("no peer has fetched block 3")
+    });
+    node.wait_for_exit();
 }

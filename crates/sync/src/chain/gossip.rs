@@ -230,6 +230,13 @@ impl Announcer {
         }
     }
 
+    /// Whether some peer has a complete state, and none has said that it has block `number`.
+    pub(crate) fn do_all_lack(&self, number: u64) -> bool {
+        let offers = || self.listeners.values().map(|listener| &listener.theirs);
+        offers().any(|offer| offer.roots.is_some() || offer.state_bytes.is_some())
+            && !offers().any(|offer| offer.covers(number))
+    }
+
     pub(crate) fn on_chunks(&mut self, peer: PeerId, chunks: Vec<(u64, ChunkSet)>) {
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.their_chunks = Some(chunks);
