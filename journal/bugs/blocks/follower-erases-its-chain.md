@@ -1,6 +1,6 @@
 # A follower erased its blocks when the validators began again from an old disk
 
-Fixed until the second chain passes the first. A tester of the clients' record found it.
+Fixed, and [extended](gaps-in-going-back.md) to a follower that has healed and to a second chain that passes the first. A tester of the clients' record found it.
 
 ## How it showed
 

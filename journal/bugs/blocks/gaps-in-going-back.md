@@ -1,10 +1,31 @@
 # Gaps in what a node does when validators go back
 
-Open. A tester of [that fix](follower-erases-its-chain.md) showed each on real nodes. Causes are from reading, and no fix has been tried.
+Fixed, but for [two cases](#what-is-left). A tester of [the first fix](follower-erases-its-chain.md) showed each gap on real nodes.
 
-| how it showed | cause |
-|---|---|
-| A follower that had caught up by many blocks at once, and was then restored from a backup, went back to the second chain. | Blocks that are applied together are not noted as checked, and a backup has no parent header. |
-| A node that had itself confirmed the first chain kept it, but counted no equivocation. | `head_below` leaves out heads below the confirmed block. |
-| A restored follower counted an equivocation between its misdated block and that block's own ancestor. | `head_below` takes an unknown link for a broken one. |
-| A node below a saved handover advised `--go-on-from`, and with that flag and a piped key confirmed a second block. | The refusal does not name the handover, and the flag sets that aside for one block. |
+| how it showed | cause | fix |
+|---|---|---|
+| A follower that had healed, or was restored after catching up, went back to the second chain. | A base counted as a stray unless the store had applied it by itself, or had its parent's header. | A declared header is kept, unless it was declared in this very run with no parent known. |
+| A follower that had kept its blocks erased them once the second chain was as long. | The base then looked like the loser of two headers. | If the node has seen the validators go back, a later header in the base's place ends all trust, as a second handover does. |
+| A node that had itself confirmed the first chain counted no equivocation. | `head_below` left out heads below the confirmed block. | Only giving up the base has that bound. |
+| A restored follower counted an equivocation between its misdated block and that block's own ancestor. | An unknown link was taken for a broken one. | With no link known, the head must be dated after the node had its base. |
+| A node below a saved handover advised `--go-on-from`, and with that flag and a piped key confirmed a second block. | The flag set the handover aside, so that being behind would not spend it before a restart. | The handover always counts, and the refusal names its number. It does not spend the flag. |
+
+## Not chosen
+
+To stop at the first head below the base would let a stranger halt a resting chain, by replaying a block that was refused for a future date. So the stop waits for a header that contradicts the base by hash.
+To keep every declared header would let one header with a made-up number, and the present root, halt all followers.
+
+## Cost
+
+Followers that saw both chains stay at `equivocation` until the network is restarted, or their folders are emptied.
+A node that has declared a header with a made-up number, and restarts before the chain goes on below it, keeps that header and raises the alert. No command of ours makes such a header.
+
+## What is left
+
+A follower goes with the second chain if it never saw that below its base, dated over twice the freshness limit later, in its present run. It then sees the loser of two headers, and is promised to follow the chain that went on.
+One that has healed beside peers that could show only a single header goes back at once.
+
+## Test
+
+`crates/sync/tests/traps/going_back.rs`, and `a_second_block_below_a_saved_handover_is_refused_for_that_whatever_the_operator_says` in `votes/` there.
+Real followers that had caught up, joined or been restored all lost block 28 or 29 before. Now all three keep it over a kill, and the network is restarted from each.

@@ -1,6 +1,6 @@
 # After a heal, a node no longer confirms a block that it had confirmed
 
-Open. A tester of the clients' record found it.
+Fixed, while a peer has the headers. A tester of the clients' record found it.
 
 ## How it showed
 
@@ -13,8 +13,17 @@ A peer announces its four newest headers. No parent hashes lead across the rest 
 ## Not chosen
 
 To confirm it for having been applied once would also confirm a loser that the node has healed away from, which is a wrong answer in place of an undecided one.
-The fix is to fetch the headers of the gap, with the request for [a header alone](../../asking-before-voting.md#the-request). That has not been tried.
+
+## Fix
+
+If the store has once applied a block of that number, the submission waits up to 5 s while the node asks its witnesses for [each header](../../asking-before-voting.md#the-request) of the gap, from the base down. A second try goes on where the first ended.
+A node that is behind does not ask, since a peer that owed this answer would not be waited for in a vote.
+
+## Cost
+
+One round trip for each header. A block from before the window of retained roots still gets -32020.
 
 ## Test
 
-`known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_unknown_headers` in `crates/sync/tests/traps/floor.rs`.
+In `crates/sync/tests/traps/floor.rs`: `a_confirmed_block_is_confirmed_again_after_a_heal_if_a_peer_has_the_headers_between`, `a_loser_that_the_node_has_healed_away_from_is_not_confirmed_again`
+and `known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_headers_that_no_peer_shows`.

@@ -45,6 +45,18 @@ Its tester had an old preview backdate a handover by 13 days, so the note now la
 To give up a block by itself once its date is in the future would bring back the loss on a machine whose clock has gone back with its disk.
 A key that is piped, or whose record is rolled back with the machine, has no guard of its own.
 
+## Why a loop can still need a person
+
+A block that was refused for a *slow* clock needs nobody. The loop makes it again, and the node takes it once its parent is stale: at the fifth try, after 2 s, with a root interval of 200 ms. For the rest, these were weighed and not built:
+
+| option | why not |
+|---|---|
+| `block` refuses a date that its node would refuse | It runs on that node's machine, and reads the same clock. The refusal comes from another machine, or after the clock was set. |
+| `sign` refuses a date in its own future | The proposer's key is bound already, and a cosigner with a slow clock would then halt the chain. |
+| `submit` frees the key after a refusal | One node's refusal says nothing of the others, and the same block is accepted once its date has come. |
+| `block` prints the first block in place of one with other changes | `submit` would succeed, and the loop would take its new changes for confirmed. |
+| `block` submits the first block itself | It lacks the other signatures, and a draft that was never meant to leave would take effect. |
+
 ## Test
 
 In `crates/node/tests/cli/votes.rs`: `the_last_number_is_not_signed_again_from_a_disk_one_block_old_with_nobody_to_ask`, `a_block_that_its_node_never_got_is_made_again_from_the_same_changes_after_a_crash`,

@@ -13,7 +13,7 @@ Only the headers of the window and the store's own note said how far the validat
 ## Fix
 
 The last known handover counts too. At first it also let a node that had heard nobody confirm earlier blocks by their dates. A second reader saw that, and `a_saved_handover_is_no_word_from_a_peer` guards against it.
-It also overruled `--go-on-from`, which spent that flag before a restart from an earlier block. A tester found that, and `a_saved_handover_does_not_overrule_the_operator` guards against it.
+It also overruled `--go-on-from`, which spent that flag before a restart from an earlier block. A tester found that, and `a_saved_handover_does_not_spend_the_operators_word` guards against it. To let the flag set the handover aside [was wrong too](gaps-in-going-back.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A stop just after a block leaves the follower without it
 
-Open. A tester of leads found it.
+Fixed, unless the block takes over a second or two to fetch. A tester of leads found it.
 
 ## How it showed
 
@@ -10,10 +10,18 @@ A node was stopped straight after `submit`. Its follower, 50 ms away, had the he
 
 A stop waits for what is queued, and not for the follower's request.
 
-## Not chosen
+## Fix
 
-To wait until a peer says that it has the block would delay most stops, since a follower may say so two root intervals later. A fixed wait would cover only small blocks on short links. Neither was built.
+The server notes which chunks of the newest block it has sent. If the node has confirmed that block, has not sent it all, and no complete peer says that it has it, a stop goes on serving blocks for up to 1 s.
+The store closes meanwhile. If that was not enough, the log says to submit the block to the node that takes over.
+
+To wait until a peer says that it has the block would delay most stops, since a follower may say so two root intervals later.
+
+## Cost
+
+With a follower that was held up for 150 ms, a stop took 0.16 s after a small block and 0.67 s after one of 20,000 slots. The follower had the block in 8 of 8 runs, and in 0 of 8 before. With a prompt follower a stop took 16 ms.
 
 ## Test
 
-`known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block` in `crates/sync/tests/traps/votes/`. It shows the follower's side.
+`a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_that` in `crates/node/tests/cli/validating.rs`.
+`known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block` in `crates/sync/tests/traps/votes/` shows a follower that was too slow.

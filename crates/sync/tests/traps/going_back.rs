@@ -132,3 +132,27 @@ fn a_header_with_a_made_up_number_is_given_up_when_the_chain_goes_on_below_it() 
     meet_peer_at(&mut joiner, &mut chain, 2);
     assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[2]));
 }
+
+/// It takes its own chain for the loser of two headers, or sees no link between the two at all.
+#[test]
+fn known_issue_a_follower_that_was_away_until_the_second_chain_was_longer_keeps_its_blocks() {
+    let (mut joiner, mut chain) = left_behind();
+    (1..=3).for_each(|number| follow(&mut joiner, &chain, number));
+    joiner.unix_ms = 900_000;
+    date(&mut chain, &[900_000; 4]);
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    assert!(reported(&joiner).is_some());
+}
+
+/// A header with a made-up number looks the same. Peers show four headers if they have them.
+#[test]
+fn known_issue_a_follower_that_was_shown_no_parent_of_its_block_keeps_it_when_validators_go_back() {
+    let (mut joiner, mut chain) = left_behind();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    joiner.disconnect(5);
+    joiner.unix_ms = 900_000;
+    date(&mut chain, &[900_000; 2]);
+    meet_peer_at(&mut joiner, &mut chain, 2);
+    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[2]));
+}
