@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::RUN;
-use crate::harness::{Place, Running};
+use crate::harness::{Place, Running, wait_until};
 
 pub(crate) const KEPT: Address = Address::repeat_byte(1);
 const CLEARED: Address = Address::repeat_byte(2);
@@ -232,7 +232,7 @@ fn a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_tha
     follower.signal(Signal::STOP);
     set_balance(&place, "data", KEPT, 12);
     node.signal(Signal::TERM);
-    node.wait_for_log("waiting for a peer to fetch block 3");
+    wait_until("it waits", || node.log().contains("waiting for a peer to fetch block 3"));
     follower.signal(Signal::CONT);
     // On a busy machine the follower may be too late, and the operator is then told.
     follower.wait_until("it has the block", |status| {
