@@ -50,7 +50,7 @@ pub(crate) struct GivenUp {
 }
 
 /// The header that was last made, if only its date differs from that of `new`, and otherwise `new`. So a round that has
-/// failed can be repeated, and gives the same block. If none of the `keys` has a record, the file `note` has that date.
+/// failed can be repeated, and gives the same block. If none of the `keys` can keep a record, the file `note` has that date.
 pub(crate) fn as_before(
     new: Header,
     parent: &Header,
@@ -58,16 +58,16 @@ pub(crate) fn as_before(
     given_up: &GivenUp,
     note: &Path,
 ) -> Result<Header> {
-    let can_keep_record = |key: PathBuf| access(key.with_file_name("."), Access::WRITE_OK).is_ok();
-    if !files(keys).any(can_keep_record) {
-        return Ok(as_noted(new, parent, given_up, note));
-    }
     for key in files(keys) {
         if let Some(last) = Record::beside(&key)?.last_in_epoch_of(&new)
             && let Some(before) = redated(new, last.hash, last.timestamp_ms, given_up)
         {
             return Ok(before);
         }
+    }
+    let can_keep_record = |key: PathBuf| access(key.with_file_name("."), Access::WRITE_OK).is_ok();
+    if !files(keys).any(can_keep_record) {
+        return Ok(as_noted(new, parent, given_up, note));
     }
     Ok(new)
 }
