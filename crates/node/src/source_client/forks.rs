@@ -3,21 +3,22 @@
 //! Each good answer is kept. A failure, a refusal or a late backend's answer takes nothing away.
 //!
 //! A backend that was not told of a fork stops there, and says for ever that none is coming. An answer names no block,
-//! so only a probe tells it from a sound backend's. Where answers differ on when a fork ends, nothing is known from the
-//! earlier time on, until a later fork has begun or a backend that has a block of that time has answered.
+//! so only a probe tells it from a sound backend's. Where an answer puts off or omits an announced fork, nothing is
+//! known from that fork's time on, until a later one has begun or a backend with a head of that time has answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::U64;
+use larkspur_chain::TrustedHeader;
 use larkspur_evm::ForkConfig;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{SourceChain, SourceClient, SourceError};
+use super::{SourceClient, SourceError, until_not_late};
 
 const METHOD: &str = "eth_config";
 
@@ -36,11 +37,19 @@ pub struct Forks {
 struct Answers {
     /// Whether the source has answered, if only to say that it lacks the method.
     has_any: bool,
-    /// Whether one of the answers is known to be of a backend that had our head.
+    /// Whether a question with a probe has ended in any other way than at a late backend.
     has_probed: bool,
     /// The forks that have begun, by that time, and when each ends. Those that have ended stay, for the held roots.
     begun: BTreeMap<u64, (ForkConfig, u64)>,
     next: Option<ForkConfig>,
+    /// The starts of each two forks that some answer had in a row.
+    successions: BTreeSet<(u64, u64)>,
+}
+
+/// A backend's head.
+#[derive(Deserialize)]
+struct Head {
+    timestamp: U64,
 }
 
 #[derive(Deserialize)]
@@ -53,17 +62,23 @@ impl Answers {
     /// Keeps the answer of a backend that may be known to have our chain `up_to` some time.
     fn keep(&mut self, json: &Value, up_to: Option<u64>) {
         self.has_any = true;
-        self.has_probed |= up_to.is_some();
         let Ok(Answer { current, mut next }) = Answer::deserialize(json) else { return };
         let start = current.activation_time;
         let mut end = next.as_ref().map_or(u64::MAX, |next| next.activation_time);
+        self.successions.insert((start, end));
         if let Some(&(_, known_end)) = self.begun.get(&start)
             && up_to < Some(known_end)
+            && end >= known_end
         {
-            if end != known_end || self.next.is_none() {
+            if end > known_end || self.next.is_none() {
                 next = None;
             }
-            end = end.min(known_end);
+            end = known_end;
+        }
+        for (earlier, (_, earlier_end)) in &mut self.begun {
+            if self.successions.contains(&(*earlier, start)) {
+                *earlier_end = start;
+            }
         }
         self.begun.insert(start, (current, end));
         if self.begun.keys().next_back() == Some(&start) {
@@ -112,11 +127,33 @@ impl Forks {
         drop(self.asking.try_lock_for(ANSWER_TIME));
     }
 
-    /// Asks a backend that has the head of `chain`, and keeps its answer.
-    pub(crate) fn ask_with_probe(&self, chain: &SourceChain) -> Result<(), SourceError> {
-        let json = checked(chain.ask(METHOD, json!([]), Ok), &chain.source)?;
-        self.answers.lock().keep(&json, Some(chain.head.timestamp_ms / 1_000));
-        Ok(())
+    /// Asks a backend whose head is dated no earlier than `ours`, and keeps its answer.
+    pub(crate) fn ask_with_probe(
+        &self,
+        source: &SourceClient,
+        ours: &TrustedHeader,
+    ) -> Result<(), SourceError> {
+        let asked = until_not_late(|| {
+            let probe = ("eth_getBlockByNumber", json!(["latest", false]));
+            let (head, answer): (Head, _) =
+                match source.call_with_probe(probe.clone(), (METHOD, json!([])))? {
+                    Some(probed) => (probed.probe, probed.answer),
+                    None => (
+                        source.call_unchecked(probe.0, probe.1)?,
+                        source.call_unchecked(METHOD, json!([])),
+                    ),
+                };
+            let json = checked(answer, source)?;
+            let up_to = head.timestamp.to();
+            if up_to < ours.timestamp_ms / 1_000 {
+                return Err(SourceError::Lacks(ours.number));
+            }
+            self.answers.lock().keep(&json, Some(up_to));
+            Ok(())
+        });
+        // A source that is down must not hold up every call.
+        self.answers.lock().has_probed |= !matches!(asked, Err(SourceError::Lacks(_)));
+        asked
     }
 
     /// Adds what the node that this one replaces was told. The source describes no fork that has ended.

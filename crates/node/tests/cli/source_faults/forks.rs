@@ -5,11 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use alloy_primitives::{B256, U64, U256};
+use alloy_primitives::{B256, U256};
 use larkspur_evm::Header;
 use larkspur_sync::Now;
 use parking_lot::Mutex;
-use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Sourced;
@@ -17,6 +16,9 @@ use crate::RUN;
 
 /// With this excess, blob gas costs e^3 wei at the source's settings, and 1 wei at Osaka's first.
 const FRACTION: u64 = 100_000;
+
+/// Code that returns the price of blob gas.
+const BLOB_FEE: &str = "0x4a5f5260205ff3";
 
 fn node_with_a_chosen_fork(config_reply: Value) -> Sourced {
     let mut it = Sourced::start();
@@ -45,7 +47,7 @@ fn reach(it: &Sourced, name: u8) {
 }
 
 fn blob_fee(it: &Sourced) -> Value {
-    it.node.call("eth_call", json!([{ "data": "0x4a5f5260205ff3" }]))
+    it.node.call("eth_call", json!([{ "data": BLOB_FEE }]))
 }
 
 #[test]
@@ -111,10 +113,12 @@ fn config(forks: &[(u64, u64)]) -> Value {
 
 /// Gives `eth_config`, and all that comes in a batch with it, to a backend that has no block after `last`.
 /// Then it reaches block `name`, and waits until the node has that answer.
-fn reach_with_backend(it: &Sourced, name: u8, config: Value, last: u64) {
+fn reach_with_backend(it: &Sourced, name: u8, config: Value, last: usize) {
+    let blocks = it.source.blocks.clone();
     it.source.set_batcher(move |calls, answer| {
-        let reply = |call: &Value| match U64::deserialize(&call["params"][0]) {
-            Ok(number) if number > last => json!({ "id": call["id"], "result": null }),
+        let head = blocks.lock().iter().take(last).next_back().cloned();
+        let reply = |call: &Value| match call["params"][0].as_str() {
+            Some("latest") => json!({ "id": call["id"], "result": head }),
             _ => answer(call),
         };
         if calls.iter().any(|call| call["method"] == "eth_config") {
@@ -212,4 +216,51 @@ fn known_issue_a_backend_that_has_had_every_question_since_before_a_fork_hides_t
     assert_eq!(blob_fee(&it)["result"], price(20), "the old price is no longer given");
     reach_with_backend(&it, 0xa5, config(&[new]), 5);
     assert_eq!(blob_fee(&it)["result"], price(2));
+}
+
+#[test]
+fn a_fork_that_is_put_off_leaves_no_block_without_rules() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(config(&[old, (new.0 - 100, new.1)]));
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    reach_with_backend(&it, 0xa3, config(&[old, new]), 4);
+    reach_with_backend(&it, 0xa4, config(&[new]), 4);
+    assert_eq!(it.node.call("eth_call", json!([{ "data": BLOB_FEE }, "0x3"]))["result"], price(20));
+}
+
+#[test]
+fn a_fork_that_is_announced_later_holds_while_the_source_is_down() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(config(&[old]));
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    reach_with_backend(&it, 0xa3, config(&[old, new]), 4);
+    reach_with_backend(&it, 0xa4, json!({ "error": { "code": -32603 } }), 4);
+    assert_eq!(blob_fee(&it)["result"], price(2));
+}
+
+#[test]
+fn only_the_first_call_asks_a_source_that_is_down() {
+    let it = node_with_a_chosen_fork(config(&[(0, FRACTION)]));
+    reach_with_backend(&it, 0xa3, config(&[(0, FRACTION)]), 3);
+    let batches = Arc::<AtomicUsize>::default();
+    let count = batches.clone();
+    it.source.set_batcher(move |calls, _| {
+        count.fetch_add((calls[1]["method"] == "eth_config").into(), SeqCst);
+        json!({ "status": 401 })
+    });
+    for block in ["0x2", "0x3", "0x2"] {
+        let answer = it.node.call("eth_call", json!([{ "data": BLOB_FEE }, block]));
+        assert_eq!(answer["result"], price(20));
+    }
+    assert_eq!(batches.load(SeqCst), 1);
+}
+
+#[test]
+fn a_backup_of_a_block_that_the_chain_has_left_runs_calls() {
+    let it = node_with_a_chosen_fork(config(&[(0, FRACTION)]));
+    it.place.output("backup --datadir data --to backup");
+    it.source.blocks.lock()[1]["hash"] = json!(B256::repeat_byte(0xb2));
+    let flags = format!("--root {} --http 127.0.0.1:0 --root-source {}", it.root, it.source.url);
+    let pin = it.place.pin(&format!("pin backup {flags} --evm-fork osaka"));
+    assert_eq!(pin.call("eth_call", json!([{ "data": BLOB_FEE }]))["result"], price(20));
 }

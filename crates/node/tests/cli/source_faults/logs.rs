@@ -246,7 +246,7 @@ fn one_contracts_logs_are_given_of_a_block_that_has_too_many_for_one_answer() {
 }
 
 #[test]
-fn no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out() {
+fn known_issue_no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out() {
     let (it, headers) = after_a_reorganisation();
     it.source.set_fault(move |method, params| {
         let is_crowded = params[0]["blockHash"] == json!(hash(0xb5));

@@ -26,19 +26,21 @@ pub(super) fn at(
     if !trusted.is_from_root_source() {
         return Ok(chosen.unwrap_or(OWN_FORK).into());
     }
-    forks.await_answer();
+    let (head, _) = source.open(BlockId::Latest)?;
+    if head.hash() == trusted.hash() {
+        forks.await_answer();
+    }
     let mut failure = None;
     if let Some(root_source) = source.root_source()
         && (forks.wants_probe() || forks.disagree_at(header.timestamp))
     {
-        let (head, _) = source.open(BlockId::Latest)?;
-        failure = forks.ask_with_probe(&root_source.through(&head)).err();
+        failure = forks.ask_with_probe(&root_source, &head).err();
     }
     let described = forks.at(header.timestamp);
     // What a source has said holds while it is down, but not once it has proved to be behind.
     match (&described, &failure) {
-        (Some(_), Some(SourceError::OtherBranch(number))) => {
-            return Err(SourceError::OtherBranch(*number).into());
+        (Some(_), Some(SourceError::Lacks(number))) => {
+            return Err(SourceError::Lacks(*number).into());
         }
         (None, _) if forks.disagree_at(header.timestamp) => {
             return Err(failure.unwrap_or(SourceError::TwoForks(header.number)).into());
