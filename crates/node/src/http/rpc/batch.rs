@@ -8,6 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use alloy_primitives::B256;
 use futures_util::future::{join, join_all};
 use jsonrpsee_types::error::{
     OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_big_batch_response,
@@ -21,6 +22,7 @@ use super::methods::{Waits, is_read_of_chain, is_send};
 use super::params::{BlockId, Params};
 use super::request::{Call, Request, refusal, write_reply};
 use super::tags::Tags;
+use super::transactions::block_of;
 use super::{MAX_REQUEST_BYTES, Rpc};
 use crate::http::listener::Caller;
 use crate::source_client::{Pace, SourceError};
@@ -35,6 +37,9 @@ const SLICE: Duration = Duration::from_millis(2);
 /// How long one request waits in all for blocks that are about to come. Nodes that follow one root source
 /// hear of a 12 s block up to 1.2 s apart.
 const ARRIVAL_TIME: Duration = Duration::from_secs(2);
+
+/// ethers reads the block number as it sends a transaction, and goes by that for this long.
+const ETHERS_CACHE_TIME: Duration = Duration::from_millis(250);
 
 /// The end of a request's time, which is left for the calls that need no root source.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
@@ -259,7 +264,12 @@ impl Batch {
                 match (pause, later) {
                     (Some(pause), _) => tokio::time::sleep(pause).await,
                     (None, Some(number)) => self.wait_for(BlockId::Number(number)).await,
-                    (None, None) => self.finish_call(answer.map(|it| it.json)),
+                    (None, None) => {
+                        if let Some(hash) = answer.as_ref().ok().and_then(|it| self.last_sent(it)) {
+                            self.wait_if_mined(hash).await;
+                        }
+                        self.finish_call(answer.map(|it| it.json));
+                    }
                 }
             }
             Need::Tag(tag) => {
@@ -272,6 +282,36 @@ impl Batch {
         if !self.calls.is_empty() {
             self.caller.take_turn().await;
         }
+    }
+
+    /// The hash in this `answer` to the first call, if that is the last to send a transaction.
+    fn last_sent(&self, answer: &SoFar) -> Option<B256> {
+        if self.calls.iter().rposition(is_send) != Some(0) {
+            return None;
+        }
+        serde_json::from_str(&answer.json).ok()
+    }
+
+    /// A chain that mines on demand has mined a `transaction` by the time that its sender hears of it. So we get that
+    /// block first. ethers misses one that comes while it begins to watch, and no other would follow.
+    async fn wait_if_mined(&mut self, transaction: B256) {
+        let Some(root_source) = self.rpc.source.root_source() else { return };
+        if self.rpc.source.open(BlockId::Latest).is_err() {
+            return;
+        }
+        let since = Instant::now();
+        let arrival = async {
+            let block = pass_on(block_of(root_source, transaction), &self.caller).await;
+            if let Ok(Some(number)) = block
+                && self.may_wait_for(number)
+            {
+                self.rpc.heads.wait_for(BlockId::Number(number)).await;
+                tokio::time::sleep_until((self.started + ETHERS_CACHE_TIME).into()).await;
+            }
+        };
+        let end = self.deadline.min(since + self.arrival_time_left);
+        tokio::time::timeout_at(end.into(), arrival).await.ok();
+        self.arrival_time_left = self.arrival_time_left.saturating_sub(since.elapsed());
     }
 
     async fn learn_in_time(&mut self, tag: BlockId) -> Result<(), Error> {

@@ -92,6 +92,14 @@ pub(super) fn send(source: &dyn StateSource, params: &mut Params) -> Result<Answ
     Ok(Answer::PassedOn(Question::new(AnswerSize::Small, ask)))
 }
 
+/// The number of the block in which the source says that it has mined a `transaction`.
+pub(super) fn block_of(root_source: SourceClient, transaction: B256) -> Question<Option<u64>> {
+    Question::new(AnswerSize::Small, move || {
+        let receipt: Option<Object> = root_source.call_unchecked(RECEIPT, json!([transaction]))?;
+        Ok(receipt.and_then(|it| it.get::<U64>("blockNumber")).map(|it| it.to()))
+    })
+}
+
 pub(super) fn count(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     Ok(match blocks::find(source, params.block()?)? {
         Found::Held(header) => {

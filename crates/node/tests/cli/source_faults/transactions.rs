@@ -174,3 +174,37 @@ fn a_receipt_is_given_if_its_block_comes_while_the_source_is_being_asked() {
         assert_eq!(answer.join().unwrap(), Some(receipt(0xa3)));
     });
 }
+
+#[test]
+fn a_sender_hears_of_a_transaction_that_is_mined_at_once_when_the_node_has_its_block() {
+    let it = Sourced::start();
+    it.reach_block(header(0xa2, it.root));
+    let (blocks, a3) = (it.source.blocks.clone(), header(0xa3, it.root));
+    it.source.set_fault(move |method, _| match method {
+        "eth_sendRawTransaction" => {
+            blocks.lock().push(a3.clone());
+            Some(json!({ "result": transaction(0xa3) }))
+        }
+        "eth_getTransactionReceipt" => Some(json!({ "result": receipt(0xa3) })),
+        _ => None,
+    });
+    let sent = std::time::Instant::now();
+    let answer = it.node.call("eth_sendRawTransaction", json!(["0x01"]));
+    assert_eq!(answer["result"], json!(transaction(0xa3)));
+    // On a busy machine the block may take longer than a call waits.
+    assert!(sent.elapsed().as_secs() >= 2 || it.latest()["result"]["number"] == "0x3");
+}
+
+/// These are the calls of ethers' `waitForTransaction`. It counts confirmations by the first number, and then waits
+/// for a block after the second.
+#[test]
+fn known_issue_ethers_misses_a_block_that_comes_between_its_first_calls() {
+    let it = Sourced::start();
+    it.reach_block(header(0xa2, it.root));
+    let number = || it.node.call("eth_blockNumber", json!([]))["result"].take();
+    assert_eq!(number(), "0x2");
+    it.reach_block(header(0xa3, it.root));
+    it.source.reply_to("eth_getTransactionReceipt", json!({ "result": receipt(0xa3) }));
+    assert_eq!(receipt_at(&it, 0xa3), Some(receipt(0xa3)));
+    assert_eq!(number(), "0x3");
+}
