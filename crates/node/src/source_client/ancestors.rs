@@ -79,6 +79,10 @@ impl Ancestors {
             return Ok(hash);
         }
         let depth = self.chain.head.number.saturating_sub(number) as usize;
+        // Only a call that overrides its block's number gets further, and it may go millions of blocks back.
+        if depth as u64 > READABLE_BLOCKS {
+            return self.chain.hash_at(number);
+        }
         while self.hashes.len() <= depth {
             match self.next_parent() {
                 Ok(parent) => self.hashes.push(parent),

@@ -18,7 +18,7 @@ mod search;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, U64};
 use larkspur_chain::TrustedHeader;
@@ -167,6 +167,8 @@ pub(crate) struct SourceClient {
     outlines: Arc<Outlines>,
     parents: Arc<Parents>,
     batches: Arc<Mutex<Batches>>,
+    /// Until when the chain's id is asked for by itself, since a batch with it has failed.
+    unbatched_until: Arc<Mutex<Option<Instant>>>,
     unmined: Arc<Unmined>,
     /// The number of the highest block that a client has been given by its hash.
     highest_given: Arc<AtomicU64>,
@@ -183,6 +185,7 @@ impl SourceClient {
             outlines,
             parents: Arc::new(parents()),
             batches: Arc::default(),
+            unbatched_until: Arc::default(),
             highest_given: Arc::default(),
             unmined,
         }
@@ -237,27 +240,6 @@ impl SourceClient {
         params: Value,
     ) -> Result<T, SourceError> {
         self.client.call(method, params).map_err(|failure| self.explain(failure))
-    }
-
-    /// The result of `method`, if the chain's id after it is ours. Both go in one request if the source takes that,
-    /// so that a balancer gives them to one backend.
-    pub(crate) fn call_on_our_chain<T: DeserializeOwned>(
-        &self,
-        method: &'static str,
-        params: Value,
-    ) -> Result<T, SourceError> {
-        match self.client.call_both((method, params.clone()), ("eth_chainId", json!([]))) {
-            Ok((answer, Ok(theirs))) => {
-                self.ensure_is_our_chain(theirs)?;
-                answer.map_err(|failure| self.explain(failure))
-            }
-            Err(failure) if failure.is_passing() => Err(self.explain(failure)),
-            _ => {
-                let answer = self.call_unchecked(method, params);
-                self.check_chain()?;
-                answer
-            }
-        }
     }
 
     fn explain(&self, failure: CallError) -> SourceError {

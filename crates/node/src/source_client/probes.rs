@@ -68,6 +68,29 @@ impl SourceClient {
         Err(self.explain(failure))
     }
 
+    /// The result of `method`, if the chain's id after it is ours. Both go in one request if the source takes that,
+    /// so that a balancer gives them to one backend. Following needs this, so any failure counts as a refusal.
+    pub(crate) fn call_on_our_chain<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, SourceError> {
+        let may_batch = self.unbatched_until.lock().is_none_or(|until| until <= Instant::now());
+        if may_batch {
+            let both = self.client.call_both((method, params.clone()), ("eth_chainId", json!([])));
+            if let Ok((answer, Ok(theirs))) = both {
+                self.ensure_is_our_chain(theirs)?;
+                return answer.map_err(|failure| self.explain(failure));
+            }
+            *self.unbatched_until.lock() = Some(Instant::now() + self.pause_left() + REVIEW_TIME);
+        }
+        let answer = self.call_unchecked(method, params);
+        if !matches!(answer, Err(SourceError::Unreachable(_) | SourceError::TimedOut(_))) {
+            self.check_chain()?;
+        }
+        answer
+    }
+
     pub(super) fn refuses_batches(&self) -> bool {
         matches!(*self.batches.lock(), Batches::Refused(at) if at.elapsed() < REVIEW_TIME)
     }

@@ -230,6 +230,10 @@ impl Running {
         self.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
     }
 
+    pub(crate) fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub(crate) fn peak_memory_mib(&self) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
         let kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);

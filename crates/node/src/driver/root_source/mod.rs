@@ -11,6 +11,7 @@
 
 mod dispute;
 mod lag;
+mod saved_head;
 mod seen;
 mod throttle;
 
@@ -30,6 +31,7 @@ use ureq::http::Uri;
 
 use self::dispute::Dispute;
 pub(super) use self::lag::Lag;
+use self::saved_head::SavedHead;
 use self::seen::{Seen, Sort};
 use self::throttle::Throttle;
 use super::eth_status;
@@ -59,6 +61,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
     let new_heads =
         eth_status::keep_current(source.clone(), shared.forks.clone(), network.eth, net.clone())?;
     let window = network.retained_roots as usize;
+    let saved_head = SavedHead::start(shared.clone())?;
     let watch = move || {
         let Some((seen, unchecked)) = seen_by_store(&shared, window) else { return };
         let mut watcher = Watcher {
@@ -73,6 +76,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             left_since: None,
             new_branch: unchecked.clone(),
             unchecked,
+            saved_head,
             dispute: None,
             void_above: None,
             throttle: Throttle::OPEN,
@@ -117,7 +121,8 @@ fn seen_by_store(shared: &Shared, window: usize) -> Option<(Seen, Option<Trusted
             {
                 seen.follow(head);
             }
-            let unchecked = reader.source_notes().unchecked.filter(|it| seen.sort(it) == Sort::New);
+            let is_ahead = |it: &_| matches!(seen.sort(it), Sort::New | Sort::OlderBranch);
+            let unchecked = reader.source_notes().unchecked.filter(is_ahead);
             return Some((seen, unchecked));
         }
         thread::sleep(MIN_POLL_INTERVAL);
@@ -153,6 +158,7 @@ struct Watcher {
     unchecked: Option<TrustedHeader>,
     /// The head after the last reorganisation, which the store may not show. It is `unchecked` after a restart.
     new_branch: Option<TrustedHeader>,
+    saved_head: SavedHead,
     dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
     void_above: Option<u64>,
@@ -191,15 +197,17 @@ impl Watcher {
         let is_misdated =
             |ours: &TrustedHeader| self.shared.freshness.is_from_future(ours, Now::unix_ms());
         let sort = self.seen.sort(&head);
-        let is_known = sort == Sort::Same || self.seen.is_abandoned(head.hash());
-        if let Some(newer) = self.unchecked.as_ref().filter(|it| !is_misdated(it))
+        let is_before = |newer: &TrustedHeader| {
+            !is_misdated(newer) && (sort == Sort::Same || head.timestamp_ms < newer.timestamp_ms)
+        };
+        if let Some(newer) = &self.unchecked
             && head.hash() != newer.hash()
-            && (is_known || head.timestamp_ms < newer.timestamp_ms)
+            && (is_before(newer) || self.seen.is_abandoned(head.hash()))
         {
             return Err(SourceError::Behind { now: head.number, before: newer.number });
         }
-        let is_current = matches!(sort, Sort::Same | Sort::New)
-            || self.seen.is_only_outdated_by(is_misdated, &head);
+        let is_current = self.seen.is_only_outdated_by(is_misdated, &head)
+            || matches!(sort, Sort::Same | Sort::New);
         let ours = match self.seen.head() {
             Some(ours) if !is_current => ours.clone(),
             _ => return self.follow(head),
@@ -288,12 +296,15 @@ impl Watcher {
             return Ok(());
         }
 
-        // Reads do not wait for the rest of a branch that turns out to be another chain's.
+        // A head that turns out to be another chain's changes nothing, without a wait for the rest of its branch.
         let source = self.source.clone();
         let shared = self.shared.clone();
+        let saved_head = self.saved_head.clone();
+        let saved_before = self.head_to_save().cloned();
         let note_check = |checked| {
             if let Err(SourceError::OtherChain { .. }) = checked {
                 *shared.awaited_head.lock() = awaited_before;
+                saved_head.set(saved_before.as_ref());
             }
             checked
         };
@@ -301,9 +312,8 @@ impl Watcher {
         *self.shared.linking_since.lock() = Some(Instant::now());
         let newer = Some(head.clone()).filter(|it| !is_next && self.seen.sort(it) != Sort::Same);
         // Linking can take long, and a stop meanwhile must not make the node forget this head.
-        self.unchecked.clone_from(&newer);
         if newer.is_some() {
-            self.save_notes();
+            saved_head.set(newer.as_ref());
         }
         let (mut checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
@@ -318,8 +328,11 @@ impl Watcher {
             checked = note_check(self.ensure_is_of_our_chain(&branch));
         }
         *self.shared.linking_since.lock() = None;
-        let is_settled = matches!(checked, Ok(()) | Err(SourceError::OtherChain { .. }));
-        self.unchecked = if is_settled { None } else { newer };
+        match checked {
+            Ok(()) => self.unchecked = None,
+            Err(SourceError::OtherChain { .. }) => {}
+            Err(_) => self.unchecked = newer,
+        }
         checked?;
         self.ensure_is_undisputed(&branch)?;
         self.tell(branch);
@@ -390,7 +403,10 @@ impl Watcher {
             && !self.is_told(child.parent)
         {
             if parent_among(&fetched, child).is_none() {
+                let start = Instant::now();
                 fetched = self.fetch_before(child, lowest.max(first_new));
+                let root_interval = self.interval * POLLS_PER_INTERVAL;
+                self.throttle.note_round(start.elapsed().div_duration_f64(root_interval));
             }
             let parent = parent_among(&fetched, child).cloned();
             let Some(parent) = parent.or_else(|| self.retry_parent(child)) else { break };
@@ -464,6 +480,8 @@ impl Watcher {
         }
         if replaces_saved || before.is_some_and(|hash| self.seen.is_abandoned(hash)) {
             self.new_branch = branch.last().cloned();
+            self.saved_head.set(self.head_to_save());
+            self.saved_head.flush();
         }
         // The engine goes below its store's block only if it has seen the source leave that.
         if let Some(left) = from_disk
@@ -475,16 +493,18 @@ impl Watcher {
         self.shared.tell(Event::Branch(branch));
     }
 
+    fn head_to_save(&self) -> Option<&TrustedHeader> {
+        self.unchecked.as_ref().or(self.new_branch.as_ref())
+    }
+
     /// Saves what a reorganisation has changed. A store that cannot take that takes no block either, and is tried
     /// again after each poll.
     fn save_notes(&mut self) {
+        self.saved_head.set(self.head_to_save());
         let Some(reader) = self.shared.store.reader() else { return };
-        let abandoned = self.seen.to_save();
-        let unchecked = self.unchecked.as_ref().or(self.new_branch.as_ref());
-        let unchecked = unchecked.map(|it| TrustedHeader::vouched(**it, it.hash()));
+        let abandoned = self.seen.to_save(self.new_branch.as_ref());
         let saved = reader.change_source_notes(|notes| {
             notes.abandoned.clone_from(&abandoned);
-            notes.unchecked.clone_from(&unchecked);
             for tag in [&mut notes.safe, &mut notes.finalized] {
                 tag.take_if(|tag| self.void_above.is_some_and(|last| tag.number > last));
             }

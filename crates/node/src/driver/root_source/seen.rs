@@ -37,6 +37,8 @@ pub(super) struct Seen {
     /// The blocks that were once in `chain`, and are not known to lead to its head.
     abandoned: VecDeque<Abandoned>,
     window: usize,
+    /// The date of the last block of `chain` that was not misdated. It outlasts that block.
+    sound_ms: u64,
 }
 
 impl Seen {
@@ -48,16 +50,17 @@ impl Seen {
         saved: &[Abandoned],
         window: usize,
     ) -> Self {
-        let mut seen = Self { chain: chain.into(), abandoned: VecDeque::new(), window };
+        let mut seen =
+            Self { chain: chain.into(), abandoned: VecDeque::new(), window, sound_ms: 0 };
         let held = held.iter().map(Abandoned::from).filter(|it| !saved.contains(it));
         seen.abandoned =
             held.chain(saved.iter().copied()).filter(|it| seen.get(it.hash).is_none()).collect();
         seen
     }
 
-    /// The abandoned blocks that would pass for new ones if they were forgotten.
-    pub(super) fn to_save(&self) -> Vec<Abandoned> {
-        let ours_ms = self.head().map_or(0, |ours| ours.timestamp_ms);
+    /// The abandoned blocks that would pass for new ones if they were forgotten, beside the `saved` head or ours.
+    pub(super) fn to_save(&self, saved: Option<&TrustedHeader>) -> Vec<Abandoned> {
+        let ours_ms = saved.or(self.head()).map_or(0, |ours| ours.timestamp_ms);
         let mut blocks =
             self.abandoned.iter().copied().filter(|it| it.timestamp_ms >= ours_ms).collect();
         keep_last(&mut blocks, SAVED_BLOCKS);
@@ -110,14 +113,17 @@ impl Seen {
 
     /// Whether nothing speaks against `head` but the dates of blocks that are misdated.
     pub(super) fn is_only_outdated_by(
-        &self,
+        &mut self,
         is_misdated: impl Fn(&TrustedHeader) -> bool,
         head: &TrustedHeader,
     ) -> bool {
+        if let Some(sound) = self.chain.iter().rfind(|it| !is_misdated(it)) {
+            self.sound_ms = sound.timestamp_ms;
+        }
         self.head().is_some_and(&is_misdated)
             && !self.is_ancestor(head)
             && !self.is_abandoned(head.hash())
-            && self.chain.iter().all(|it| it.timestamp_ms <= head.timestamp_ms || is_misdated(it))
+            && self.sound_ms <= head.timestamp_ms
     }
 
     /// Makes `header` our head. Returns whether it is linked to what was known before.

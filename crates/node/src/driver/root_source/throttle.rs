@@ -24,6 +24,14 @@ impl Throttle {
         self.width < BLOCKS_AT_ONCE
     }
 
+    /// Notes a round of calls that took so many root `intervals`. However slow a source is, following makes three
+    /// calls for each block, so catching up may do so too.
+    pub(super) fn note_round(&mut self, intervals: f64) {
+        if self.is_slowing() && (self.width as f64) < intervals * f64::from(1 + CALLS_PER_HEAD) {
+            self.width += 1;
+        }
+    }
+
     /// Notes a poll that has moved the head by so many `blocks`. Returns how many polls to leave out.
     pub(super) fn note_poll(&mut self, blocks: u64) -> u32 {
         let skipped = blocks.saturating_sub(1);
@@ -32,6 +40,15 @@ impl Throttle {
             self.width = BLOCKS_AT_ONCE.min(2 * self.width);
         }
         if self.width == 1 && blocks > 0 { CALLS_PER_HEAD } else { 0 }
+    }
+}
+
+#[test]
+fn a_slow_source_is_asked_for_three_blocks_in_a_root_interval() {
+    for (intervals, width) in [(0.1, 1), (0.3, 1), (0.8, 3), (9.0, BLOCKS_AT_ONCE)] {
+        let mut throttle = Throttle::AFTER_A_PAUSE;
+        (0..20).for_each(|_| throttle.note_round(intervals));
+        assert_eq!(throttle.width, width);
     }
 }
 

@@ -273,7 +273,7 @@ fn an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents() 
 }
 
 /// A node that has once been named a rival of its head, and that rival.
-fn in_a_dispute() -> (Sourced, Value) {
+pub(super) fn in_a_dispute() -> (Sourced, Value) {
     let it = Sourced::start();
     let now = Now::unix_ms() / 1_000;
     it.reach_block(dated(&it, 0xa2, 0xa1, now));

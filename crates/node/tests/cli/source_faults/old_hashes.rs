@@ -93,6 +93,18 @@ fn a_call_reads_all_256_hashes_from_a_far_source_and_the_next_asks_for_none() {
     assert_eq!(calls.load(SeqCst), before);
 }
 
+#[test]
+fn a_call_under_a_much_lower_number_does_not_fetch_the_headers_between() {
+    let (it, model) = joined();
+    serve(&it, &model, |_, block| {
+        if block["number"] != "0x64" {
+            block.take();
+        }
+    });
+    let params = json!([{ "data": READ_ONE }, "latest", {}, { "number": U64::from(300) }]);
+    assert_eq!(it.node.call("eth_call", params)["result"], json!(numbered_hash(100)));
+}
+
 /// Other backends get every probe and every call for the chain's id, and the state records no hashes.
 #[test]
 fn known_issue_a_backend_of_another_chain_gives_its_block_for_a_number_that_is_over_128_old() {

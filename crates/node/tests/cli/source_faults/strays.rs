@@ -7,7 +7,7 @@ use larkspur_sync::Now;
 use serde_json::{Value, json};
 
 use super::Sourced;
-use super::late_heads::dated;
+use super::late_heads::{dated, in_a_dispute};
 use crate::common::USER;
 
 /// Waits until the node calls its source behind. It must not give the `late` block meanwhile.
@@ -36,8 +36,20 @@ fn a_head_from_the_future_lets_no_late_backend_take_the_node_back() {
 }
 
 #[test]
+fn nor_do_so_many_such_blocks_that_the_node_knows_no_other() {
+    let it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    it.reach_block(dated(&it, 0xa2, 0xa1, now + 1));
+    it.source.blocks.lock().push(dated(&it, 0xa9, 0xa8, now + 5_000));
+    it.node.wait_until("A9", |status| status["head"] == 9 || status["number"] == 9);
+    let late = dated(&it, 0xa0, 0x9f, now - 1);
+    *it.source.blocks.lock() = vec![late.clone()];
+    assert_is_refused(&it, &late);
+}
+
+#[test]
 fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reached() {
-    for seconds_later in [0, 1] {
+    for (b2_later, b3_later) in [(0, 0), (1, 1), (0, 1)] {
         let mut it = Sourced::start();
         let now = Now::unix_ms() / 1_000;
         let unreachable = |name, parent, second| {
@@ -46,11 +58,14 @@ fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reac
             block
         };
         let a2 = unreachable(0xa2, 0xa1, now);
-        let branch = [(0xb2, 0xa1), (0xb3, 0xb2)]
-            .map(|(name, parent)| unreachable(name, parent, now + seconds_later));
+        let b2 = unreachable(0xb2, 0xa1, now + b2_later);
+        let b3 = unreachable(0xb3, 0xb2, now + b3_later);
         it.source.blocks.lock().push(a2.clone());
         it.node.wait_until("A2", |status| status["head"] == 2);
-        it.source.blocks.lock().extend(branch);
+        it.source.blocks.lock().push(b2.clone());
+        it.name_as_latest(&b2, 6);
+        it.source.set_fault(|_, _| None);
+        it.source.blocks.lock().push(b3);
         for is_last in [false, true] {
             it.node.wait_until("B3", |status| status["head"] == 3);
             it.node.stop();
@@ -82,6 +97,15 @@ fn a_head_of_another_chain_is_not_followed_though_other_backends_give_our_chain_
 }
 
 #[test]
+fn a_head_that_cannot_be_linked_is_followed_however_the_source_fails_batches() {
+    for status in [400, 401, 408, 429] {
+        let it = Sourced::start();
+        it.source.set_batcher(move |_, _| json!({ "status": status }));
+        it.reach(0xa9, 0xa8);
+    }
+}
+
+#[test]
 fn a_pending_nonce_is_not_taken_from_a_backend_of_another_chain() {
     let it = Sourced::start();
     // It gets each request that asks for a nonce, and no other.
@@ -91,6 +115,63 @@ fn a_pending_nonce_is_not_taken_from_a_backend_of_another_chain() {
     });
     let answer = it.node.call("eth_getTransactionCount", json!([USER, "pending"]));
     assert!(answer["error"].to_string().contains("on chain 8"), "{answer}");
+}
+
+#[test]
+fn a_stop_does_not_forget_a_head_of_an_older_branch_that_is_being_linked() {
+    let mut it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    let a2 = dated(&it, 0xa2, 0xa1, now + 500);
+    it.reach_block(a2.clone());
+    it.source.set_fault(|_, params| {
+        let is_for_parent = params[0] == json!(B256::repeat_byte(0xb2));
+        is_for_parent.then(|| json!({ "status": 429, "retry-after": 60 }))
+    });
+    it.source.add(&[(0xb2, 0xa1, it.root), (0xb3, 0xb2, it.root)]);
+    it.node.wait_for_log("status: 429");
+    it.node.stop();
+    it.source.blocks.lock().truncate(2);
+    it.node = Sourced::run(&it.place, &it.source);
+    assert_is_refused(&it, &a2);
+}
+
+/// Puts the source on another chain, whose head is dated after any of ours. It asks for a pause at that one's parent.
+fn move_to_another_chain(it: &Sourced, pause_seconds: u64) {
+    let foreign = dated(it, 0xf9, 0xf8, Now::unix_ms() / 1_000 + 500);
+    let is_told = AtomicBool::new(false);
+    it.source.set_fault(move |method, _| {
+        Some(match method {
+            "eth_chainId" => {
+                is_told.store(true, SeqCst);
+                json!({ "result": "0x8" })
+            }
+            "eth_getBlockByHash" if pause_seconds > 0 && is_told.load(SeqCst) => {
+                json!({ "status": 429, "retry-after": pause_seconds })
+            }
+            _ => json!({ "result": foreign }),
+        })
+    });
+}
+
+#[test]
+fn a_head_of_another_chain_does_not_end_a_dispute() {
+    let (it, _) = in_a_dispute();
+    move_to_another_chain(&it, 0);
+    it.node.wait_until("chain 8", |status| status["reason"].to_string().contains("on chain 8"));
+    it.source.set_fault(|_, _| None);
+    let a2 = it.source.blocks.lock()[1].clone();
+    assert_is_refused(&it, &a2);
+}
+
+#[test]
+fn nor_does_it_outlast_a_stop_while_it_is_being_linked() {
+    let it = Sourced::start();
+    move_to_another_chain(&it, 60);
+    it.node.wait_for_log("status: 429");
+    it.node.wait_for("following");
+    it.node.stop();
+    it.source.set_fault(|_, _| None);
+    Sourced::run(&it.place, &it.source).wait_for_block(1);
 }
 
 /// A single machine says just the same at a real reorganisation.
