@@ -55,6 +55,7 @@ impl Source {
             };
             let batcher = current_batcher.lock().clone();
             let reply = tokio::task::block_in_place(|| match request.as_array() {
+                Some(calls) if is_for_handshake(calls) => calls.iter().map(answer).collect(),
                 Some(calls) => batcher(calls, &answer),
                 None => answer(&request),
             });
@@ -102,6 +103,13 @@ impl Drop for Source {
         // A fault may still block a call.
         self.runtime.take().unwrap().shutdown_background();
     }
+}
+
+/// A node sends these batches on a thread of their own, at any moment after its start. So no test's batcher sees them.
+fn is_for_handshake(calls: &[Value]) -> bool {
+    let [question, check] = calls else { return false };
+    check["method"] == "eth_chainId"
+        && (question["method"] == "net_version" || question["params"][0] == "0x0")
 }
 
 pub(crate) fn block((name, parent, root): (u8, u8, B256)) -> Value {
