@@ -8,9 +8,11 @@ Fixed, but in part only if a balancer splits or refuses batches. Found by a test
 
 **Fix.** The network id, the genesis and a pending nonce go in one batch with it. So does a call for a new head by its hash, if no parent hash links that head to the node's blocks.
 
-**Cost.** The first head, and one after a gap, take two more calls and one more round trip. A source that takes no batches gets one refused request before each of these calls.
+**The first version** asked call by call only after a plain refusal. A tester of the fix showed that a source which fails batches with HTTP 401, 429 or silence then gave no head. Now any failure of a batch counts, for a minute.
+
+**Cost.** The first head, and one after a gap, take two more calls and one more round trip. A source that takes no batches gets one refused request a minute at most for following, and one for nonces.
 
 **What is left.** A head that no backend of our chain has may also be of a reorganisation that they have not heard of. So reads stop until our chain has a block that is no older.
-If batches are split or refused, [nothing ties two answers to one backend](late-backend-denies-a-transaction.md#what-no-question-can-settle). A wrong network id or genesis then stays until a restart.
+If batches are split or refused, or one has just failed, [nothing ties two answers to one backend](late-backend-denies-a-transaction.md#what-no-question-can-settle). A wrong network id or genesis then stays until a restart.
 
 **Test.** `a_head_of_another_chain_is_not_followed_though_other_backends_give_our_chain_id` and `a_pending_nonce_is_not_taken_from_a_backend_of_another_chain`, which both fail without the fix.

@@ -6,7 +6,7 @@ Fixed for `BLOCKHASH`, and for the blocks that the state records. Open for older
 
 **Cause.** Below 128 blocks the node took the source's word.
 
-**Fix.** `BLOCKHASH` [never does](old-block-hashes-time-out.md), which has the cost too. Other lookups by number use the state's record of the last 8,191 hashes, if the chain has one.
+**Fix.** `BLOCKHASH` [never does](old-block-hashes-time-out.md) for the 256 blocks before the call's own. Other lookups by number use the state's record of the last 8,191 hashes, if the chain has one.
 
 **What is left.** A header names no chain, so only the headers between it and ours show whose it is. That is one call for each block, and millions for an old one. Without them, each reply of such a balancer is one that a sound source could give.
 Asking twice would only make it rarer. The wrong block is not kept under its number, so the next call is right.

@@ -8,6 +8,8 @@ Fixed. Found by a tester of clients and connectors.
 
 **Fix.** The head after any reorganisation stays saved, in the place of [one that is being linked](stop-forgets-a-head.md). After a start the node follows no head that is dated before it, or that it has seen abandoned.
 
+**The first version** dropped an abandoned block from the disk once the newest head was dated later, though that head was not the saved one. A tester of the fix found that.
+
 **Cost.** After such a start, not even the common ancestor is read until the source has got that far again.
 
 **Test.** `restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reached`, which fails without the fix.

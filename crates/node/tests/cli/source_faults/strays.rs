@@ -6,9 +6,11 @@ use alloy_primitives::B256;
 use larkspur_sync::Now;
 use serde_json::{Value, json};
 
-use super::Sourced;
 use super::late_heads::{dated, in_a_dispute};
+use super::{NETWORK, Sourced};
 use crate::common::USER;
+use crate::harness::Place;
+use crate::source::Source;
 
 /// Waits until the node calls its source behind. It must not give the `late` block meanwhile.
 fn assert_is_refused(it: &Sourced, late: &Value) {
@@ -47,9 +49,23 @@ fn nor_do_so_many_such_blocks_that_the_node_knows_no_other() {
     assert_is_refused(&it, &late);
 }
 
+/// That is also how a node gets away from a first head that is a stray.
+#[test]
+fn known_issue_a_node_that_starts_with_only_future_blocks_follows_a_backend_that_is_behind_them_all()
+ {
+    let (place, source) = (Place::new(), Source::start());
+    place.write("network.toml", NETWORK);
+    let it =
+        Sourced { node: Sourced::run(&place, &source), source, place, root: B256::repeat_byte(1) };
+    it.source.blocks.lock().push(dated(&it, 0xa9, 0xa8, Now::unix_ms() / 1_000 + 5_000));
+    it.node.wait_until("A9", |status| status["head"] == 9);
+    it.source.add(&[(0xa2, 0xa1, it.root)]);
+    it.node.wait_until("A2", |status| status["head"] == 2);
+}
+
 #[test]
 fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reached() {
-    for (b2_later, b3_later) in [(0, 0), (1, 1), (0, 1)] {
+    for (b2_later, b3_later, restarts) in [(0, 0, 2), (1, 1, 2), (0, 1, 1)] {
         let mut it = Sourced::start();
         let now = Now::unix_ms() / 1_000;
         let unreachable = |name, parent, second| {
@@ -66,10 +82,10 @@ fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reac
         it.name_as_latest(&b2, 6);
         it.source.set_fault(|_, _| None);
         it.source.blocks.lock().push(b3);
-        for is_last in [false, true] {
+        for restart in 1..=restarts {
             it.node.wait_until("B3", |status| status["head"] == 3);
             it.node.stop();
-            if is_last {
+            if restart == restarts {
                 it.source.blocks.lock().truncate(2);
             }
             it.node = Sourced::run(&it.place, &it.source);
