@@ -7,6 +7,7 @@ Open. Found by a tester of clients.
 **Cause.** Calls that are passed on are bounded in how many are open, and not in their rate. They share the provider's key with the polls.
 
 **Not built.** A source does not say what its quota is until it is spent, nor whether it is of a second or a month. A rate that is learnt from HTTP 429 would be far too low after one that another user of the key had caused.
+Until its first refusal, a source with a quota answers exactly as one without. So a node that never spends one must hold back the clients of every source.
 A sound fix needs the operator to give the rate, or a second URL for clients' calls.
 
 **Test.** `known_issue_one_client_can_spend_the_sources_whole_quota`.
