@@ -4,14 +4,17 @@
 //! tell then: the last commit has that of the accounts, and each account that of its storage. Pages are
 //! dropped only if the rest of their tree has that hash, so this can fail, but cannot be wrong.
 
+use std::collections::BTreeSet;
 use std::iter;
 
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
 use super::debts::interrupted;
+use super::inventory::listed_in_damaged_inventories;
 use crate::Result;
-use crate::index::{Cell, Undo, Without, pages_under};
+use crate::files::LogPosition;
+use crate::index::{Cell, IndexedPage, Undo, Without, pages_under};
 use crate::shared::Shared;
 
 /// So many choices of scattered pages are tried for a tree. That is every choice among 20 pages, or any one among a million.
@@ -24,15 +27,25 @@ const MAX_HASHES: usize = 8 * MAX_TRIES;
 const STEP_HASHES: usize = 1 << 16;
 
 pub(super) struct Search<'a> {
-    pub shared: &'a Shared,
+    shared: &'a Shared,
     /// Only pages in the files before this one can have come back. Without it, none can.
-    pub doubtful_before: Option<u32>,
-    pub go_on: &'a dyn Fn() -> bool,
+    doubtful_before: Option<u32>,
+    /// The records that seem live by what is left of the inventories, once a tree has needed that.
+    listed: Option<BTreeSet<LogPosition>>,
+    go_on: &'a dyn Fn() -> bool,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    pub(super) fn new(
+        shared: &'a Shared,
+        doubtful_before: Option<u32>,
+        go_on: &'a dyn Fn() -> bool,
+    ) -> Self {
+        Self { shared, doubtful_before, listed: None, go_on }
+    }
+
     /// Drops the pages without which `tree` has `root`. Returns whether it then has that root.
-    pub(super) fn settle(&self, tree: Tree, root: B256) -> Result<bool> {
+    pub(super) fn settle(&mut self, tree: Tree, root: B256) -> Result<bool> {
         let Some(deleted) = self.find(tree, root)? else { return Ok(false) };
         for path in &deleted {
             self.shared.index.write().set(tree, path, Cell::Empty, Undo::Replace);
@@ -41,18 +54,44 @@ impl Search<'_> {
     }
 
     /// Tries choices among the older pages of `tree`.
-    fn find(&self, tree: Tree, root: B256) -> Result<Option<Vec<Path>>> {
+    fn find(&mut self, tree: Tree, root: B256) -> Result<Option<Vec<Path>>> {
         let index = self.shared.index.read();
         let mut older = Vec::new();
         pages_under(&index, (tree, Path::ROOT), index.root(tree), |page| {
             if page.stored.records().all(|record| Some(record.start.file) < self.doubtful_before) {
-                older.push(page.path);
+                older.push(page);
             }
         });
-        let mut without = Without::new(&index, tree);
-        for choice in choices(older.len()) {
+        let none = BTreeSet::new();
+        let found = self.find_near(&none, &older, Without::new(&index, tree), root)?;
+        if found.is_some() || older.is_empty() {
+            return Ok(found);
+        }
+        let listed = match self.listed.take() {
+            Some(listed) => listed,
+            None => listed_in_damaged_inventories(&self.shared.log, self.go_on)?,
+        };
+        let listed = self.listed.insert(listed);
+        if listed.is_empty() {
+            return Ok(None);
+        }
+        let is_unlisted = |at: &usize| !listed.contains(&older[*at].stored.base().start);
+        let unlisted = (0..older.len()).filter(is_unlisted).collect();
+        self.find_near(&unlisted, &older, Without::new(&index, tree), root)
+    }
+
+    /// Tries the choices of indexes into `older` that differ little from `guess`.
+    fn find_near(
+        &self,
+        guess: &BTreeSet<usize>,
+        older: &[IndexedPage],
+        mut without: Without<'_>,
+        root: B256,
+    ) -> Result<Option<Vec<Path>>> {
+        for difference in choices(older.len()).map(BTreeSet::from_iter) {
             let steps = without.hashes / STEP_HASHES;
-            let paths = Vec::from_iter(choice.iter().map(|at| older[*at]));
+            let choice = guess.symmetric_difference(&difference);
+            let paths = Vec::from_iter(choice.map(|at| older[*at].path));
             if without.root(&paths) == Some(root) {
                 return Ok(Some(paths));
             }

@@ -22,7 +22,7 @@ pub(super) fn drop_unnamed(replayed: &Replayed, go_on: &dyn Fn() -> bool) -> Res
     let Replayed { shared, meta, noted_base, has_other_codes, doubtful_before, .. } = replayed;
     let root = noted_base.as_ref().map_or(meta.root, |base| base.root);
     prune(&mut shared.index.write());
-    let search = Search { shared, doubtful_before: *doubtful_before, go_on };
+    let mut search = Search::new(shared, *doubtful_before, go_on);
     if !search.settle(Tree::Accounts, root)? {
         return Ok(doubtful_before.map(|_| Tree::Accounts));
     }

@@ -3,6 +3,7 @@
 
 use std::fmt::Write;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -329,13 +330,36 @@ fn one_that_has_lost_its_snapshot_keeps_its_root() {
     });
 }
 
-fn damage_inventories(disk: &SimFs) {
+/// The file and the bytes of each inventory.
+fn inventories(disk: &SimFs) -> Vec<(PathBuf, Range<usize>)> {
     const INVENTORY: u8 = 10;
+    let mut all = Vec::new();
     for path in disk.files().into_iter().filter(|path| is_log(path)) {
         let records = StoreFile::read(disk, &path).records;
-        for inventory in records.iter().filter(|record| record.payload[0] == INVENTORY) {
-            disk.flip_bit(&path, inventory.at.end - 1);
+        let inventories = records.iter().filter(|record| record.payload[0] == INVENTORY);
+        all.extend(inventories.map(|record| (path.clone(), record.at.clone())));
+    }
+    all
+}
+
+fn erase_inventories(disk: &SimFs) {
+    for (path, at) in inventories(disk) {
+        let mut bytes = disk.read(&path);
+        bytes[at].fill(0);
+        disk.replace(&path, Some(bytes));
+    }
+}
+
+#[test]
+fn one_that_has_lost_its_snapshot_and_a_bit_of_each_inventory_keeps_its_root() {
+    let released = Released::unpack(10);
+    for name in WITH_ROOT.into_iter().filter(|name| released.has(name)) {
+        let disk = released.disk(name);
+        for (path, at) in inventories(&disk) {
+            disk.flip_bit(&path, at.end - 1);
         }
+        let store = rebuilt(&disk, &options());
+        assert_eq!(store.audit(|_| {}).unwrap().header, released.header(4), "{name}");
     }
 }
 
@@ -348,7 +372,7 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
     let mut lost = Vec::new();
     for name in WITH_ROOT.into_iter().filter(|name| released.has(name)) {
         let disk = released.disk(name);
-        damage_inventories(&disk);
+        erase_inventories(&disk);
         let store = rebuilt(&disk, &options());
         assert_eq!(store.root(), released.header(4).root, "the accounts of {name}");
         if store.head() == Some(released.header(4)) {
@@ -365,7 +389,7 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
 fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_needs() {
     let released = Released::unpack(10);
     let (disk, sound) = (released.disk("aged"), open("aged", &released.disk("aged")));
-    damage_inventories(&disk);
+    erase_inventories(&disk);
     disk.replace(Path::new("/state/index"), None);
     let report = disk.repair_store(options()).unwrap().to_string();
     let mut store = disk.open_store(options()).unwrap();
@@ -394,7 +418,7 @@ fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_compact
     let mut store = open("aged", &disk);
     let (_, moments) = disk.record(|| while store.maintain().unwrap() {});
     let deletions = crate::deletions::copies(&disk);
-    damage_inventories(&disk);
+    erase_inventories(&disk);
     for (path, record) in deletions {
         disk.flip_bit(&path, record.at.end - 1);
     }
