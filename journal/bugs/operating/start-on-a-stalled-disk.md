@@ -1,6 +1,6 @@
 # A start or a reload on a stalled disk raised no alert
 
-Fixed in part. A tester of the tools found it, with `fsfreeze`.
+Fixed. A tester of the tools found it, with `fsfreeze`.
 
 **How it showed.** A node that was started on a frozen disk answered scrapes with no series by which any alert could fire. One that was reloaded there said `starting` for as long as the stall lasted.
 
@@ -8,6 +8,12 @@ Fixed in part. A tester of the tools found it, with `fsfreeze`.
 
 **Fix.** `larkspur_synced` and `larkspur_reason` are there from the first moment, and `LarkspurNotStarting` fires after a quarter of an hour.
 
-**Open.** The reason is still `starting`. A time limit would call the opening of a large store a stall. To tell the two apart takes a thread that probes the disk meanwhile, which was not built.
+A time limit would call the opening of a large store a stall. So during a start or a reload a thread writes and syncs one byte in the data folder each second, from the first second on.
+While that has taken over 4 s, the reason is `disk_stalled`, and `larkspur_stuck` is 1.
 
-**Tests.** `probes_are_answered_while_the_store_is_still_being_opened` reads those series, and `ops/alerts.test.yml` has the alert.
+The first fix had also made `larkspur pin` report `starting` for ever, which raised the alert. It has none of these series again.
+
+**Cost.** One small sync a second during a slow start. `/status` still waits for the first node, so at a first start only `/ready` and `/metrics` name the stall.
+
+**Tests.** `a_reload_names_the_disk_for_as_long_as_that_is_stalled` and `so_does_a_start`, in `crates/node/tests/cli/blocked.rs`, where pipes stand for the stalled files.
+`probes_are_answered_while_the_store_is_still_being_opened` reads those series, and `ops/alerts.test.yml` has the alert.

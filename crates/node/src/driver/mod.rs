@@ -254,6 +254,11 @@ impl Node {
         Ok(handle)
     }
 
+    /// Has it name a stalled disk also while it stops, and while another is started in its place.
+    pub fn probe_disk(&self, datadir: &DataDir) -> crate::Probing {
+        self.shared.disk_probe.start(datadir)
+    }
+
     /// Has a node that has stopped report that it is stuck, and `why` none can be started in its place.
     pub fn report_failed_start(&self, why: &str) {
         *self.shared.start_failure.lock() = Some(why.to_owned());

@@ -12,12 +12,10 @@ use larkspur_sync::{Now, Phase};
 use super::clock::is_ahead_of_most;
 use super::shared::Shared;
 use crate::Reason;
+use crate::disk_probe::STALLED_SYNC;
 use crate::source_client::SourceError;
 
-/// A checkpoint does no computing, so one that takes this long is waiting for the disk.
-const STALLED_CHECKPOINT: Duration = Duration::from_secs(4);
-
-/// A write also hashes. The longest, of a whole window of blocks, takes one slow core 18 s.
+/// Unlike a checkpoint, a write hashes. The longest, of a whole window of blocks, takes one slow core 18 s.
 const STALLED_WRITE: Duration = Duration::from_secs(30);
 
 /// A change of peers or of the pivot can stop useful replies for a moment, but not for this long.
@@ -162,6 +160,7 @@ fn disk_trouble(shared: &Shared) -> Option<Reason> {
         Some(Error::NeedsRoom(needed)) => Some(Reason::NoRoomToHeal(needed)),
         Some(Error::Damaged(_)) => Some(Reason::Repairing),
         Some(error) => Some(Reason::DiskFailed(error.to_string())),
+        None if shared.disk_probe.is_stalled() => Some(Reason::DiskStalled),
         None if !shared.store.is_open() => Some(Reason::Starting),
         None if !shared.has_reported_store.load(SeqCst) => Some(Reason::Starting),
         None if is_stalled(shared) => Some(Reason::DiskStalled),
@@ -171,6 +170,6 @@ fn disk_trouble(shared: &Shared) -> Option<Reason> {
 
 fn is_stalled(shared: &Shared) -> bool {
     // Once caught up, a write is of one block.
-    let limit = if shared.store.is_ready() { STALLED_CHECKPOINT } else { STALLED_WRITE };
-    shared.checkpointing.stalled() > STALLED_CHECKPOINT || shared.writing.stalled() > limit
+    let limit = if shared.store.is_ready() { STALLED_SYNC } else { STALLED_WRITE };
+    shared.checkpointing.stalled() > STALLED_SYNC || shared.writing.stalled() > limit
 }

@@ -21,6 +21,7 @@ use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
 use super::root_source::Lag;
 use super::stopwatch::Stopwatch;
+use crate::disk_probe::DiskProbe;
 use crate::source_client::Forks;
 use crate::supervisor::Access;
 use crate::{HeadLog, Passed, Settings};
@@ -37,6 +38,7 @@ pub(super) struct Shared {
     /// The write and the checkpoint that are under way.
     pub writing: Stopwatch,
     pub checkpointing: Stopwatch,
+    pub disk_probe: DiskProbe,
     pub own_delay: Mutex<OwnDelay>,
     /// Whether the engine's reports tell of the store yet. Until then their figures are all zero.
     pub has_reported_store: AtomicBool,
@@ -89,6 +91,7 @@ impl Shared {
             store: Arc::new(store),
             writing: Stopwatch::default(),
             checkpointing: Stopwatch::default(),
+            disk_probe: DiskProbe::default(),
             own_delay: Mutex::default(),
             has_reported_store: AtomicBool::new(false),
             report: Mutex::default(),

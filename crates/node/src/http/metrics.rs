@@ -10,15 +10,25 @@ use prometheus::{Counter, Gauge, Opts, Registry, Result, TEXT_FORMAT, TextEncode
 use super::rpc::RpcMetrics;
 use crate::{Reason, Report, Reputation, State};
 
-/// Without a report the node is starting, and little else is known of it.
-pub(super) fn respond(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Response {
-    match encode(commit, report, rpc) {
+/// Without a report there is no node. If one is to come, `why_not` says what keeps it.
+pub(super) fn respond(
+    commit: &str,
+    report: Option<&Report>,
+    why_not: Option<&Reason>,
+    rpc: &RpcMetrics,
+) -> Response {
+    match encode(commit, report, why_not, rpc) {
         Ok(text) => ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn encode(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Result<String> {
+fn encode(
+    commit: &str,
+    report: Option<&Report>,
+    why_not: Option<&Reason>,
+    rpc: &RpcMetrics,
+) -> Result<String> {
     let registry = Registry::new();
     rpc.register(&registry)?;
     let build = named("build_info", "1, with the program's version and commit.")
@@ -30,7 +40,7 @@ fn encode(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Result<Str
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
     let known = report.into_iter().flat_map(|report| [gauges(report), labelled(report)].concat());
-    for (opts, value) in state(report).into_iter().chain(known) {
+    for (opts, value) in state(report, why_not).into_iter().chain(known) {
         if let Some(value) = value {
             let gauge = Gauge::with_opts(opts)?;
             gauge.set(value);
@@ -49,12 +59,19 @@ fn named(name: &str, help: &str) -> Opts {
     Opts::new(name, help).namespace("larkspur")
 }
 
-fn state(report: Option<&Report>) -> [(Opts, Option<f64>); 2] {
+fn state(report: Option<&Report>, why_not: Option<&Reason>) -> Vec<(Opts, Option<f64>)> {
     let is_synced = report.is_some_and(|report| report.state == State::Synced);
-    let code = report.map_or(Reason::Starting.code(), |report| &report.reason_code);
+    let code = report.map(|report| report.reason_code.as_str()).or(why_not.map(Reason::code));
+    let Some(code) = code else { return Vec::new() };
+    let is_stuck = match report {
+        Some(report) => report.advice.is_some(),
+        None => why_not.and_then(Reason::advice).is_some(),
+    };
+    let stuck = named("stuck", "1 if the node cannot go on. /status says why.");
     let reason = named("reason", "1 for what the node is doing or waiting for.");
-    [
+    vec![
         (named("synced", "1 if the node answers reads."), Some(f64::from(is_synced))),
+        (stuck, Some(f64::from(is_stuck))),
         (reason.const_label("reason", code), Some(1.0)),
     ]
 }
@@ -66,7 +83,6 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
     let count = |count: u64| Some(count as f64);
     let room_bytes = report.disk_room_bytes.map(|bytes| bytes as f64);
     [
-        ("stuck", "1 if the node cannot go on. /status says why.", flag(report.advice.is_some())),
         ("reachable", "1 if other nodes can connect to it.", status.reachable.and_then(flag)),
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),

@@ -77,7 +77,7 @@ impl Pinned {
         Router::new()
             .route("/", rpc.route(page))
             .route("/status", get(Json(status)))
-            .route("/metrics", get(async move || metrics::respond(commit, None, &calls)))
+            .route("/metrics", get(async move || metrics::respond(commit, None, None, &calls)))
             .route("/health", get("ok\n"))
             .route("/ready", get((StatusCode::SERVICE_UNAVAILABLE, NOT_A_NODE)))
     }

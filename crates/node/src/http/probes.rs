@@ -16,7 +16,8 @@ use parking_lot::RwLock;
 use super::metrics;
 use super::rpc::RpcMetrics;
 use super::site::Site;
-use crate::Reason;
+use crate::disk_probe::DiskProbe;
+use crate::{DataDir, Probing, Reason};
 
 /// The engine waits for neither the disk nor peers, and steps many times a second.
 const MAX_ENGINE_SILENCE: Duration = Duration::from_secs(60);
@@ -26,13 +27,23 @@ const MAX_ENGINE_SILENCE: Duration = Duration::from_secs(60);
 pub struct Probes {
     commit: &'static str,
     site: Arc<RwLock<Option<Arc<Site>>>>,
+    disk: DiskProbe,
     pub(super) calls: RpcMetrics,
 }
 
 impl Probes {
     /// For a program that was built from `commit`, and whose node has not started yet.
     pub fn new(commit: &'static str) -> Self {
-        Self { commit, site: Arc::default(), calls: RpcMetrics::new() }
+        Self { commit, site: Arc::default(), disk: DiskProbe::default(), calls: RpcMetrics::new() }
+    }
+
+    /// Has them name a stalled disk while there is no node.
+    pub fn probe_disk(&self, datadir: &DataDir) -> Probing {
+        self.disk.start(datadir)
+    }
+
+    fn why_no_node(&self) -> Reason {
+        if self.disk.is_stalled() { Reason::DiskStalled } else { Reason::Starting }
     }
 
     /// From now on they answer for `site`.
@@ -64,7 +75,7 @@ async fn health(probes: State<Probes>) -> (StatusCode, String) {
 }
 
 async fn ready(probes: State<Probes>) -> (StatusCode, String) {
-    match probes.site().map_or(Err(Reason::Starting), |site| site.node.readable()) {
+    match probes.site().map_or_else(|| Err(probes.why_no_node()), |site| site.node.readable()) {
         Ok(_) => (StatusCode::OK, "synced\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("syncing: {reason}\n")),
     }
@@ -72,5 +83,5 @@ async fn ready(probes: State<Probes>) -> (StatusCode, String) {
 
 async fn scrape(probes: State<Probes>) -> Response {
     let report = probes.site().map(|site| site.monitor.report());
-    metrics::respond(probes.commit, report.as_ref(), &probes.calls)
+    metrics::respond(probes.commit, report.as_ref(), Some(&probes.why_no_node()), &probes.calls)
 }

@@ -78,18 +78,35 @@ fn a_node_that_is_stuck_while_it_starts_ends_on_a_signal() {
     assert!(node.wait().unwrap().success());
 }
 
+/// Has a start and the probe of the disk block, as on a stalled disk. Opening a pipe does that.
+fn stall_disk(place: &Place) {
+    fs::create_dir_all(place.path("data")).unwrap();
+    for name in ["data/node.key", "data/probe.larkspur-draft"] {
+        fs::remove_file(place.path(name)).ok();
+        rustix::fs::mkfifoat(CWD, place.path(name), Mode::RUSR | Mode::WUSR).unwrap();
+    }
+}
+
 #[test]
-fn known_issue_a_reload_on_a_stalled_disk_names_the_disk() {
+fn a_reload_names_the_disk_for_as_long_as_that_is_stalled() {
     let place = Place::new();
     let node = place.start(RUN);
-    let key = place.path("data/node.key");
-    fs::remove_file(&key).unwrap();
-    rustix::fs::mkfifoat(CWD, &key, Mode::RUSR | Mode::WUSR).unwrap();
+    stall_disk(&place);
     begin_reload(&place, &node);
-    let _is_being_read = File::options().write(true).open(key).unwrap();
-    // A running node names a stall in half of this time.
-    std::thread::sleep(std::time::Duration::from_secs(8));
-    assert_eq!(node.status()["reason_code"], "starting");
+    node.wait_for("disk_stalled");
+    // The start goes on waiting for its key, as it would for a large store.
+    fs::read(place.path("data/probe.larkspur-draft")).unwrap();
+    node.wait_for("starting");
+}
+
+#[test]
+fn so_does_a_start() {
+    let place = Place::new();
+    stall_disk(&place);
+    let http = TcpListener::bind("127.0.0.77:0").unwrap().local_addr().unwrap();
+    let node = place.start_on(&format!("{RUN} --http {http}"), http);
+    wait_until("it names the disk", || node.metrics().contains(r#"{reason="disk_stalled"} 1"#));
+    assert!(node.metrics().contains("\nlarkspur_stuck 1"));
 }
 
 #[test]

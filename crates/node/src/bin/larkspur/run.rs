@@ -104,11 +104,13 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let mut display = Display::start(&args.logging)?;
     let (server, starting) =
         Server::start_without_node(listener, access, settings.memory_bytes, &probes)?;
+    let probing = probes.probe_disk(&datadir);
     let mut launcher = Launcher { datadir, settings, server, starting };
     let node = launcher.start_first_node(&network)?;
     let address_file = AddressFile::write(launcher.datadir.path(), launcher.server.addr())
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
     let mut running = launcher.serve(node, network)?;
+    drop(probing);
     if let Some(server) = &probe_server {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
@@ -119,6 +121,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let mut file = NetworkFile::new(args.network, launcher.settings.clone());
     while let Some(network) = running.watch(&mut display, &mut file, &mut signals) {
         info!("taking the new network file");
+        let _probing = running.node.probe_disk(&launcher.datadir);
         running.node.stop();
         let Some((node, network)) = launcher.restart(network, &running, &signals) else {
             break;
