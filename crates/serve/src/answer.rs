@@ -95,7 +95,7 @@ fn answer_on<S: Sink>(
             codes(reader, hashes, *bytes, budget).map(Answer::from)
         }
         (Request::GetOutlines { tree, paths, .. }, _) => {
-            outlines(&reader.working(), *tree, paths, budget).map(Answer::from)
+            outlines(&reader.working().with_orphans(), *tree, paths, budget).map(Answer::from)
         }
         _ if request.is_for_pieces() => {
             pieces::answer::<S>(&reader.sources(), recent, request, encoding, budget)

@@ -50,4 +50,11 @@ impl Held {
         }
         (base < floor && self.position.progress().highest_target >= floor).then_some(floor)
     }
+
+    /// The base, if damage has cost some of it and nothing of a later root has been written.
+    pub(crate) fn damaged_base(&self) -> Option<&TrustedHeader> {
+        let base = self.position.base().filter(|_| self.position.has_lost_records())?;
+        let progress = self.position.progress();
+        (progress.highest_target <= base.number && progress.written_to.is_none()).then_some(base)
+    }
 }

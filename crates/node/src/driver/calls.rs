@@ -24,7 +24,10 @@ impl Backend for Node {
         let (mut held, synced) = self.held_and_verdict();
         let has_reported_store = self.shared.has_reported_store.load(SeqCst);
         let mut report = self.shared.report.lock().clone();
-        if !has_reported_store && self.shared.store.failure().is_none() {
+        // The engine's report may be from before the newest root.
+        if let Some(bytes) = held.last().and_then(|newest| self.reader()?.stored_bytes_at(newest)) {
+            report.progress.stored_bytes = Some(bytes);
+        } else if !has_reported_store && self.shared.store.failure().is_none() {
             report.progress.stored_bytes = self.first_stored_bytes;
         }
         let chain = &self.shared.chain;

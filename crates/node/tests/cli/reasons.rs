@@ -244,6 +244,24 @@ fn a_node_says_that_it_is_starting_until_it_knows_how_much_it_has_stored() {
 }
 
 #[test]
+fn a_status_gives_the_stored_size_of_the_block_that_it_names() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    let mut validator = common::genesis(&place.path("validator"));
+    let node = place.start(RUN);
+    for number in 1..=20u64 {
+        let state = AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256([]) };
+        let key = keccak256(number.to_be_bytes());
+        let change =
+            AccountChange { key, wipe: false, state: Some(state), slots: Leaves::default() };
+        let block = Block { accounts: vec![change], codes: Vec::new() };
+        let header = common::apply(&mut validator, &block, Now::unix_ms());
+        node.submit(header.signed(), &block.encode());
+        assert_eq!(node.wait_for_block(number)["stored_bytes"], validator.stored_bytes());
+    }
+}
+
+#[test]
 fn the_sender_of_a_malformed_request_or_of_an_oversized_message_is_listed_as_a_liar() {
     use larkspur_wire::{Encoding, Raw, Request};
     let codes = |count| Request::GetByteCodes { hashes: vec![[1; 32].into(); count], bytes: 1 };

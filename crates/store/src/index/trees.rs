@@ -163,10 +163,15 @@ impl Index {
 
     /// The root cell that readers of `version` see, unless the tree has no pages for them.
     pub(crate) fn root_at(&self, tree: Tree, version: Version) -> Option<Children> {
-        let id = self.trees.get(&tree)?;
         let shown_from = tree.account().and_then(|account| self.hidden.get(&account));
         let is_hidden = shown_from.is_some_and(|first| version < *first);
-        Some(self.children_at(*id, version)).filter(|it| !is_hidden && it.cells() != [Cell::Empty])
+        self.root_even_if_hidden(tree, version).filter(|_| !is_hidden)
+    }
+
+    /// The same, also for a tree whose account is lost.
+    pub(crate) fn root_even_if_hidden(&self, tree: Tree, version: Version) -> Option<Children> {
+        let id = self.trees.get(&tree)?;
+        Some(self.children_at(*id, version)).filter(|it| it.cells() != [Cell::Empty])
     }
 
     /// A branch's cells at `version`, whose layers must not have expired.

@@ -4,7 +4,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{Account, Malformed, Outline, Path, Span, SplitKey, Tree, Value};
 
 use super::nodes;
-use super::trail::{Place, Reach, Trail};
+use super::trail::{Orphans, Place, Reach, Trail};
 use crate::Result;
 use crate::index::Version;
 use crate::pages::{InlineSlots, Page, PageLeaves, RawPage, Scanned};
@@ -14,6 +14,7 @@ use crate::shared::Shared;
 pub struct Cursor<'a> {
     shared: &'a Shared,
     version: Version,
+    orphans: Orphans,
     accounts: Trail<'a>,
     storage: Option<Trail<'a>>,
     /// The buffer that scans read pages into.
@@ -21,11 +22,12 @@ pub struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    pub(super) fn new(shared: &'a Shared, version: Version) -> Self {
+    pub(super) fn new(shared: &'a Shared, version: Version, orphans: Orphans) -> Self {
         Self {
             shared,
             version,
-            accounts: Trail::new(shared, version, Tree::Accounts),
+            orphans,
+            accounts: Trail::new(shared, version, orphans, Tree::Accounts),
             storage: None,
             raw: RawPage::default(),
         }
@@ -34,7 +36,7 @@ impl<'a> Cursor<'a> {
     pub(super) fn trail(&mut self, tree: Tree) -> Result<&mut Trail<'a>> {
         let Tree::Storage(account) = tree else { return Ok(&mut self.accounts) };
         if self.storage.as_ref().is_none_or(|trail| trail.tree() != tree) {
-            let mut trail = Trail::new(self.shared, self.version, tree);
+            let mut trail = Trail::new(self.shared, self.version, self.orphans, tree);
             if !trail.has_pages()
                 && let Place::Page(page) = self.accounts.find(&Path::new(&account, 64))?
                 && let Some(at) = page.find(&account)

@@ -192,9 +192,19 @@ impl Reader {
         let Published { held, working, sharing, .. } = &*self.published.read();
         Sources {
             complete: held.iter().rev().map(|(_, view)| view.clone()).collect(),
-            partial: [working].into_iter().chain(sharing.views()).cloned().collect(),
+            partial: [&working.clone().with_orphans()]
+                .into_iter()
+                .chain(sharing.views())
+                .cloned()
+                .collect(),
             nodes: sharing.nodes().cloned(),
         }
+    }
+
+    /// The [flat size](crate::Store::stored_bytes) of the state of `header`, if its root is held.
+    pub fn stored_bytes_at(&self, header: &TrustedHeader) -> Option<u64> {
+        let Published { held, .. } = &*self.published.read();
+        held.iter().rfind(|(it, _)| it.root == header.root).map(|(_, view)| view.stored_bytes)
     }
 
     /// The headers of the roots that are held, oldest first.

@@ -20,6 +20,13 @@ pub struct Reach {
     pub bytes: usize,
 }
 
+/// Whether a reader sees the storage of accounts that damage has cost.
+#[derive(Clone, Copy)]
+pub(super) enum Orphans {
+    Hidden,
+    Shown,
+}
+
 /// What a trail finds in the direction of a path.
 pub(super) enum Place<'a> {
     /// An empty cell, at or above the path.
@@ -34,6 +41,7 @@ pub(super) enum Place<'a> {
 pub(super) struct Trail<'a> {
     shared: &'a Shared,
     version: Version,
+    orphans: Orphans,
     tree: Tree,
     /// The root's cell, and then the children of the branch at each depth along `path`. Empty if
     /// the tree has no pages, and then `page` is all of it.
@@ -44,9 +52,12 @@ pub(super) struct Trail<'a> {
 
 impl<'a> Trail<'a> {
     /// A trail at the root of `tree`.
-    pub(super) fn new(shared: &'a Shared, version: Version, tree: Tree) -> Self {
-        let levels = Vec::from_iter(shared.index.read().root_at(tree, version));
-        Self { shared, version, tree, levels, path: Path::ROOT, page: None }
+    pub(super) fn new(shared: &'a Shared, version: Version, orphans: Orphans, tree: Tree) -> Self {
+        let levels = Vec::from_iter(match orphans {
+            Orphans::Hidden => shared.index.read().root_at(tree, version),
+            Orphans::Shown => shared.index.read().root_even_if_hidden(tree, version),
+        });
+        Self { shared, version, orphans, tree, levels, path: Path::ROOT, page: None }
     }
 
     pub(super) fn tree(&self) -> Tree {
@@ -182,7 +193,7 @@ impl<'a> Trail<'a> {
     /// Whether a page has been written again since the trail saw `cell`, and so may have lost its
     /// file. The trail is made anew.
     fn has_moved(&mut self, path: &Path, cell: Cell) -> bool {
-        *self = Self::new(self.shared, self.version, self.tree);
+        *self = Self::new(self.shared, self.version, self.orphans, self.tree);
         self.descend(path).1 != cell
     }
 }

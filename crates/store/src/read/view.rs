@@ -6,7 +6,7 @@ use alloy_primitives::{B256, U256};
 use larkspur_trie::{Account, Malformed, Path, Tree};
 
 use super::cursor::Cursor;
-use super::trail::Trail;
+use super::trail::{Orphans, Trail};
 use crate::Result;
 use crate::index::{Cell, Version};
 use crate::pages::{PageLeaf, RawPage};
@@ -19,6 +19,8 @@ pub struct View {
     shared: Arc<Shared>,
     /// The writer counts the references to it.
     version: Arc<Version>,
+    orphans: Orphans,
+    pub(super) stored_bytes: u64,
 }
 
 impl std::fmt::Debug for View {
@@ -28,8 +30,14 @@ impl std::fmt::Debug for View {
 }
 
 impl View {
-    pub(crate) fn new(shared: Arc<Shared>, version: Arc<Version>) -> Self {
-        Self { shared, version }
+    pub(crate) fn new(shared: Arc<Shared>, version: Arc<Version>, stored_bytes: u64) -> Self {
+        Self { shared, version, orphans: Orphans::Hidden, stored_bytes }
+    }
+
+    /// The same with the storage of accounts that damage has cost. That is part of no state, so it is only for
+    /// those who check what they read against a hash.
+    pub fn with_orphans(self) -> Self {
+        Self { orphans: Orphans::Shown, ..self }
     }
 
     pub(crate) fn version(&self) -> Version {
@@ -38,7 +46,7 @@ impl View {
 
     /// A cursor. Reads that lie close together are much cheaper through the same one.
     pub fn cursor(&self) -> Cursor<'_> {
-        Cursor::new(&self.shared, *self.version)
+        Cursor::new(&self.shared, *self.version, self.orphans)
     }
 
     /// The account with this key. Unlike a cursor, this and the next decode no page.
@@ -59,7 +67,7 @@ impl View {
     }
 
     fn trail(&self, tree: Tree) -> Trail<'_> {
-        Trail::new(&self.shared, *self.version, tree)
+        Trail::new(&self.shared, *self.version, self.orphans, tree)
     }
 }
 

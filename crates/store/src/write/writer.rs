@@ -125,6 +125,13 @@ impl Writer {
         &self.meta
     }
 
+    /// Whether a disk that is too small may cost the base. It may not if this node has confirmed blocks, of which
+    /// there may be no other copy, until the operator says so.
+    pub(crate) fn may_give_up_base(&self) -> bool {
+        !self.shared.blocks.has_confirmed()
+            || self.meta.position.base().map(|base| base.number) == self.options.give_up_root
+    }
+
     /// Whether damage has cost some of the state, and that is not back yet.
     pub(crate) fn is_set_back(&self) -> bool {
         let position = &self.meta.position;
@@ -165,7 +172,7 @@ impl Writer {
 
     /// The store as it is now. It stays readable for as long as the view is kept.
     pub(crate) fn view(&self) -> View {
-        View::new(self.shared.clone(), self.newest().clone())
+        View::new(self.shared.clone(), self.newest().clone(), self.meta.stored_bytes)
     }
 
     /// Takes in the undo log of a store that has just been opened. Returns the earlier versions

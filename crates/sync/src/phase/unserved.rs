@@ -35,11 +35,20 @@ pub(super) struct Candidates<'a> {
     pub floor: u64,
     /// Whether it has had a root and has none now. Only then may it heal toward one that nobody has whole.
     pub has_lost_its_root: bool,
+    /// That root, if its accounts owe storage or code and nothing of a later one has been written. A block that
+    /// changes such storage leaves its account wrong, and the right one may then be on no node.
+    pub owed: Option<Pivot>,
     pub chain: &'a Chain,
     pub peers: &'a Peers,
 }
 
 impl Candidates<'_> {
+    /// The one whose turn comes before the newest's, if any. A peer with a whole root has all accounts anyway.
+    fn first(&self) -> Option<Pivot> {
+        let mut stored = self.peers.all().filter_map(|peer| peer.holdings().stored_roots());
+        self.owed.filter(|_| !stored.any(|roots| *roots.end() >= self.floor))
+    }
+
     fn list(&self) -> BTreeSet<Pivot> {
         let headers = self.chain.headers();
         let answering = || self.peers.all().filter(|peer| peer.holdings().answers_by_hash());
@@ -52,6 +61,9 @@ impl Candidates<'_> {
             pivots.extend(untrusted.map(|header| Pivot::of(&header)));
         }
         pivots.retain(|pivot| pivot.number >= self.floor);
+        if let Some(owed) = self.first().filter(|_| !pivots.is_empty()) {
+            pivots.insert(owed);
+        }
         if let Some(voted) = self.voted.filter(|_| !pivots.is_empty()) {
             pivots.insert(voted);
         }
@@ -82,7 +94,7 @@ impl Unserved {
                 }
                 pivots.range(..pivot).next_back().copied().unwrap_or(newest)
             }
-            _ => newest,
+            _ => candidates.first().unwrap_or(newest),
         };
         self.turn = Some((next, now));
         Some(next)

@@ -121,7 +121,14 @@ impl Syncer {
             return None;
         };
         let has_lost_its_root = self.held.lost_root(chain.floor()).is_some();
-        let candidates = Candidates { voted: self.voted, floor, has_lost_its_root, chain, peers };
+        let owed = self.held.damaged_base().filter(|base| {
+            self.snap.debts().len() > 0
+                && base.number >= chain.floor()
+                && headers.get(base.number).is_some_and(|it| it.hash() == base.hash())
+        });
+        let owed = owed.map(Pivot::of);
+        let candidates =
+            Candidates { voted: self.voted, floor, has_lost_its_root, owed, chain, peers };
         self.unserved.select(candidates, self.follower.served_at(), now)
     }
 

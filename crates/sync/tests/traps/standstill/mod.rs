@@ -161,6 +161,35 @@ fn damaged_nodes_that_stopped_at_different_blocks_mend_each_other() {
     }
 }
 
+/// The later node has lost an account. The earlier has lost a page of that account's slots, and the block between
+/// them deletes one that starts with `byte`.
+fn a_block_of_slots_apart(byte: u8) -> (Chain, Group) {
+    let mut chain = chain();
+    let mut nodes = [node(&chain, PAGE_BYTES), node(&chain, PAGE_BYTES)];
+    chain.offers_blocks = true;
+    chain.change_slots(GIANT, |slots| {
+        let first = *slots.keys().find(|key| key[0] == byte).unwrap();
+        slots.remove(&first);
+    });
+    nodes[1].finish(&chain);
+    damage(&mut nodes[0], |disk| lose(disk, |it, _| is_under(it, STORAGE, &[0x33])));
+    damage(&mut nodes[1], |disk| lose(disk, |it, _| is_under(it, Tree::Accounts, &[0x80])));
+    (chain, Group::new(nodes))
+}
+
+#[test]
+fn so_do_two_that_have_lost_an_account_and_some_of_its_slots() {
+    let (chain, mut group) = a_block_of_slots_apart(0xcc);
+    group.finish(&chain);
+}
+
+#[test]
+#[should_panic(expected = "stuck at [None, None]")]
+fn known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots() {
+    let (chain, mut group) = a_block_of_slots_apart(0x33);
+    group.finish(&chain);
+}
+
 /// Two nodes that have confirmed block 1, and have then healed to block 3.
 fn healed_validators() -> (Chain, [Joiner; 2]) {
     let mut chain = chain();
