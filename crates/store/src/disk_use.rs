@@ -13,8 +13,8 @@ pub struct DiskUse {
     pub bytes: u64,
     /// The size that it keeps them under.
     pub limit_bytes: u64,
-    /// The number of the last complete root, while it stays on the disk beside a heal. Only for that may the
-    /// files pass the limit.
+    /// The number of the last complete root, while it stays on the disk beside a heal, or in case the records
+    /// that it lacks come back. Only for that may the files pass the limit.
     pub kept_root: Option<u64>,
 }
 

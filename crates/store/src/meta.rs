@@ -42,7 +42,7 @@ pub(crate) struct Meta {
     /// In format 10 this takes all the rest of the commit record.
     pub position: Position,
     pub facts: Option<Facts>,
-    /// Only while it has lost records.
+    /// Only while it has lost records, or a repair has yet to find out whether it has.
     pub dropped: Option<Dropped>,
 }
 
@@ -110,7 +110,7 @@ impl Meta {
             self.gaps = Gaps::default();
         }
         let position = self.position.after(step);
-        if !position.has_lost_records() {
+        if !position.has_lost_records() && !self.repairing {
             self.dropped = None;
         }
         Self { position, ..self }

@@ -1,6 +1,6 @@
 # Records that had been dropped stayed lost when the device came back
 
-Partly fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
+Fixed, but for three faults at once. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
 
 ## How it showed
 
@@ -28,16 +28,36 @@ A field of format 12's commits. Such a node keeps its garbage, up to its size li
 Going back also rolls back a heal that has begun since the drop, as any repair does with a heal over a whole root. A tester saw a node fetch 61 MB after that, where it would have needed 27.
 That was kept, since staying in the heal loses the confirmed root if the peers then vanish. Pinning the root under the heal would keep both, and has not been tried.
 
+## The second fix
+
+A tester of the first fix found the first two of these. Each lost the root for good, and each has a test that failed.
+
+| case | cause | fix |
+|---|---|---|
+| The whole block log was away too, at a start | Only that says whether the node has confirmed a block, so it noted nothing. | Every store with a signed base notes a drop. That covers a follower and a restored backup too. |
+| Another sector stayed bad, though a saved block made up for it | The store waited for all its places, and then tried one state. | It tries whenever one more place is back, and takes all of a repair's second step on the log as it was. |
+| A crash in the repair that drops the records | Only the repair's snapshot had the note. The next repair noted an end after the first one's writes, which hide records. | The first commit of a repair has it. |
+| The store was near its size limit, or short of disk | It compacted the files of that state. | They outrank the size limit. They yield to a short disk just as a complete root does: on a follower, or with `--give-up-root`. |
+| A file of the block log was away | It seemed to have no blocks, and the next append removed it. | A file that has failed a read stays until newer blocks need its room. |
+
+One place in each file was too few, since that may be the one which stays bad. A store now keeps up to 16 failed records and sectors, and thins out long runs first.
+
+The first two cases were run on real nodes, with reads that fail by `LD_PRELOAD`, alone and together. The earlier program lost its root in all three runs, and this one had it back within 50 s.
+
+It costs this:
+
+- A follower too keeps its garbage until it has a root, and begins a heal anew if its sectors come back.
+- The folder may pass its size limit meanwhile, and `kept_root_number` says so.
+- A damaged validator's node on a full disk waits for room or for `--give-up-root`, where it used to compact. It still compacts if it needs the room only to apply its saved blocks.
+- An opening and each pass of the scrub read up to 16 bad places again, and not one.
+
 ## What is left
 
-A store that is near its size limit or the end of its disk compacts all the same, and the way back may then be gone. A node that has only followed notes nothing, since its peers have its state.
-A crash in the repair that drops the records can lose the way back too.
-
-A tester of this fix found two more cases. No fix has been tried for either.
-
-- The whole block log is away too, at a start. Only that says whether the node has confirmed a block, so it takes itself for a follower and notes nothing. Noting the drop on every node may cure that.
-- Another sector stays bad, though a saved block makes up for it. The store waits for all its places, and so never tries. Trying whenever one more place is back may cure that.
+- A node whose whole block log was away at a start has forgotten that it confirmed blocks, until it confirms the next. If its disk is full as well, it compacts as a follower does, and the way back may be gone. No fix has been tried: it takes a second record of that, outside the block log.
+- Only an opening reads the block log. A node that lacks nothing but those blocks has to be restarted once they are back.
+- A sector that comes back alone, from a run of more than 16, may not be among the places that are tried.
+- Under a root source no store goes back, so none notes a drop.
 
 ## Test
 
-`crates/store/tests/store/returning_sectors.rs`. Those two cases have `known_issue_the_root_comes_back_if_the_block_log_was_away_too` and `known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for`.
+`crates/store/tests/store/returning_sectors.rs`. The first of what is left has `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too`.

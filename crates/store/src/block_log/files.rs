@@ -3,7 +3,7 @@
 //! Each append fills its last sector, so neither a bad sector nor a torn write costs the blocks of two.
 //! The last file ends in zeros, which are room set aside: a full disk can refuse a block, but not the next floor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::contents::{Contents, SavedBlock};
@@ -45,6 +45,8 @@ pub(super) struct Files {
     sector_bytes: u64,
     /// The size of each, and the salt of its records: a store that has lost all other files gets a new one.
     files: BTreeMap<u32, (u64, u64)>,
+    /// Those of which the device has failed to read a part in this opening.
+    unread: BTreeSet<u32>,
     head: Option<Head>,
     with_floor: u32,
     /// After a failed sync nothing is known of the last file, until an opening has read it.
@@ -59,6 +61,7 @@ impl Files {
             file_bytes: (budget_bytes / FILE_DIVISOR).min(u64::from(u32::MAX) / 2),
             sector_bytes: (budget_bytes / LEAST_SECTORS).clamp(1, SECTOR_BYTES as u64),
             files: BTreeMap::new(),
+            unread: BTreeSet::new(),
             head: None,
             with_floor: 0,
             failure: None,
@@ -94,6 +97,11 @@ impl Files {
         self.with_floor
     }
 
+    /// Whether this file may have more records than were found in it, and show them to a later opening.
+    pub(super) fn may_have_more(&self, number: u32) -> bool {
+        self.unread.contains(&number)
+    }
+
     /// Reads all sound records, and makes ready to append after them.
     pub(super) fn load(&mut self) -> Result<Contents> {
         let folder = self.folder.clone();
@@ -103,6 +111,7 @@ impl Files {
         let (contents, end) = folder.read_until_sure(|| {
             let mut contents = Contents::default();
             let mut end = None;
+            self.unread.clear();
             for number in &numbers {
                 end = self.scan(*number, &mut contents)?;
             }
@@ -148,6 +157,9 @@ impl Files {
                     self.with_floor = number;
                 }
             }
+        }
+        if !self.folder.failed_sectors(&file).is_empty() {
+            self.unread.insert(number);
         }
         if header.is_none() || salt != self.identity.salt {
             return Ok(None);

@@ -442,8 +442,12 @@ impl State {
         self.contents.end_with(ending);
         if start.file != last_file {
             let with_blocks = self.contents.files();
+            let saves_blocks = floor.declared.as_ref().is_some_and(TrustedHeader::is_signed);
+            let may_have_blocks = |number: &u32| {
+                with_blocks.contains(number) || (saves_blocks && self.files.may_have_more(*number))
+            };
             let files = self.files.sizes().map(|(number, _)| number);
-            leaving.extend(files.filter(|number| !with_blocks.contains(number)));
+            leaving.extend(files.filter(|number| !may_have_blocks(number)));
         }
         self.remove(leaving)
     }

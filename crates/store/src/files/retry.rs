@@ -87,6 +87,14 @@ impl Folder {
         Ok(())
     }
 
+    /// The offset and length of each read of up to a sector of `file` that has failed in the present attempt of
+    /// [`Self::read_until_sure`].
+    pub(crate) fn failed_sectors(&self, file: &Arc<dyn File>) -> Vec<(u64, usize)> {
+        let failed = self.failed_reads.lock();
+        let of_file = failed.iter().flatten().filter(|read| Arc::ptr_eq(&read.file, file));
+        of_file.filter(|read| read.len <= SECTOR_BYTES).map(|it| (it.offset, it.len)).collect()
+    }
+
     /// Runs `look`, which must write nothing, again and again until it has met no transient read error.
     /// A folder has one list of failed reads, so only the thread that opens or writes the store may call this.
     pub(crate) fn read_until_sure<T>(&self, mut look: impl FnMut() -> Result<T>) -> Result<T> {

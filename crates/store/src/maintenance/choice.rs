@@ -47,6 +47,16 @@ pub(super) enum CompactionMode {
     DiskShort { free_bytes: u64 },
 }
 
+/// The first file that may go. The state before records were dropped stays whole, since they may come back. It
+/// outranks the size limit. It yields to a disk that is short, if a complete root would.
+pub(super) fn first_removable_file(writer: &Writer, mode: CompactionMode) -> u32 {
+    let Some(dropped) = &writer.meta().dropped else { return 0 };
+    if matches!(mode, CompactionMode::DiskShort { .. }) && writer.may_give_up_base() {
+        return 0;
+    }
+    dropped.end().file.saturating_add(1)
+}
+
 /// The files before `tail` to empty next: those with the most garbage for their size, up to a
 /// 64th of all live records.
 pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> BTreeSet<u32> {
@@ -77,7 +87,10 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> 
         }
     };
     let mut files = Vec::from_iter(space.files());
-    files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
+    let removable = first_removable_file(writer, mode)..tail;
+    files.retain(|(number, file)| {
+        removable.contains(number) && file.live_bytes > 0 && is_worth_it(file)
+    });
     files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 
     let mut most_bytes = space.compacted_together_bytes(options).max(step_bytes);

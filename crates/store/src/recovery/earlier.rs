@@ -77,12 +77,6 @@ impl Reach {
         })
     }
 
-    /// The last state of the goal that ends at `place` or before.
-    pub(super) fn goal_before(&self, log: &Log, place: LogPosition) -> Result<Option<BaseMark>> {
-        let is_goal = |base: &TrustedHeader| base.hash() == self.goal.hash();
-        Ok(states_before(log, &BTreeSet::from([place]), is_goal)?.pop())
-    }
-
     /// The last state before all `damaged` places, if a heal has led on from there and it may be kept under that.
     pub(crate) fn state_under_heal(
         &self,

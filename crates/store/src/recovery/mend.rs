@@ -14,7 +14,7 @@ use twox_hash::XxHash3_64;
 use super::audit::check_page;
 use super::debts::{debt_of, list_debts};
 use super::repair::{Repair, most_dropped_bytes};
-use crate::dropped::Dropped;
+use crate::dropped::{Dropped, Unreadable};
 use crate::error::unless_damaged;
 use crate::files::{Location, LogPosition};
 use crate::index::Version;
@@ -86,7 +86,8 @@ pub(crate) fn report(bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Repair {
             Live::Held(_) => continue,
         }
         let places = live.locations().map(|record| record.start);
-        repair.unreadable_places.extend(places.filter(|place| suspects.contains(place)));
+        let failed = places.filter(|place| suspects.contains(place));
+        repair.unreadable_places.extend(failed.map(Unreadable::record));
         let (first, delta) = live.records();
         repair.lost_bytes += first.bytes() + delta.map_or(0, |delta| delta.bytes());
     }
@@ -98,11 +99,11 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let lost = BTreeSet::from_iter(repair.lost_pages.iter().copied());
     let (mut changes, root) = plan_loss(writer, &lost)?;
     changes.dropped_codes.clone_from(&repair.lost_codes);
-    let had_root = writer.meta().position.has_base() || writer.meta().dropped.is_some();
-    let dropped = Dropped::of(writer.shared(), writer.meta()).filter(|_| had_root);
+    let Meta { position, dropped, .. } = writer.meta();
+    let whole_base = position.base().filter(|_| position.has_base());
+    let dropped = dropped.clone().or_else(|| Dropped::new(&writer.shared().log, whole_base?));
     let dropped = dropped.and_then(|it| it.with(&repair.unreadable_places));
-    let mut meta =
-        Meta { root, repairing: true, dropped: dropped.clone(), ..writer.meta().clone() };
+    let mut meta = Meta { root, repairing: true, dropped, ..writer.meta().clone() };
     meta = meta.after(Step::Damage { has_lost_records: !lost.is_empty() });
     // What those records held cannot be measured any more, and is about as large as they were.
     meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
@@ -130,12 +131,12 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     }
     // Code that no account names is no loss.
     let has_lost_records = debts.iter().any(|(key, debt)| writer.debts().get(key) != debt.as_ref());
-    meta = Meta { dropped, ..meta }.after(Step::Damage { has_lost_records });
+    meta = Meta { repairing: false, ..meta }.after(Step::Damage { has_lost_records });
     let debts =
         debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
     let changes = Changes { debts: debts.collect(), ..Changes::default() };
     writer.shared().index.write().hide(&meta.orphans);
-    writer.apply(changes, Meta { repairing: false, ..meta }, Durability::Now).map(drop)
+    writer.apply(changes, meta, Durability::Now).map(drop)
 }
 
 /// The version of the last held root that names any of `codes`, given that the newest names none.

@@ -16,7 +16,7 @@ use super::replay::{Replayed, Source, Until, replay};
 use super::unfinished::OnDamage;
 use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
-use crate::dropped::Dropped;
+use crate::dropped::{Dropped, Unreadable};
 use crate::error::unless_damaged;
 use crate::files::{BaseMark, Folder, HEADER_BYTES, Location, LogPosition};
 use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
@@ -50,8 +50,8 @@ pub struct Repair {
     pub lost_bytes: u64,
     /// The size of the leaves and code that are left, if all were read.
     pub(crate) kept_bytes: u64,
-    /// Where lost records start that fail a read or their checksum: at least one in each file that has any.
-    pub(crate) unreadable_places: BTreeSet<LogPosition>,
+    /// The places that fail a read or their checksum.
+    pub(crate) unreadable_places: BTreeSet<Unreadable>,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
     pub log_damage: Vec<String>,
     /// How much of that log cannot be read. Nothing says which pages and code were there.
@@ -124,7 +124,11 @@ pub(super) fn keep_what_is_left(
         lone.clear();
     }
 
-    let dropped = Dropped::of(&shared, &meta);
+    let whole_base = meta.position.base().filter(|base| base.root == meta.root);
+    let had_root = whole_base.is_some();
+    let first_drop = || Dropped::new(&shared.log, noted_base.as_ref().or(whole_base)?);
+    let dropped = meta.dropped.clone().or_else(first_drop);
+    let dropped = dropped.and_then(|it| it.with(&repair.unreadable_places));
 
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
@@ -132,7 +136,9 @@ pub(super) fn keep_what_is_left(
     let mut changes = hide_lost_deltas(&writer, repair)?;
     move_up(&writer, &lone, &mut changes)?;
     write_drafts(&mut found, writer.options(), &mut changes)?;
-    writer.apply(changes, Meta { repairing: true, ..writer.meta().clone() }, Durability::Later)?;
+    // This write hides records, so the repair that follows a crash must know where the log ended before it.
+    let meta = Meta { repairing: true, dropped, ..writer.meta().clone() };
+    writer.apply(changes, meta, Durability::Later)?;
     writer.name_all_holes(&repair.lost_pages)?;
     rehash(&mut writer.shared().index.write())?;
 
@@ -145,19 +151,16 @@ pub(super) fn keep_what_is_left(
         meta.swept_code_bytes = 0;
     }
     // Replay cannot tell which of such a store's debts are new, if the commit that paid one is lost.
-    let had_root = meta.position.base().is_some_and(|base| base.root == writer.meta().root);
     let has_lost_records = had_root
         || root != writer.meta().root
         || noted_base.as_ref().is_some_and(|noted| Some(noted) != meta.position.base())
         || (!debts.iter().eq(writer.debts().iter()) && !lacks_only_snapshot);
-    let dropped = dropped.filter(|_| had_root || noted_base.is_some() || meta.dropped.is_some());
     // If that header's state is not all here, its block can still be applied to the base before it.
     if let Some(base) = noted_base.filter(|base| base.root == root && debts.is_empty()) {
         meta = meta.after(Step::Declare(base));
     }
     let is_complete =
         meta.position.base().is_some_and(|base| base.root == root) && debts.is_empty();
-    meta.dropped = dropped.and_then(|it| it.with(&repair.unreadable_places));
     meta = meta.after(Step::Damage { has_lost_records: has_lost_records && !is_complete });
     if is_complete {
         // The store is complete without these trees, so no heal will come that could use them again.
@@ -247,12 +250,10 @@ pub(super) fn drop_damage(
     let suspects = shared.log.take_suspects();
     // A record that a lost one had replaced may be in a file that has been compacted away.
     let can_return = |it: &&LogPosition| it.offset >= HEADER_BYTES && files.contains_key(&it.file);
+    repair.unreadable_places = Unreadable::sectors(&shared.log);
     for place in damaged_places.iter().filter(can_return) {
-        if repair.unreadable_places.last().is_some_and(|last| last.file == place.file) {
-            continue;
-        }
         if suspects.contains(place) || !shared.log.has_record_at(*place)? {
-            repair.unreadable_places.insert(*place);
+            repair.unreadable_places.insert(Unreadable::record(*place));
         }
     }
     Ok((replayed, repair))

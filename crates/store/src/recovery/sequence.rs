@@ -151,31 +151,65 @@ impl Steps<'_> {
         Ok((replayed, repair))
     }
 
-    /// The same, and goes back to before records were dropped if those can be read again.
+    /// The same, and goes back to before records were dropped if enough of those can be read again.
     fn take_back_dropped(&self) -> Result<(Replayed, Repair)> {
         let (replayed, repair) = self.roll_back()?;
-        let log = &replayed.shared.log;
-        let dropped = match &replayed.meta.dropped {
-            Some(dropped) if dropped.is_back(log)? => dropped.clone(),
+        let Replayed { shared, meta, has_floor, .. } = &replayed;
+        let (dropped, declared) = match meta.dropped.as_ref().zip(replayed.declared()) {
+            Some((dropped, declared)) if dropped.is_any_back(&shared.log)? => {
+                (dropped.clone(), declared.clone())
+            }
             _ => return Ok((replayed, repair)),
         };
-        let reach = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)?;
-        let mut mark = None;
-        if let Some(reach) = &reach {
-            mark = reach.goal_before(log, dropped.end())?;
-        }
-        log.unpin_snapshot()?;
+        // If the last commits were among those records, only the floor still has their header.
+        let lost = shared.blocks.floor().declared.filter(|it| it.number > declared.number);
+        let goals = [lost, Some(declared)].into_iter().flatten();
+        let ends = Vec::from_iter(goals.map(|it| shared.log.base_mark(dropped.end(), Some(it))));
+        let has_floor = *has_floor;
         drop(replayed);
+
+        // The snapshot lacks what was dropped, so these tries do without it.
+        self.folder.pin_no_snapshot()?;
         let mut tried = Repair::default();
-        if let Some((reach, mark)) = reach.zip(mark) {
-            tried = self.go_back(&mark, Source::LogAlone, &reach)?;
+        for end in ends {
+            tried = self.undo_drop(&end, has_floor)?;
+            if tried.went_back_to.is_some() {
+                break;
+            }
         }
         let (mut replayed, repair) = self.roll_back()?;
+        replayed.shared.log.unpin_snapshot()?;
         if tried.went_back_to.is_none() {
             // So the next try waits for what has made this one fail.
             replayed.meta.dropped = dropped.with_only(&tried.unreadable_places);
         }
         Ok((replayed, Repair { went_back_to: tried.went_back_to, ..repair }))
+    }
+
+    /// Tries step 2 on the log up to `end`, and cuts off the rest if that leads to a root. Returns the damage
+    /// there, and whether it has.
+    fn undo_drop(&self, end: &BaseMark, has_floor: bool) -> Result<Repair> {
+        let (replayed, repair) = self.read(&self.folder.at_base(end)?, Source::LogAlone)?;
+        let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? else {
+            return Ok(repair);
+        };
+        let end = replayed.shared.log.base_mark(end.header.position, Some(reach.goal.clone()));
+        if !self.leads_to_a_root(&replayed, &reach)? {
+            let mut ways = ways_to_try(&replayed, &reach)?;
+            ways.retain(|way| match way {
+                Way::GoBack(..) => has_floor,
+                Way::Stay(..) => true,
+                Way::Pin(..) => false,
+            });
+            drop(replayed);
+            match self.take_first(ways, &reach, &mut Vec::new())? {
+                None => return Ok(repair),
+                Some(Way::Stay(..)) => {}
+                Some(way) => return Ok(Repair { went_back_to: way.earlier_block(), ..repair }),
+            }
+        }
+        self.folder.begin_return(&end)?;
+        Ok(Repair { went_back_to: Some(reach.goal.number), ..repair })
     }
 
     /// Takes the first of `ways` that leads to a root, and returns it. Pages that have to be written go to `found`.
@@ -187,9 +221,7 @@ impl Steps<'_> {
     ) -> Result<Option<Way>> {
         for way in ways {
             let is_taken = match &way {
-                Way::GoBack(mark, source) => {
-                    self.go_back(mark, *source, reach)?.went_back_to.is_some()
-                }
+                Way::GoBack(mark, source) => self.go_back(mark, *source, reach)?,
                 Way::Stay(end, left_out) => self.stay(end, *left_out, reach, found)?,
                 Way::Pin(mark, source) => self.pin(mark, *source)?,
             };
@@ -200,17 +232,16 @@ impl Steps<'_> {
         Ok(None)
     }
 
-    /// Returns the damage in the state at `mark`, and whether it has gone back there.
-    fn go_back(&self, mark: &BaseMark, source: Source, reach: &Reach) -> Result<Repair> {
-        let (replayed, repair) = self.read(&self.folder.at_base(mark)?, source)?;
+    fn go_back(&self, mark: &BaseMark, source: Source, reach: &Reach) -> Result<bool> {
+        let (replayed, _) = self.read(&self.folder.at_base(mark)?, source)?;
         if !self.leads_to_a_root(&replayed, reach)? {
-            return Ok(repair);
+            return Ok(false);
         }
         if source == Source::LogAlone {
             self.folder.pin_no_snapshot()?;
         }
         self.folder.begin_return(mark)?;
-        Ok(Repair { went_back_to: mark.note.base.as_ref().map(|base| base.number), ..repair })
+        Ok(true)
     }
 
     fn stay(

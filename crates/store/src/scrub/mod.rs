@@ -118,10 +118,10 @@ impl Shared {
             && self.scrub_rounds(0..first, &go_on)?.is_some())
     }
 
-    /// Asks for a repair if the records that the store has dropped are back.
+    /// Asks for a repair if any of the records that the store has dropped are back.
     pub(crate) fn try_dropped(&self) -> Result<()> {
         let Some(dropped) = self.dropped.read().clone() else { return Ok(()) };
-        if dropped.is_back(&self.log)? {
+        if dropped.is_any_back(&self.log)? {
             return Err(Error::Damaged("it lacks records that can now be read again".into()));
         }
         Ok(())

@@ -83,14 +83,16 @@ impl Store {
     }
 
     /// Whether the base is to stay on the disk beside a write of `bytes`.
-    pub(super) fn keeps_base_beside(&self, bytes: u64) -> Result<bool> {
-        Ok(self.has_base()
-            && (self.maintenance.has_disk_for(&self.writer, bytes) || self.must_keep_base()?))
+    pub(super) fn keeps_base_beside(&self, bytes: u64) -> bool {
+        self.has_base()
+            && (self.maintenance.has_disk_for(&self.writer, bytes)
+                || !self.writer.may_give_up_base())
     }
 
     /// Fails with [`Error::NeedsRoom`] unless the base may be given up for a write of `bytes`.
     pub(super) fn ensure_base_may_go(&self, bytes: u64) -> Result<()> {
-        if !self.must_keep_base()? {
+        let is_kept = self.has_base() || self.writer.meta().dropped.is_some();
+        if !is_kept || self.writer.may_give_up_base() {
             return Ok(());
         }
         let least_bytes = bytes
@@ -102,14 +104,5 @@ impl Store {
             most_bytes: least_bytes
                 .max(self.writer.options().disk_limit_bytes(self.stored_bytes())),
         }))
-    }
-
-    fn must_keep_base(&self) -> Result<bool> {
-        let is_let_go = self.base().map(|base| base.number) == self.writer.options().give_up_root;
-        Ok(self.has_base() && !is_let_go && self.has_confirmed_blocks()?)
-    }
-
-    fn has_confirmed_blocks(&self) -> Result<bool> {
-        Ok(self.submitted()?.is_some())
     }
 }

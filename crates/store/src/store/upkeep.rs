@@ -2,6 +2,8 @@
 
 use super::Store;
 use crate::index::Version;
+use crate::meta::Meta;
+use crate::write::{Changes, Durability};
 use crate::{DiskUse, Result};
 
 impl Store {
@@ -34,7 +36,8 @@ impl Store {
             self.remove_proofs();
         }
         self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
-        let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
+        let is_kept = self.is_healing_over_base() || self.writer.meta().dropped.is_some();
+        let kept_root = self.base().filter(|_| is_kept).map(|base| base.number);
         self.writer.shared().log.set_kept_base(self.unheld_base().map(|_| self.base_end()));
         let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
         let bytes = bytes + self.writer.undo_log().bytes();
@@ -76,12 +79,19 @@ impl Store {
         self.reader.drop_roots_before(Version::MAX);
         self.writer.allow_undo_log(0);
         let is_small = self.provisional.disk_bytes <= self.writer.options().usual_write_bytes();
+        let waits_for_dropped =
+            self.writer.meta().dropped.is_some() && !self.writer.may_give_up_base();
         if self.position().is_provisional() {
             if is_small || !go_on() {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;
-        } else if self.position().pinned_end().is_some() {
+        } else if waits_for_dropped && self.lacked_room {
+            // The saved blocks have what it lacks, and it needs only the room to write that.
+            self.maintenance.release_reserve(&self.writer)?;
+            let meta = Meta { dropped: None, ..self.writer.meta().clone() };
+            self.writer.apply(Changes::default(), meta, Durability::Now)?;
+        } else if waits_for_dropped || self.position().pinned_end().is_some() {
             self.maintenance.reclaim(&mut self.writer, &go_on)?;
             // A compaction that has been cut short does not show that the base has to go.
             if !go_on()

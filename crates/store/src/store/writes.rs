@@ -77,7 +77,7 @@ impl Store {
         let keeps_base = keeps_base
             || self.must_reopen()
             || holds_roots
-            || self.keeps_base_beside(changes.records.len() as u64)?;
+            || self.keeps_base_beside(changes.records.len() as u64);
         let durability = if holds_roots { Durability::Now } else { least };
         let meta = meta.after(Step::Write { keeps_base, progress });
         let mut debts = self.writer.apply(changes, meta, durability)?;

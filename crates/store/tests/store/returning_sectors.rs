@@ -122,8 +122,7 @@ fn an_opening_asks_for_that_repair_without_waiting_for_the_scrub() {
 }
 
 #[test]
-#[should_panic(expected = "it has lost its confirmed root")]
-fn known_issue_the_root_comes_back_if_the_block_log_was_away_too() {
+fn the_root_comes_back_if_the_block_log_was_away_too() {
     let validator = aged();
     let (path, bytes) = needed_sectors(&validator).remove(0);
     let disk = validator.disk.copy();
@@ -136,8 +135,7 @@ fn known_issue_the_root_comes_back_if_the_block_log_was_away_too() {
 }
 
 #[test]
-#[should_panic(expected = "it has lost its confirmed root")]
-fn known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for() {
+fn the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for() {
     let mut validator = aged();
     validator.confirm(|world| deploy(world, &code(1), 1));
     let (path, bytes) = needed_sectors(&validator).remove(0);
@@ -145,6 +143,158 @@ fn known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_
     rot(&disk, &code(1));
     drop(in_outage(&validator, &disk, (&path, bytes), false));
     disk.make_unreadable(&path, 0..0);
+    let store = recover(&disk, &validator.options, None);
+    assert_has_cut_nothing_off(&store, &validator.head);
+    validator.assert_has_confirmed_root(&store);
+}
+
+fn end_outage(disk: &SimFs) {
+    disk.files().iter().for_each(|path| disk.make_unreadable(path, 0..0));
+}
+
+#[test]
+fn the_root_of_a_store_that_has_confirmed_nothing_comes_back_too() {
+    let mut follower = Validator::new(World::sized(0, 100, 400), options());
+    follower.apply(World::block);
+    let (path, bytes) = needed_sectors(&follower).remove(0);
+    for is_running in [false, true] {
+        let disk = follower.disk.copy();
+        let store = in_outage(&follower, &disk, (&path, bytes.clone()), is_running);
+        end_outage(&disk);
+        follower.assert_has_confirmed_root(&recover(&disk, &follower.options, Some(store)));
+    }
+}
+
+/// Its last blocks are saved, so it can do without any sector that they have written.
+fn with_saved_blocks() -> Validator {
+    let mut validator = aged();
+    validator.confirm(|world| deploy(world, &code(1), 1));
+    validator.confirm(World::block);
+    validator
+}
+
+#[test]
+fn a_sector_that_costs_no_root_by_itself_costs_none_after_any_file_was_away() {
+    let validator = with_saved_blocks();
+    let files = Vec::from_iter(validator.disk.files().into_iter().filter(|path| is_log(path)));
+    sectors_since(&validator.disk, &[]).par_iter().for_each(|(path, bytes)| {
+        let harmed = validator.disk.copy();
+        harmed.make_unreadable(path, bytes.clone());
+        if recover(&harmed, &validator.options, None).head().as_ref() != Some(&validator.head) {
+            return;
+        }
+        for away in &files {
+            in_case(format_args!("{path:?}, {bytes:?}, and {away:?}"), || {
+                let disk = validator.disk.copy();
+                disk.make_unreadable(path, bytes.clone());
+                let store = in_outage(&validator, &disk, (away, 0..usize::MAX), false);
+                end_outage(&disk);
+                if disk.files().contains(path) {
+                    disk.make_unreadable(path, bytes.clone());
+                }
+                let store = recover(&disk, &validator.options, Some(store));
+                validator.assert_has_confirmed_root(&store);
+            });
+        }
+    });
+}
+
+#[test]
+fn saved_blocks_that_were_away_still_make_up_for_a_bad_sector() {
+    let validator = with_saved_blocks();
+    let disk = validator.disk.copy();
+    rot(&disk, &code(1));
+    disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..usize::MAX));
+    assert!(recover(&disk, &validator.options, None).has_lost_records());
+    end_outage(&disk);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
+}
+
+#[test]
+fn the_repair_or_the_mending_that_drops_records_may_crash_at_any_call() {
+    let validator = aged();
+    needed_sectors(&validator).par_iter().for_each(|(path, bytes)| {
+        for is_running in [false, true] {
+            let disk = validator.disk.copy();
+            let (_, moments) = disk
+                .record(|| drop(in_outage(&validator, &disk, (path, bytes.clone()), is_running)));
+            for (at, moment) in moments.iter().enumerate() {
+                in_case(format_args!("{path:?}, {bytes:?}, running: {is_running}, {at}"), || {
+                    let disk = crashed(moment, at % CRASHES.len(), at);
+                    drop(in_outage(&validator, &disk, (path, bytes.clone()), false));
+                    end_outage(&disk);
+                    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn the_size_limit_does_not_cost_the_way_back() {
+    let mut validator = aged();
+    validator.options.slack_bytes = 20_000;
+    for (path, bytes) in needed_sectors(&validator) {
+        let disk = validator.disk.copy();
+        let store = in_outage(&validator, &disk, (&path, bytes), true);
+        let disk_use = store.reader().disk_use().unwrap();
+        end_outage(&disk);
+        let store = recover(&disk, &validator.options, Some(store));
+        validator.assert_has_confirmed_root(&store);
+        assert_eq!(disk_use.kept_root, Some(validator.head.number));
+        assert_eq!(store.reader().disk_use().unwrap().kept_root, None);
+    }
+}
+
+/// Its disk, on which records have been dropped, and its store there.
+fn after_drop(validator: &Validator) -> (SimFs, Store) {
+    let (path, bytes) = needed_sectors(validator).remove(0);
+    let disk = validator.disk.copy();
+    let store = in_outage(validator, &disk, (&path, bytes), true);
+    (disk, store)
+}
+
+#[test]
+fn nor_does_a_disk_that_is_short_while_nothing_is_written() {
+    let validator = aged();
+    let (disk, mut store) = after_drop(&validator);
+    disk.set_capacity(Some(disk.used_bytes() + validator.options.slack_bytes.min(1 << 20) / 2));
+    while store.maintain().unwrap() {}
+    disk.set_capacity(None);
+    end_outage(&disk);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, Some(store)));
+}
+
+#[test]
+fn on_a_full_disk_the_way_back_goes_only_on_the_operators_word() {
+    let validator = aged();
+    let (disk, mut store) = after_drop(&validator);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let recovered = store.recover_room(|| true);
+    drop(store);
+
+    let back = disk.copy();
+    back.set_capacity(None);
+    end_outage(&back);
+    validator.assert_has_confirmed_root(&recover(&back, &validator.options, None));
+    let Err(Error::NeedsRoom(needed)) = recovered else { panic!("{recovered:?}") };
+
+    let first = disk.files().into_iter().filter(|path| is_log(path)).min().unwrap();
+    let options = Options { give_up_root: Some(needed.block), ..validator.options.clone() };
+    disk.open_store(options).unwrap().recover_room(|| true).unwrap();
+    assert!(!disk.files().contains(&first));
+}
+
+/// Only the block log says that it has confirmed a block, so it gives up its root as a follower would.
+#[test]
+#[should_panic(expected = "it has lost its confirmed root")]
+fn known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too() {
+    let validator = aged();
+    let (path, bytes) = needed_sectors(&validator).remove(0);
+    let disk = validator.disk.copy();
+    disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..usize::MAX));
+    in_outage(&validator, &disk, (&path, bytes), false).recover_room(|| true).unwrap();
+    end_outage(&disk);
     let store = recover(&disk, &validator.options, None);
     assert_has_cut_nothing_off(&store, &validator.head);
     validator.assert_has_confirmed_root(&store);
