@@ -33,8 +33,10 @@ The only bytes that depend on which pages were deleted are the tree's root hash,
 So the search stays for such folders. It finds a few dead pages, or one run of neighbours, which is what a deleted range leaves. `aged` has four such runs. The released program loses the same roots. It is reported, no read is wrong, and a peer or a backup brings the root back.
 When it fails, no page of that tree is dropped, and the repair names the tree and says that it needs one of those.
 
-What is left of the three damaged lists could propose a choice for the root to judge. That was not built: it would be a fourth way to find the live pages, made of bytes that have failed their checksums,
-and it does nothing once their sectors are gone. One bad sector in any live page costs the root as well, and this takes three.
+That count holds only if the inventories are gone. The test had flipped one bit of each, which left nearly all of both on the disk. So a search that fails now reads what the last two seem to list, though they fail their checksums,
+and searches again near that choice. The root judges, as before. That costs a scan of the log and a second search, in a repair that would have failed.
+It does not help where both have lost their first bytes, or the same long stretch, or where a flipped bit in each shifts the many places after it in one file.
+`one_that_has_lost_its_snapshot_and_a_bit_of_each_inventory_keeps_its_root` is the old case, and the known issue now erases both.
 
 [Going back to an earlier state](one-recovery.md) was tried on `aged` later. The saved blocks do remove dead pages if they reach back to the deletions, but `aged` has none.
 Its log leads to a root at block 2, and the store may not go there: that would cut off the only copy of blocks 3 and 4. For block 4 the count above stands, so no fix is possible.

@@ -14,7 +14,7 @@ The store has one copy of each leaf, and a block has only the leaves that it cha
 
 A page now [comes back](../../one-recovery.md) if it was written within the saved blocks, and compaction has not removed what it replaced. That holds also once a snapshot has hidden the older record.
 
-An older page has leaves that are nowhere else on the disk, and its hash does not give them back. No recovery can fix that. Only writing more could: a second copy does not fit the size limit of 1.5 times the state. A sector of parity for each stretch of the log would fit. It was not built: it is a new format for every write, and does not outlast a run of bad sectors or a lost file.
+An older page has leaves that are nowhere else on the disk, and its hash does not give them back. No recovery can fix that. Only writing more could: a second copy does not fit the size limit of 1.5 times the state. [Parity](#parity) would help, and was not built.
 
 Nothing else in the folder has such a leaf:
 
@@ -42,6 +42,22 @@ The new pages are tried in memory, and are written only if they lead to the root
 The other ways in which leaves move do not help. A block that merges pages, or moves a tree out of its account's page, has its change in that very page.
 
 This does not find a root if the same tree also has a hole that a deletion has made, since that is filled too. Hashed keys leave none. Nor does a running node search for a page that compaction has moved since its split.
+
+### Parity
+
+This is a design on paper. Nothing of it was built or measured, so it is a fix that is left to try.
+
+When a file of the log is ended, it is cut into 32 equal parts, and their XOR goes to a file beside it. One run of bad sectors of up to a 32nd of the file, which is 128 KiB in the smallest, can then be worked out, and the records' checksums show whether that is right.
+The log's own format would not change. A lost file, two runs at one offset of two parts, and what compaction has moved into the file that is still being written would stay unprotected.
+
+| it takes | because |
+|---|---|
+| 3% more room and writes | The heals that [just fit the size limit](../../room-for-a-heal.md) reach 1.45 to 1.49 times the flat size, so most would no longer fit. |
+| a pass over every byte of a join | Those writes go past the cache, so it is on the writer's path, or else the files are read again. |
+| a search, where bytes are wrong and no read fails | A checksum names the record, and not the sector. |
+| a new kind of file | Backups, cuts of the log, pinned bases, the reserve, the scrub and the folders of both releases all have to know it, and each needs its sweep of crashes. |
+
+It was not built because of the last row: a change to every path that writes or removes a file could not be tested in the time that was left. A second node or a backup covers this loss, and a lost disk too.
 
 ## Cost
 
