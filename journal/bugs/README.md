@@ -22,7 +22,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [`--go-on-from` counts again after the whole folder is rolled back](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [A peer of 0.1.0 that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
-| [Dropped records stay lost if the block log was away too, or another sector stays bad](damage/dropped-records-come-back.md#what-is-left) | `known_issue_the_root_comes_back_if_the_block_log_was_away_too`, `known_issue_the_root_comes_back_beside_a_bad_sector_that_a_saved_block_makes_up_for` |
+| [Dropped records stay lost if the block log was away too, and the disk is full](damage/dropped-records-come-back.md#what-is-left) | `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too` |
+| [Two damaged nodes do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
@@ -49,7 +50,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |
-| [A start or a reload on a stalled disk says `starting`](operating/start-on-a-stalled-disk.md) | `known_issue_a_reload_on_a_stalled_disk_names_the_disk` |
 | [A code that is larger than `--checkpoint-bytes` passes that limit](sync/code-passes-the-checkpoint-limit.md) | `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
@@ -298,6 +298,7 @@ Crashes, bit rot and lost files in the store.
 - [A short disk dropped the blocks that were being applied again](damage/short-disk-drops-saved-blocks.md)
 - [Mending dropped a part of what a repair would have refused to drop](damage/mending-drops-part-of-an-outage.md)
 - [Records that had been dropped stayed lost when the device came back](damage/dropped-records-come-back.md)
+- [Two damaged nodes that were a block apart never mended each other](damage/pair-a-block-apart.md)
 - [An unreadable mark stopped a running node's reads](damage/unreadable-mark-fails-a-write.md)
 - [One bad sector cost its neighbours too](damage/neighbours-of-a-bad-sector.md)
 - [One fault cost a root whose pages were all sound](damage/one-fault-costs-a-sound-root.md)
@@ -633,6 +634,7 @@ Commands, backups, RPC and `/status`.
 - [Uneven blocks mislead the rule for "not gaining"](operating/uneven-blocks-mislead-the-gain.md)
 - [Dozens of peers were blamed for a full link](operating/many-peers-blamed-for-a-full-link.md)
 - [A start or a reload on a stalled disk raised no alert](operating/start-on-a-stalled-disk.md)
+- [A status named a block beside the stored size of an earlier one](operating/status-has-an-old-size.md)
 
 ## Tests
 
