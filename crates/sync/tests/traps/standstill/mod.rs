@@ -167,10 +167,8 @@ fn a_block_of_slots_apart(byte: u8) -> (Chain, Group) {
     let mut chain = chain();
     let mut nodes = [node(&chain, PAGE_BYTES), node(&chain, PAGE_BYTES)];
     chain.offers_blocks = true;
-    chain.change_slots(GIANT, |slots| {
-        let first = *slots.keys().find(|key| key[0] == byte).unwrap();
-        slots.remove(&first);
-    });
+    let slot = *chain.state[&GIANT].slots.keys().find(|key| key[0] == byte).unwrap();
+    chain.delete_slot(GIANT, slot);
     nodes[1].finish(&chain);
     damage(&mut nodes[0], |disk| lose(disk, |it, _| is_under(it, STORAGE, &[0x33])));
     damage(&mut nodes[1], |disk| lose(disk, |it, _| is_under(it, Tree::Accounts, &[0x80])));
