@@ -167,7 +167,7 @@ fn a_block_of_slots_apart(byte: u8) -> (Chain, Group) {
     let mut chain = chain();
     let mut nodes = [node(&chain, PAGE_BYTES), node(&chain, PAGE_BYTES)];
     chain.offers_blocks = true;
-    let slot = *chain.state[&GIANT].slots.keys().find(|key| key[0] == byte).unwrap();
+    let slot = (1..).map(hashed).find(|key| key[0] == byte).unwrap();
     chain.delete_slot(GIANT, slot);
     nodes[1].finish(&chain);
     damage(&mut nodes[0], |disk| lose(disk, |it, _| is_under(it, STORAGE, &[0x33])));
