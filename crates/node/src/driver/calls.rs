@@ -26,7 +26,10 @@ impl Backend for Node {
         let mut report = self.shared.report.lock().clone();
         // The engine's report may be from before the newest root.
         if let Some(bytes) = held.last().and_then(|newest| self.reader()?.stored_bytes_at(newest)) {
-            report.progress.stored_bytes = Some(bytes);
+            // What a heal has added to that root shows that it is gaining.
+            let is_healing = report.progress.phase != crate::Phase::Follow;
+            let with_heal = report.progress.stored_bytes.filter(|_| is_healing);
+            report.progress.stored_bytes = with_heal.max(Some(bytes));
         } else if !has_reported_store && self.shared.store.failure().is_none() {
             report.progress.stored_bytes = self.first_stored_bytes;
         }
