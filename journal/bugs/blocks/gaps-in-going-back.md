@@ -12,7 +12,7 @@ Fixed, but for [two cases](#what-is-left). A tester of [the first fix](follower-
 
 ## Not chosen
 
-To stop at the first head below the base would let a stranger halt a resting chain, by replaying a block that was refused for a future date. So the stop waits for a header that contradicts the base by hash.
+To stop at the first head below the base would let a stranger halt a resting chain, by replaying a block that was refused for a future date. So the stop waits for a header that contradicts the base by hash, and has another parent. Without that last condition, a second refused block was enough (`strays_do_not_pass_for_a_second_chain`).
 To keep every declared header would let one header with a made-up number, and the present root, halt all followers.
 
 ## Cost

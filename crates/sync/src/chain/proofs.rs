@@ -57,6 +57,8 @@ impl Chain {
             self.is_base(base)
                 && header.number >= base.number
                 && header.contradicts(base)
+                // A child of the base's parent is of the first chain, and may have been refused for its date.
+                && header.parent != base.parent
                 && header.timestamp_ms >= seen.timestamp_ms
                 && !self.is_from_future(header)
         };

@@ -103,13 +103,13 @@ fn a_follower_that_saw_the_validators_go_back_stops_when_their_second_chain_gets
     }
 }
 
-/// Both were refused for their dates, and anybody can show them.
+/// All were refused for their dates, and anybody can show them.
 #[test]
-fn two_strays_do_not_pass_for_a_second_chain() {
+fn strays_do_not_pass_for_a_second_chain() {
     let (mut joiner, mut chain) = left_behind();
     (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
     (joiner.unix_ms, chain.unix_ms) = (900_000, 900_000);
-    for (number, timestamp_ms) in [(2, 900_000), (4, 1), (4, 2_000_000)] {
+    for (number, timestamp_ms) in [(2, 900_000), (4, 1), (4, 900_001), (4, 2_000_000)] {
         hear_of(
             &mut joiner,
             &chain,
