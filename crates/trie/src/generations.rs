@@ -33,6 +33,12 @@ impl<K: Eq + Hash, V, const GENERATION_BYTES: usize> Generations<K, V, GENERATIO
         is_new
     }
 
+    /// Drops an entry. Its bytes count until its generation is full, and so do those of a later one with its key.
+    pub fn remove(&mut self, key: &K) {
+        self.newer.remove(key);
+        self.older.remove(key);
+    }
+
     /// Looks an entry up, which does not renew it.
     pub fn get(&self, key: &K) -> Option<&V> {
         self.newer.get(key).or_else(|| self.older.get(key))

@@ -373,18 +373,18 @@ impl Heal {
         self.prefetcher.take_results()
     }
 
-    /// Closes a node of pass `pass` if it is open, and opens what follows from it.
+    /// Closes a node of pass number `id` if it is open, and opens what follows from it.
     pub(super) fn accept(
         &mut self,
-        pass: u64,
+        id: u64,
         (place @ (tree, path), diff): (Place, ProvenDiff),
         (debts, accounts): (&DebtQueue, &Ranges),
         findings: &mut Findings,
     ) {
-        let current = self.pass.as_mut().filter(|_| pass == self.last_id);
+        let current = self.pass.as_mut().filter(|_| id == self.last_id);
         let Some((node, pass)) = current.and_then(|it| Some((it.frontier.close(place)?, it)))
         else {
-            return self.known.insert(diff.known);
+            return self.known.insert(id, place, diff.known);
         };
         if place == ROOT {
             self.prefetcher.on_root_served();
@@ -395,7 +395,7 @@ impl Heal {
             findings.liars.insert(peer);
         }
         if !diff.missing.is_empty() {
-            self.known.insert(diff.known);
+            self.known.insert(id, place, diff.known);
         }
         // A storage range from key zero is asked for without its end, and would bring slots that we have.
         let overshoots = tree != Tree::Accounts && path != Path::ROOT && path.first_key().is_zero();

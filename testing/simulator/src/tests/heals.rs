@@ -88,3 +88,8 @@ fn bad_peers_cannot_hold_a_heal_up_until_its_root_is_gone() {
         run_seed(seed).unwrap();
     }
 }
+
+#[test]
+fn a_heal_that_loses_pass_after_pass_takes_no_more_memory_with_each() {
+    simulate(Setup::draw(740_000_291, &[]), false).unwrap();
+}
