@@ -57,6 +57,9 @@ impl Default for Options {
 }
 
 impl Options {
+    /// The memory that each block in the block log takes, whatever its size.
+    pub const SAVED_BLOCK_MEMORY_BYTES: u64 = 448;
+
     /// The size above which a page at `depth` is split.
     ///
     /// Hashed keys fill all pages of one depth at about the same time. A tree with pages at depth

@@ -41,6 +41,10 @@ const WRITE_DIVISOR: u64 = 10;
 /// The same for pieces that have been sent. By default that is several seconds of a home uplink.
 const RECENT_PIECES_DIVISOR: u64 = 64;
 
+/// The same for knowing where the old blocks on the disk are. With the least memory allowed, that is still more
+/// of them than a repair reads.
+const OLD_BLOCKS_DIVISOR: u64 = 32;
+
 /// One write lies in one file of the log, which has less than 4 GiB.
 const MAX_WRITE_BYTES: u64 = 1 << 30;
 
@@ -81,11 +85,12 @@ pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) 
 
 fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
+    let blocks_that_fit = share(settings, OLD_BLOCKS_DIVISOR) / Options::SAVED_BLOCK_MEMORY_BYTES;
     Options {
         network: network.id,
         genesis: network.signed_genesis(),
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
-        retained_blocks: settings.retained_blocks.map_or(defaults.retained_blocks, u64::from),
+        retained_blocks: settings.retained_blocks.map_or(blocks_that_fit, u64::from),
         history_bytes: share(settings, HISTORY_DIVISOR) as usize,
         heal_bytes: defaults.heal_bytes.min(share(settings, BACKLOG_DIVISOR) as usize),
         write_bytes: share(settings, WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
@@ -148,5 +153,22 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         // address for 30 s. The root source tells us what the Status should be.
         hold_dials: settings.root_source.is_some(),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_blocks_take_a_small_part_of_the_memory_unless_the_operator_says_how_many() {
+        let network = Network::parse("id = 7\nroot_interval = '2s'\nretained_roots = 8").unwrap();
+        let retained = |memory_bytes, retained_blocks| {
+            let settings = Settings { memory_bytes, retained_blocks, ..Settings::default() };
+            store(&network, &settings).retained_blocks
+        };
+        assert!((12_000..13_000).contains(&retained(MIN_MEMORY_BYTES, None)));
+        assert!((60_000..65_000).contains(&retained(1 << 30, None)));
+        assert_eq!(retained(MIN_MEMORY_BYTES, Some(100_000)), 100_000);
     }
 }

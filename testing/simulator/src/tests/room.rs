@@ -67,3 +67,9 @@ fn saved_blocks_keep_within_the_bound_on_disk_when_the_slack_is_small() {
 fn a_block_that_does_not_fit_and_is_submitted_again_and_again_does_not_undo_every_heal() {
     simulate(Setup::draw(FIRST_LONELY_SEED + 70_125_413, &[]), false).unwrap();
 }
+
+/// Its state is tiny, so that nearly 400 old blocks take most of the store's memory.
+#[test]
+fn an_old_block_takes_no_more_memory_than_is_set_aside_for_it() {
+    simulate(Setup::draw(740_000_829, &[]), false).unwrap();
+}
