@@ -29,4 +29,4 @@ which bridge skipped roots, and asks its source for headers down to a held one. 
 **The random test** dated each block later than the last, so a shorter branch was always known by its time. A chain with several blocks a second relies on the other rule, that the source has been seen higher.
 The test now also runs with blocks that share their time between restarts. About a hundred seeds of each kind passed.
 
-**Not done.** A node that is in the middle of a heal does not go back. Nor does one on a chain without lists, where it would add a write before the heal.
+**Not done.** A node on a chain without lists does not go back. That [was tried later](bugs/ethereum/reads-stop-after-a-reorganisation.md), when one in the middle of a heal began to.

@@ -44,6 +44,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Unchecked blocks that are larger than the slack pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
+| [Without access lists, reads stop after a reorganisation](ethereum/reads-stop-after-a-reorganisation.md) | `known_issue_reads_go_back_to_the_common_ancestor_on_a_chain_without_lists` |
 | [A late peer can cost a join four slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [Nodes that all heal at once are slow to come back](../heals-on-a-full-processor.md) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
@@ -355,10 +356,12 @@ The limits on disk and memory, and a full disk.
 - [A million small codes took a node past its memory](room/index-of-codes-doubles.md)
 - [A large block took a folder past its limit, although cleaning could have made room](room/large-block-meets-garbage.md)
 - [A heal of over 64 MiB, or a full disk during any heal, cost the last complete root](room/large-heal-costs-the-root.md)
+- [Each lost pass of a heal took more memory](room/lost-passes-take-memory.md)
 - [The mark was counted as smaller than it is](room/mark-counted-short.md)
 - [A long heal replaced the last complete root for want of memory, though the disk had room](room/memory-costs-the-root.md)
 - [A small block that merged many branches took far more memory than a write may](room/merges-pass-the-memory.md)
 - [On a full disk, a store whose heal had to be taken back never opened](room/no-room-to-take-back.md)
+- [Knowing where old blocks are took memory on top of `--memory`](room/old-blocks-pass-memory.md)
 - [A read at an old root copied tens of megabytes](room/old-root-reads-copy.md)
 - [One valid block stopped a follower on the advised disk](room/one-write-fills-the-disk.md)
 - [Pieces that were smaller than a page wrote it again and again](room/pieces-smaller-than-a-page.md)
@@ -515,6 +518,7 @@ Root sources, other clients, and forks of a pinned state.
 - [A brief rate limit closed the connection of every subscriber to logs](ethereum/rate-limit-closes-subscribers.md)
 - [A root source that lagged took the node back](ethereum/source-lags.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](ethereum/synced-at-an-ancestor.md)
+- [After a reorganisation, reads stopped although the node held the common ancestor](ethereum/reads-stop-after-a-reorganisation.md)
 - [One late answer brought back a head that the node had seen abandoned](ethereum/abandoned-head-followed-again.md)
 - [With `--evm-fork`, one failed `eth_config` gave calls a wrong price of blob gas](ethereum/blob-fee-guessed.md)
 - [The block of a receipt was denied](ethereum/block-of-a-receipt-is-null.md)

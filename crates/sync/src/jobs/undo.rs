@@ -28,7 +28,7 @@ pub(super) fn rewind(store: &mut Store, ancestor: TrustedHeader) -> Result<Outco
     }
     store.declare(ancestor)?;
     store.save_applied(&[])?;
-    Ok(Outcome::Declared)
+    Ok(Outcome::Rewound(Written { durable: true, ..written }))
 }
 
 fn restore(store: &mut Store, held: Option<(B256, View)>) -> Result<Written> {

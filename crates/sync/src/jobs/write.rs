@@ -104,6 +104,8 @@ pub(crate) enum Outcome {
     Stored(Written),
     /// A heal was undone, as far as it could be.
     Undone(Written),
+    /// The store is complete and durable at the ancestor, and the debts of a heal that it was in are closed.
+    Rewound(Written),
     /// The store has not got all the way back to an ancestor.
     NotRewound(Written),
     /// A validator's block was saved, and the state is as it was.
@@ -192,8 +194,10 @@ impl Write {
                 Outcome::Saved
             }
         };
-        if let (Some(lost), Outcome::Declared | Outcome::Applied(Applied::Checked)) =
-            (self.given_up, &outcome)
+        if let (
+            Some(lost),
+            Outcome::Declared | Outcome::Rewound(_) | Outcome::Applied(Applied::Checked),
+        ) = (self.given_up, &outcome)
         {
             store.give_up_lost(lost)?;
         }

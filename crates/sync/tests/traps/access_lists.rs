@@ -53,6 +53,8 @@ struct Network {
     node: Joiner,
     peers: PeerId,
     speaks_snap_2: bool,
+    /// Whether new headers name their lists.
+    has_lists: bool,
 }
 
 impl Network {
@@ -76,6 +78,7 @@ impl Network {
             node,
             peers,
             speaks_snap_2: false,
+            has_lists: true,
         };
         network.connect();
         network
@@ -152,7 +155,7 @@ impl Network {
             number: self.head().number + 1,
             parent: self.head().hash(),
             root: self.chain.head().root,
-            block_hash: keccak256(&list),
+            block_hash: if self.has_lists { keccak256(&list) } else { B256::ZERO },
             timestamp_ms: self.chain.unix_ms,
             ..Header::default()
         };

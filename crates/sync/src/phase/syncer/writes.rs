@@ -74,6 +74,10 @@ impl Syncer {
                 self.on_stored(stored);
                 self.mode = Mode::Partial;
             }
+            Outcome::Rewound(stored) => {
+                self.on_stored(stored);
+                self.on_advanced(now);
+            }
             Outcome::NotRewound(stored) => {
                 self.on_stored(stored);
                 self.follower.set_tip(None);

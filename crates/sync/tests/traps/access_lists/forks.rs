@@ -167,3 +167,11 @@ fn every_branch_is_reached_although_its_blocks_are_dated_no_later_than_the_last_
     (0..30).for_each(|_| forks.step());
     forks.settle();
 }
+
+#[test]
+fn every_branch_is_reached_on_a_chain_without_lists() {
+    let mut forks = Forks::new(39, 1);
+    forks.network.has_lists = false;
+    (0..30).for_each(|_| forks.step());
+    forks.settle();
+}

@@ -60,16 +60,18 @@ fn until_the_new_lists_come_reads_are_at_the_common_ancestor_and_so_is_the_disk(
     assert!(network.node.answered.iter().all(is_lists));
 }
 
+fn refuse_lists(exchange: &mut Exchange) -> bool {
+    if is_lists(exchange) {
+        exchange.response = Response::refusal(&exchange.request);
+    }
+    true
+}
+
 /// A node that holds the roots 0 to 5, and 8.
 fn healed_to_block_8() -> Network {
     let mut network = at_block_5(1);
     (0..3).for_each(|_| network.mine());
-    network.reach(|exchange| {
-        if is_lists(exchange) {
-            exchange.response = Response::refusal(&exchange.request);
-        }
-        true
-    });
+    network.reach(refuse_lists);
     network.node.answered.clear();
     network
 }
@@ -154,4 +156,53 @@ fn a_store_that_cannot_get_back_to_the_ancestor_heals_to_the_new_branch() {
         network.node.store().audit(|_| {}).unwrap();
         network.assert_follows_by_lists();
     }
+}
+
+/// While no peer answers, the node must be read at the common ancestor, and have that on its disk.
+fn assert_goes_back_alone(mut network: Network, dropped: usize) {
+    let ancestor = network.fork(dropped, 4);
+    (0..3).for_each(|_| network.turn(|_| false));
+    assert_eq!(network.node.synced_at().expect("reads have stopped"), ancestor);
+    assert_eq!(network.node.store().head().as_ref(), Some(&ancestor));
+    network.chain.assert_is(ancestor.number, &network.node.store().reader().latest().unwrap().1);
+    network.node.store().audit(|_| {}).unwrap();
+
+    if !network.node.withheld.is_empty() {
+        network.node.deliver_withheld();
+    }
+    network.reach(|_| true);
+    assert!(network.liars().is_empty());
+    network.node.store().audit(|_| {}).unwrap();
+}
+
+#[test]
+#[should_panic = "reads have stopped"]
+fn known_issue_reads_go_back_to_the_common_ancestor_on_a_chain_without_lists() {
+    let mut network = Network::following(1);
+    network.has_lists = false;
+    for _ in 0..5 {
+        network.mine();
+        network.reach(|_| true);
+    }
+    assert_goes_back_alone(network, 3);
+}
+
+#[test]
+fn reads_go_back_to_the_common_ancestor_from_every_step_of_a_heal() {
+    let mut has_had_debts = false;
+    for turns in 0..STUCK_TURNS {
+        let mut network = at_block_5(1);
+        network.mine();
+        while !network.node.answered.iter().any(Exchange::is_nodes) {
+            network.turn(refuse_lists);
+            assert!(network.node.now < TURN * STUCK_TURNS);
+        }
+        (0..turns).for_each(|_| network.turn(refuse_lists));
+        if network.node.synced_at().as_ref() == Some(network.head()) {
+            break;
+        }
+        has_had_debts |= network.node.store().debts().next().is_some();
+        assert_goes_back_alone(network, 3);
+    }
+    assert!(has_had_debts);
 }
