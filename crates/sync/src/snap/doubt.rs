@@ -108,14 +108,9 @@ mod tests {
         let backlog = Backlog::new(1 << 20, Duration::from_secs(1));
         let peer = Capacity {
             roots: Some(1..=1),
-            earlier_roots: Default::default(),
-            blocks: None,
-            handovers_from: None,
             bytes: 1,
             urgent_bytes: 1,
             hurried_bytes: 1,
-            spare_bytes: 0,
-            sends_diffs: false,
             ..Capacity::default()
         };
         snap.set_pivot(Some(Pivot { number: 1, root }), &backlog);

@@ -3,7 +3,9 @@
 mod allowance;
 mod crowds;
 mod subnets;
+mod swaps;
 mod tenure;
+mod two_slots;
 mod world;
 
 use std::collections::BTreeSet;

@@ -160,15 +160,10 @@ mod tests {
     fn asked_at(debts: &mut DebtQueue, held: Pivot) -> Option<Pivot> {
         let roots = Some(held.number..=held.number);
         let assignment = debts.take(&Capacity {
-            earlier_roots: Default::default(),
             roots,
-            blocks: None,
-            handovers_from: None,
             bytes: 1,
             urgent_bytes: 1,
             hurried_bytes: 1,
-            spare_bytes: 0,
-            sends_diffs: false,
             ..Capacity::default()
         })?;
         debts.release_storage(ACCOUNT, Span::ALL);
