@@ -41,6 +41,16 @@ On 0.10 cores, the servers spent three times as long on state as they did with n
 So the load that feeds itself is the copies, and not the hurry. But the last row [lets a slow majority stop a heal](outliving-the-servers.md#many-heals-at-once), and even it misses the aim of 30 s.
 The two before it give a slow peer no say over others, but gain too little for another measurement and rule. With one priority, the nodes that were never cut off fell nine roots behind, and not seven.
 
+Two ways to keep a retry from adding load were tried later, each with two seeds. Neither was kept.
+
+| | 0.12 cores | 0.10 |
+|---|--:|--:|
+| as it is | 47, 50 | 134, 134 |
+| a heal's retry goes to one peer, and not to twice as many as the last | 43, 43 | 106, 114 |
+| its deadline grows with the number of its copies | 48, 50 | 123, 135 |
+
+Neither let the slow majority of seed 1002703 stop a heal, in 24 draws. But the first gives up the doubling that bounds what a gang can cost, and still misses the aim.
+
 ## A node that made no progress after a restart
 
 That was [seen in older code](bugs/following/network-stays-behind.md). Sixty real nodes on one core, which following half filled, were all killed for a minute. All were synced 68 s after their start, so this one run did not show it.

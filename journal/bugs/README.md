@@ -45,6 +45,10 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
 | [Without access lists, reads stop after a reorganisation](ethereum/reads-stop-after-a-reorganisation.md) | `known_issue_reads_go_back_to_the_common_ancestor_on_a_chain_without_lists` |
+| [A crowd that is killed together with its server can stay stranded](sync/crowd-killed-with-its-server.md) | `known_issue_a_crowd_that_is_killed_together_with_its_server_finishes` |
+| [A slow heal keeps out blocks that are only just too late](following/slow-heal-makes-a-node-stale.md#what-is-left) | `known_issue_a_slow_heal_does_not_keep_a_node_stale_whose_blocks_are_only_just_too_late` |
+| [Blocks lose their priority behind a queue that is not ours](following/blocks-wait-in-the-modem.md) | `known_issue_such_a_downlink_leaves_the_modem_empty_for_blocks` |
+| [A node with two slots needs minutes to try dozens of peers](connections/two-slots-among-many.md) | `known_issue_a_node_with_two_slots_tries_44_subnets_within_a_minute` |
 | [A late peer can cost a join four slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [Nodes that all heal at once are slow to come back](../heals-on-a-full-processor.md) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
@@ -185,6 +189,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [A block was fetched again after several faults in a row](sync/block-fetched-again-after-faults.md)
 - [Chosen keys made a joiner say that the state would not fit its disk](sync/chosen-keys-seem-endless.md)
 - [A crowd that had every code never finished, if there were a few thousand](sync/crowd-forgets-its-codes.md)
+- [A crowd that is killed together with its server can stay stranded](sync/crowd-killed-with-its-server.md)
 - [A crowd that had every leaf never finished without its server](sync/crowd-is-stranded.md)
 - [Nor did one that had restarted](sync/restarted-crowd.md)
 - [One large code stalled a crowd for a minute](sync/large-code-stalls-a-crowd.md)
@@ -229,6 +234,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 
 Keeping up with the head, and passing blocks on.
 
+- [Blocks lose their priority behind a queue that is not ours](following/blocks-wait-in-the-modem.md)
 - [Followers of one thin server fell ever further behind](following/all-ask-for-the-last-chunks.md)
 - [A node that was a block behind when all stopped could not get that block](following/block-lost-in-an-outage.md)
 - [A peer that serves a few heals and stops can prolong a jam](following/brief-server-prolongs-a-jam.md)

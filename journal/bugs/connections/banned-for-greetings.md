@@ -18,10 +18,10 @@ eight such greetings a second, and eighty at once. Beyond that the debt goes to 
 ## What is left
 
 `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` has 240 subnets that each greet 0.4 times a second, and the honest peer, which greets four times a second. It first waits after 30 starts or more, and never for over 3 s.
-Three ways were weighed, and none was built.
+Three ways were weighed, and only the second was built. It was not kept.
 
 - *Share the forgiven greetings by subnet.* The honest peer is the heaviest of all, and would get one in 30 s.
-- *Have a host that owes nothing pay for its own greeting.* That would pass the test. The same flood from 60 subnets would be as before.
+- *Have a host that owes nothing pay for its own greeting.* That passed the test: of 400 starts none was refused, where 310 had been. But the same flood from 120, 60 or 24 subnets had 300, 299 and 286 refused, against 310, 306 and 274.
 - *Forgive every host its greetings.* A flood of 240 subnets could then send 240 times as much as a crash loop.
 
 Each host of a flood can do exactly what the crash loop does. So whatever bounds their bytes together must make that peer wait too.

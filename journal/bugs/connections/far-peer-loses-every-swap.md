@@ -21,5 +21,5 @@ One more swap for each slow dial that succeeds.
 
 ## Test
 
-`a_far_server_gets_the_swap_that_it_was_dialled_for_though_a_near_one_has_answered_first` in `crates/net/src/peer_manager/tests/tenure.rs`, and
+`a_far_server_gets_the_swap_that_it_was_dialled_for_though_a_near_one_has_answered_first` in `crates/net/src/peer_manager/tests/`, and
 `a_follower_that_has_fallen_behind_gets_its_far_honest_peer_back` in `testing/simulator/src/tests/`.

@@ -22,5 +22,5 @@ An honest inbound peer may lose its slot in its first five seconds. The least ti
 
 ## Test
 
-`a_gang_that_hands_an_inbound_slot_on_cannot_keep_it_from_a_server_that_we_dial` in `crates/net/src/peer_manager/tests/tenure.rs`, and
+`a_gang_that_hands_an_inbound_slot_on_cannot_keep_it_from_a_server_that_we_dial` in `crates/net/src/peer_manager/tests/`, and
 `a_joiner_with_two_slots_gets_its_one_prompt_peer_though_a_gang_keeps_dialling_it` in `testing/simulator/src/tests/`.

@@ -23,6 +23,6 @@ A node with under 50 slots that starts from an old root swaps more often during 
 
 ## Test
 
-`a_joiner_whose_root_is_stale_swaps_as_often_as_a_node_that_has_fallen_behind` in `crates/net/src/peer_manager/tests/tenure.rs`, and
+`a_joiner_whose_root_is_stale_swaps_as_often_as_a_node_that_has_fallen_behind` in `crates/net/src/peer_manager/tests/`, and
 `the_engine_says_when_its_complete_root_is_stale` in `crates/sync/tests/traps/waste.rs`.
 The seed is `a_joiner_with_four_slots_finds_the_one_peer_that_does_not_lag` in `testing/simulator/src/tests/`. Other changes had made it take another course, so it also passes without the fix.

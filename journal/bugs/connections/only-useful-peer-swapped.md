@@ -22,4 +22,4 @@ is three roots behind and looks for more.
 ## Test
 
 `a_follower_with_few_slots_keeps_the_only_peer_that_brings_it_blocks`, and the model above as
-`a_follower_with_two_slots_does_not_swap_its_only_useful_peer_for_a_silent_one`, in `crates/net/src/peer_manager/tests/tenure.rs`.
+`a_follower_with_two_slots_does_not_swap_its_only_useful_peer_for_a_silent_one`, in `crates/net/src/peer_manager/tests/`.

@@ -20,4 +20,4 @@ A slot is freed up to a second later.
 
 ## Test
 
-`a_peer_whose_header_ends_the_need_for_peers_is_not_dropped_before_it_can_deliver` in `crates/net/src/peer_manager/tests/tenure.rs`.
+`a_peer_whose_header_ends_the_need_for_peers_is_not_dropped_before_it_can_deliver` in `crates/net/src/peer_manager/tests/`.

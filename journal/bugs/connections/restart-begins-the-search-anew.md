@@ -14,4 +14,4 @@ An order that follows from the key and the clock would need no file. It was not 
 **Cost.** One more small file, on such nodes only. A restart still repeats the dials since the last save, which are those of up to a minute. A round of 44 subnets still takes over four minutes,
 since a peer needs some seconds to show what it is worth. The simulator's nodes do not keep the list.
 
-**Test.** `a_restart_does_not_begin_that_round_anew`, in `crates/net/src/peer_manager/tests/tenure.rs`.
+**Test.** `a_restart_does_not_begin_that_round_anew`, in `crates/net/src/peer_manager/tests/`.

@@ -13,4 +13,4 @@ To dial a second was not built. Among nodes that all have two slots, each dial w
 
 **Cost.** Such a node can keep one more of other nodes' slots. One that has never had a second server, or has a caller in its place, still depends on one until it has fallen behind.
 
-**Test.** `a_second_server_stays_while_nobody_wants_its_slot`, in `crates/net/src/peer_manager/tests/tenure.rs`. The seed passes too.
+**Test.** `a_second_server_stays_while_nobody_wants_its_slot`, in `crates/net/src/peer_manager/tests/`. The seed passes too.

@@ -21,5 +21,5 @@ None measured. The later of two slow dials may now be refused, and then waits li
 
 ## Test
 
-`a_slow_dial_does_not_throw_out_a_server_that_was_dialled_before_it_and_has_just_come` in `crates/net/src/peer_manager/tests/tenure.rs`, and
+`a_slow_dial_does_not_throw_out_a_server_that_was_dialled_before_it_and_has_just_come` in `crates/net/src/peer_manager/tests/`, and
 `a_joiner_with_two_slots_keeps_its_far_peers_long_enough_to_heal` in `testing/simulator/src/tests/`.

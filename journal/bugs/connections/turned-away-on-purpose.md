@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`two_nodes_that_have_themselves_turned_away_cannot_keep_every_swap_from_the_others` in `crates/net/src/peer_manager/tests/tenure.rs`.
+`two_nodes_that_have_themselves_turned_away_cannot_keep_every_swap_from_the_others` in `crates/net/src/peer_manager/tests/`.

@@ -18,6 +18,9 @@ and a near peer won that with one reply of a few hundred bytes.
 **What is left.** A round of 44 subnets takes over four minutes, but [goes on over a restart](restart-begins-the-search-anew.md). The far peer can also lose its turn: its dial takes a second, and a peer that dials us can take the slot meanwhile.
 That counts as a failed dial, and the next came five minutes later. To give it another at once would let a gang earn dials by refusing its own members the slot.
 
+Wide seed 4000000000032 is slow for the same reason. Its nodes have three slots, and 69 of 73 peers send 34 kB a second, where codes have up to 1.4 MB. In a run that took 261 s to settle,
+they met the one fast honest peer 115 s and 191 s after the faults had ended, and kept it from then on.
+
 ## Fix
 
 A follower that dials only one peer keeps the one that it has beside a newcomer for 5 s, or for 10 s if it delivers again. Then the one that delivered last stays, as before.
@@ -53,7 +56,9 @@ While it is behind, the peer that it has just swapped out waits for a whole roun
 
 ## Test
 
-In `crates/net/src/peer_manager/tests/tenure.rs`: `one_reply_does_not_win_a_newcomer_the_only_dialled_slot_from_a_peer_that_still_delivers`, `a_node_that_is_behind_tries_every_subnet_in_one_round_however_many_keys_a_gang_makes`, and the test after each.
+In `crates/net/src/peer_manager/tests/`: `one_reply_does_not_win_a_newcomer_the_only_dialled_slot_from_a_peer_that_still_delivers`, `a_node_that_is_behind_tries_every_subnet_in_one_round_however_many_keys_a_gang_makes`, and the test after each.
 `a_gang_that_is_heard_of_first_does_not_get_all_the_dials_of_a_node_that_is_behind` has the limits of the turns.
 
 In `testing/simulator/src/tests/`: `two_nodes_with_two_slots_find_and_keep_the_one_honest_peer_of_44`, and `two_nodes_with_two_slots_always_have_the_one_honest_peer_within_ten_minutes`.
+
+`known_issue_a_node_with_two_slots_tries_44_subnets_within_a_minute`, beside the first ones, shows what is left.

@@ -33,4 +33,4 @@ A node that has needed peers for long dials each bootnode once in ten minutes. A
 
 ## Test
 
-In `crates/net/src/peer_manager/tests/tenure.rs`: `a_gang_that_has_all_the_first_places_does_not_keep_a_joiner_from_a_bootnode` and `a_joiner_that_never_finishes_dials_even_the_last_server_in_its_order`.
+In `crates/net/src/peer_manager/tests/`: `a_gang_that_has_all_the_first_places_does_not_keep_a_joiner_from_a_bootnode` and `a_joiner_that_never_finishes_dials_even_the_last_server_in_its_order`.

@@ -25,6 +25,12 @@ That undoing was enough. At six roots the node went stale before the heal had wr
 
 A node on late blocks stays on them if no heal can end before its root is stale. It is then some roots behind for longer, and answers throughout.
 
+## What is left
+
+If each block comes just after the root before it has gone stale, the heal does not give way. Beside peers that are seven roots late the node is then stale for 15.5 s of 90, where it is for 3.6 s without the heal.
+With blocks that are 300 ms later still, the same heal helps: 15.1 s against 30.3. So to give way always would only move the cost.
+`known_issue_a_slow_heal_does_not_keep_a_node_stale_whose_blocks_are_only_just_too_late` shows it.
+
 ## Tests
 
 `a_heal_that_is_served_just_fast_enough_not_to_stall_does_not_make_a_node_on_late_blocks_stale`, which fails without the fix. For the opposite case, `blocks_that_are_too_late_to_keep_a_node_fresh_do_not_undo_its_heals`.

@@ -33,5 +33,5 @@ Such a node heals where it might have found a peer with fresh blocks a little la
 ## Test
 
 `a_node_that_trails_laggards_by_their_blocks_heals_as_soon_as_a_peer_has_fresh_roots` in `crates/sync/tests/traps/live_chain/`, and
-`a_server_that_answered_too_late_for_one_swap_is_dialled_first_for_the_next` in `crates/net/src/peer_manager/tests/tenure.rs`.
+`a_server_that_answered_too_late_for_one_swap_is_dialled_first_for_the_next` in `crates/net/src/peer_manager/tests/`.
 The first seed is `a_node_with_three_slots_leaves_laggards_that_have_blocks_for_a_far_peer_that_has_none` in `testing/simulator/src/tests/`.

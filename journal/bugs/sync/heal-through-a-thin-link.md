@@ -38,6 +38,10 @@ kept their far peer, and made 177 passes or more. With other draws 4 of 6 runs s
 So the second cause still is one. Such a heal [leaves the root on the disk](../room/large-heal-costs-the-root.md), but to read that root takes memory to undo the heal, and these two nodes are given 4 and 6 kB for that in all.
 To keep the undo data on the disk would take a new format, and was not tried.
 
+**Seed 730003349 has the second cause,** and the pause is what keeps it behind. Its heals may write 6 kB. After a pause a heal has eight roots to make up, so it is too large again, and brings the next pause.
+Of two draws, none settled as drawn. Both did with `heal_bytes` of 64 MiB, with 50 slots for its two, with four times the rates, or with no pause. The last is no fix, since seed 1000060022357 was the reason for the pause.
+To try a heal without a pause now and then might serve both, and was not built.
+
 **Little work is thrown away.** These are from 200 s in the middle of each trace, for the first joiner. The last column is the share of its reply bytes that were for a trie node which it had already been sent under the same root.
 
 | seed | its best peer: round trip, lag | use of that link | fetched twice |

@@ -27,8 +27,16 @@ If the late peer is the honest one, and its heals are stale four times in a row,
 
 A late peer can still cost a node four slow heals whenever it has lost a pass: the node of the test is synced after 235 s, where it needs 53 s alone. `known_issue_that_peer_does_not_double_the_time_of_a_join` bounds that.
 
-No fix was tried. Until its heals end, the node cannot tell that peer from [a slow honest one beside a majority that keeps one root](turns-starve-a-slow-peer.md), which needs several heals in a row.
+Until its heals end, the node cannot tell that peer from [a slow honest one beside a majority that keeps one root](turns-starve-a-slow-peer.md), which needs several heals in a row.
 A shorter first turn only moves the cost to that case. To end the turn when a heal is no quicker than the last would not help either, since the peer decides how long each takes.
+
+Two changes were tried later, when the node needed 44 s alone.
+
+| | synced after | |
+|---|--:|---|
+| as it is | 228 s | |
+| the plain vote decides once the pivot is stale | over 600 s | |
+| the vote's first turn comes after one fruitless pivot | 73 s | The other 17 traps of late, far and snap peers passed. It was not kept: it only changes a count, and was not run against the distant seeds, whose honest peer is the slow one. |
 
 ## Test
 

@@ -29,7 +29,7 @@ These are the crowds that finished, of seeds 1 to 30. Each was run in three ways
 | a power cut in place of the kill | 90 |
 | killed in the same instant as the server | 87 |
 
-The three are one seed, which was not traced. Ranges that came after the last checkpoint outlast a kill, and their proofs do not.
+The three are [one seed](crowd-killed-with-its-server.md). Ranges that came after the last checkpoint outlast a kill, and their proofs do not.
 
 Four real joiners, killed three seconds after their server on a halted chain, were whole about 20 s later. They answered reads once that server, their only bootnode, was back. Without the fix they fetched nothing.
 

@@ -47,6 +47,17 @@ fn a_full_downlink_that_delays_every_acknowledgement_leaves_the_uplink_in_use() 
 }
 
 #[test]
+#[should_panic = "a block waits behind state"]
+fn known_issue_such_a_downlink_leaves_the_modem_empty_for_blocks() {
+    let ack_delay = Duration::from_millis(70);
+    let mut link = Link::new(RATE, None, (0..8).map(|n| Peer { ack_delay, ..peer(n) }));
+    link.run(10);
+    let delay_ms = link.run(60).delay.as_millis();
+    assert!(delay_ms < 1500, "it has become worse: {delay_ms} ms");
+    assert!(delay_ms < 60, "a block waits behind state for {delay_ms} ms");
+}
+
+#[test]
 fn blocks_that_take_many_seconds_are_paced_to_their_end() {
     let asker = |n| Peer { class: Class::Block, message_bytes: 4_000_000, ..peer(n) };
     let mut link = Link::new(RATE, None, (0..8).map(asker));

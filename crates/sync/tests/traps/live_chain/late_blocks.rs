@@ -167,6 +167,16 @@ fn blocks_that_are_too_late_to_keep_a_node_fresh_do_not_undo_its_heals() {
     assert!(stale < SECOND * 10, "{stale:?}");
 }
 
+/// Each of their blocks comes a moment after the root before it has gone stale. The times are virtual.
+#[test]
+#[should_panic = "the heal keeps the blocks out"]
+fn known_issue_a_slow_heal_does_not_keep_a_node_stale_whose_blocks_are_only_just_too_late() {
+    let never_ms = 1_000_000;
+    let [alone, beside] = [never_ms, 800].map(|heal_ms| stale_beside_a_slow_heal(7, 0, heal_ms));
+    assert!(beside < SECOND * 30, "it has become worse: {beside:?}");
+    assert!(beside <= alone, "the heal keeps the blocks out: {beside:?} against {alone:?}");
+}
+
 /// Each block changes accounts and slots, deletes a contract, and makes one.
 #[test]
 fn a_heal_is_undone_wherever_its_peer_stops() {

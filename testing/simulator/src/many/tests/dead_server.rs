@@ -181,3 +181,27 @@ fn so_it_does_if_the_chain_has_halted_with_that_server() {
         });
     }
 }
+
+/// Ranges outlast a kill, and their proofs only if a checkpoint came between. Rare checkpoints make that likely.
+#[test]
+#[should_panic = "they wait for the server"]
+fn known_issue_a_crowd_that_is_killed_together_with_its_server_finishes() {
+    let is_stranded = |seed: &u64| {
+        let mut plan = far_plan(*seed, Duration::from_millis(400), 0.0);
+        for machine in &mut plan.machines {
+            machine.checkpoint_interval = Some(seconds(60));
+        }
+        let mut finished = 0;
+        run(plan, |world| {
+            run_until_the_crowd_has_all(world, seconds(300));
+            world.strike(0, Fault::Kill, None);
+            (1..5).for_each(|place| world.strike(place, Fault::Kill, Some(seconds(1))));
+            run_until_synced(world, 1..5, world.now() + seconds(89));
+            finished = synced(world, 1..5);
+        });
+        finished < 4
+    };
+    let stranded = (1..=10).filter(is_stranded).count();
+    assert!(stranded <= 7, "it has become worse: {stranded} of 10");
+    assert_eq!(stranded, 0, "they wait for the server");
+}
