@@ -22,6 +22,10 @@ Fixed in part. A tester of the clients and connectors found it, against go-ether
 | A new announcement counted as a disagreement. | Only a denial does. |
 | Calls at old blocks waited for the answer that follows a head. | Only those at that head do. |
 
+A second tester found two wrong answers. A call one block below the head did not wait, so now one at any block since the last answer does.
+And a backend that had missed a fork's postponement brought that fork back. An answer that contradicts the last probed one is now dropped, and the next call probes again
+(`a_backend_that_has_missed_a_forks_calling_off_does_not_bring_that_back`). Until a call has probed after that time, such a backend can still give the new rules.
+
 **What is left.** If every `eth_config` since before the fork was announced has gone to the stopped backend, calls have the old rules until one goes to another. A balancer that splits batches defeats the probe, and so does a backend that goes on with a chain of its own.
 
 **Tests.** `a_backend_that_has_missed_a_fork_does_not_make_calls_run_under_the_old_one` and `nor_does_it_if_it_is_the_first_to_answer` fail without the fix. `a_fork_that_is_called_off_changes_no_call` guards against the first option.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use alloy_primitives::U64;
 use larkspur_chain::TrustedHeader;
 use larkspur_evm::ForkConfig;
+use larkspur_sync::Now;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -35,13 +36,15 @@ pub struct Forks {
 
 #[derive(Clone, Default)]
 struct Answers {
-    /// Whether the source has answered, if only to say that it lacks the method.
-    has_any: bool,
+    /// When the source last answered, in Unix time, if only to say that it lacks the method.
+    last_ms: Option<u64>,
     /// Whether a question with a probe has ended in any other way than at a late backend.
     has_probed: bool,
     /// The forks that have begun, by that time, and when each ends. Those that have ended stay, for the held roots.
     begun: BTreeMap<u64, (ForkConfig, u64)>,
     next: Option<ForkConfig>,
+    /// From the start of the fork that the last probed answer had, to the date of its head. No other began then.
+    unbroken: Option<(u64, u64)>,
     /// The starts of each two forks that some answer had in a row.
     successions: BTreeSet<(u64, u64)>,
 }
@@ -61,10 +64,19 @@ struct Answer {
 impl Answers {
     /// Keeps the answer of a backend that may be known to have our chain `up_to` some time.
     fn keep(&mut self, json: &Value, up_to: Option<u64>) {
-        self.has_any = true;
+        self.last_ms = Some(Now::unix_ms());
         let Ok(Answer { current, mut next }) = Answer::deserialize(json) else { return };
         let start = current.activation_time;
         let mut end = next.as_ref().map_or(u64::MAX, |next| next.activation_time);
+        if let Some(up_to) = up_to {
+            self.unbroken = Some((start, up_to));
+        } else if let Some((from, up_to)) = self.unbroken
+            && [start, end].iter().any(|time| from < *time && *time <= up_to)
+        {
+            // One of the two is wrong. That can be the probed one, if its batch was split.
+            self.has_probed = false;
+            return;
+        }
         self.successions.insert((start, end));
         if let Some(&(_, known_end)) = self.begun.get(&start)
             && up_to < Some(known_end)
@@ -122,9 +134,13 @@ impl Forks {
         Ok(json)
     }
 
-    /// Waits for an answer that is on its way. A new head may be the first of a fork that was not announced.
-    pub(crate) fn await_answer(&self) {
-        drop(self.asking.try_lock_for(ANSWER_TIME));
+    /// Waits for an answer that is on its way, if `block` is the `head` or may be newer than the last one. It may be of
+    /// a fork that was not announced.
+    pub(crate) fn await_answer(&self, block: &TrustedHeader, head: &TrustedHeader) {
+        let last_second = self.answers.lock().last_ms.map(|ms| ms / 1_000);
+        if block.hash() == head.hash() || Some(block.timestamp_ms / 1_000) >= last_second {
+            drop(self.asking.try_lock_for(ANSWER_TIME));
+        }
     }
 
     /// Asks a backend whose head is dated no earlier than `ours`, and keeps its answer.
@@ -160,18 +176,20 @@ impl Forks {
     pub fn inherit(&self, earlier: &Self) {
         let earlier = earlier.answers.lock().clone();
         let mut answers = self.answers.lock();
-        answers.has_any |= earlier.has_any;
+        answers.last_ms = answers.last_ms.max(earlier.last_ms);
         answers.has_probed |= earlier.has_probed;
         if answers.begun.keys().next_back() <= earlier.begun.keys().next_back() {
             answers.next = earlier.next;
         }
+        answers.unbroken = earlier.unbroken;
+        answers.successions.extend(earlier.successions);
         answers.begun.extend(earlier.begun);
     }
 
     /// Whether there is no answer yet, or all that describe a fork may be those of a backend that has stopped.
     pub(crate) fn wants_probe(&self) -> bool {
         let answers = self.answers.lock();
-        if answers.begun.is_empty() { !answers.has_any } else { !answers.has_probed }
+        if answers.begun.is_empty() { answers.last_ms.is_none() } else { !answers.has_probed }
     }
 
     /// Whether the answers differ on the fork at `timestamp`.

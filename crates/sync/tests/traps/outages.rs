@@ -191,21 +191,34 @@ fn the_blocks_that_a_node_has_kept_do_not_make_it_synced_before_it_holds_what_it
     assert_eq!(joiner.synced_at(), None);
 }
 
+/// A follower that has caught up on 29 blocks, all of which came before it could write one.
+fn after_missing_blocks(is_restarted: bool) -> Joiner {
+    let (mut chain, mut joiner) = follower(1);
+    joiner.unix_ms = extend(&mut chain, 29);
+    (0..2).for_each(|peer| joiner.disconnect(peer));
+    if is_restarted {
+        joiner.crash();
+    }
+    joiner.turn(&chain, |_| true);
+    (0..2).for_each(|peer| joiner.connect(peer));
+    joiner.disk_stalled = true;
+    joiner.run_for(&chain, Duration::from_secs(3), |_| true);
+    joiner.disk_stalled = false;
+    joiner.finish(&chain);
+    joiner
+}
+
+#[test]
+fn known_issue_stale_roots_that_are_skipped_after_an_absence_do_not_count_as_given_up() {
+    let reader = after_missing_blocks(true).store().reader();
+    assert!(*reader.held_numbers().unwrap().start() > 1);
+    assert_eq!(reader.roots_given_up(), 0);
+}
+
 #[test]
 fn a_restarted_node_applies_stale_blocks_together_and_one_that_was_only_paused_holds_every_root() {
     for is_restarted in [true, false] {
-        let (mut chain, mut joiner) = follower(1);
-        joiner.unix_ms = extend(&mut chain, 29);
-        (0..2).for_each(|peer| joiner.disconnect(peer));
-        if is_restarted {
-            joiner.crash();
-        }
-        joiner.turn(&chain, |_| true);
-        (0..2).for_each(|peer| joiner.connect(peer));
-        joiner.disk_stalled = true;
-        joiner.run_for(&chain, Duration::from_secs(3), |_| true);
-        joiner.disk_stalled = false;
-        joiner.finish(&chain);
+        let mut joiner = after_missing_blocks(is_restarted);
         let oldest_fresh = 30 - u64::from(joiner.config.fresh_intervals);
         let oldest = if is_restarted { oldest_fresh } else { 0 };
         assert_eq!(joiner.store().reader().held_numbers(), Some(oldest..=30));

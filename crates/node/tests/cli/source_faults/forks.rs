@@ -264,3 +264,16 @@ fn a_backup_of_a_block_that_the_chain_has_left_runs_calls() {
     let pin = it.place.pin(&format!("pin backup {flags} --evm-fork osaka"));
     assert_eq!(pin.call("eth_call", json!([{ "data": BLOB_FEE }]))["result"], price(20));
 }
+
+#[test]
+fn a_backend_that_has_missed_a_forks_calling_off_does_not_bring_that_back() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with_a_chosen_fork(config(&[old]));
+    reach(&it, 0xa3);
+    reach(&it, 0xa4);
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    for (name, forks) in [(0xa5, &[old, new][..]), (0xa6, &[new])] {
+        reach_with_backend(&it, name, config(forks), 4);
+        assert_eq!(blob_fee(&it)["result"], price(20));
+    }
+}

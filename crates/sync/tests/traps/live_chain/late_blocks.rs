@@ -334,14 +334,3 @@ fn a_large_block_that_a_slow_peer_holds_is_asked_of_an_idle_fast_one_within_two_
     let took = live.run(60, has_it).unwrap();
     assert!(took < SECOND * 2, "it took {took:?}");
 }
-
-#[test]
-fn known_issue_stale_roots_that_are_skipped_after_an_absence_do_not_count_as_given_up() {
-    let mut live = back_after(12, 100);
-    live.run(10, is_synced).unwrap();
-    assert!(!live.joiner.answered.iter().any(Exchange::is_nodes));
-    let reader = live.joiner.store().reader();
-    let skipped: u64 = reader.held().windows(2).map(|two| two[1].number - two[0].number - 1).sum();
-    assert!((1..=12).contains(&skipped), "{skipped} were skipped");
-    assert_eq!(reader.roots_given_up(), 0);
-}

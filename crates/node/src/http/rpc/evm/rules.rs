@@ -27,9 +27,7 @@ pub(super) fn at(
         return Ok(chosen.unwrap_or(OWN_FORK).into());
     }
     let (head, _) = source.open(BlockId::Latest)?;
-    if head.hash() == trusted.hash() {
-        forks.await_answer();
-    }
+    forks.await_answer(trusted, &head);
     let mut failure = None;
     if let Some(root_source) = source.root_source()
         && (forks.wants_probe() || forks.disagree_at(header.timestamp))
