@@ -349,3 +349,46 @@ Of the looser ones in the section before:
 | The echo, now in `such_a_block_is_shown_to_no_peer…` | **Not restored.** The empty peer echoes block 0, not the draft. Its author holds that a peer which shows the draft is a real witness. The test should show the draft's header and demand the refusal, as a known issue if need be. |
 | P37 | In part. Its row names silent witnesses, and P45's names a peer's misdated handover. Both are still broken. |
 | The reproducer of a wrong block after a large heal | **Not restored.** It is unchanged, and not in the repository. Without `--kept`, its control should demand a confirmation. |
+
+## A review of the repairs to root sources, going back and dropped records
+
+A model that wrote none of them read the changes to existing tests, mocks, judges and test scripts from `4add7df1` to `a5f1847c`, and the new tests.
+It ran nothing, and its verdicts are model-labelled. The splits of `votes.rs` and of the simulator's `tests.rs` lost no test.
+
+| test | change | verdict |
+|---|---|---|
+| The simulator's bound on a store's memory | Seed 740000829 failed, and every seed now gets 448 bytes more for each old block. | **Looser.** The seed passes for that, and not for the fix, as its record says. The store itself counts those blocks, so this bound cannot catch one that keeps too many. The share should come from a setting. Only a unit test of the default checks the fix. |
+| `scripts/test` | A test of heavy calls failed under load, and two such tests now run by themselves. | **Looser** in timing, with the same limits on memory. Eight calls still get HTTP 408 beside a busy thread, and no test shows that any longer. It should be fixed, or have a known issue's test. |
+| `nor_does_one_that_was_ahead_for_the_handover_itself` | It demanded an equivocation at once. As a known issue, it demands that there is none until a later header comes. | **Looser.** A second chain that has stopped is no longer found. The fix was undone, since it halted nodes whose clocks are behind. `docs/known-issues.md` says so, and P45's row should too. A new test has a chain that goes on. |
+| `the_hash_of_an_old_block_is_asked_for_once` | It is deleted, with the cache that it tested. | **Looser** for a block by number: the second request may now fail at a late backend. That is deliberate, since a wrong hash stayed. For `BLOCKHASH`, the tests in `old_hashes.rs` are stricter. |
+| `known_issue_a_confirmed_block_is_confirmed_again…` | It became three tests, in which the node asks for the headers between. | Stricter, but **one case is gone**: those headers come unasked, by gossip, and the block is then confirmed. |
+| `a_node_that_gains_on_the_chain_after_a_pause…` | It judged every gap between calls. It now skips the first, and ends once two in a row come to 433 ms. | **Looser** than as first written. One slow round excuses all later calls, so it can pass with no gap judged. It should demand a least number of judged gaps. |
+| `restarts_do_not_forget_a_reorganisation…` | The third case has one restart, where it had two. The new branch comes block by block, where it came at once. | **Looser** than as first written, and neither commit says why. Both earlier cases should run as well. |
+| `so_do_two_that_have_lost_an_account…` | Its block rewrote all of a contract's slots, and now deletes one. | **Looser** than as first written. The first case falls under the known issue's words, but that test has the small block too. |
+| `kept`, in `history.go` | It failed once, and now holds a status only against requests that were sent after that came. | Looser, and right: either of two overlapping requests may be answered first. Nothing else is excused. |
+| `a_saved_handover_does_not_overrule_the_operator` | It is renamed. The node stays behind despite the flag, and the flag is not spent. | Right: the old one demanded the bug. A new test demands that the second block is refused. |
+| The mock source's batcher | It no longer sees the handshake's batches. | As strict for the old tests, where those calls came singly. But no test there can refuse or split these batches, or give them to another backend. |
+| Three tests in `released.rs` | Inventories are erased, where one bit was flipped. | As strict: the damage is greater. A new test demands the root after the flipped bits. |
+| `no_logs_from_such_a_block_are_an_error…` | It is now called a known issue. | As strict. It also guards P104, so a fix must keep its refusal of an empty answer that is wrong. |
+| `a_follower_keeps_its_blocks_when_the_validators_begin_again…`; shared functions in `late_heads.rs`, `streams.rs`, `forks.rs`, `chain.rs` and `access_lists.rs` | They are moved or shared, or follow the code. | As strict. |
+| The judge of lag, in `convergence.rs` | It excuses only a link that is slower than the chain. | Stricter. |
+| A reload on a stalled disk; two tests in `returning_sectors.rs` | They were known issues, and now assert the fix. | Stricter. |
+| The static peer that restarts; a block with too many logs; `strays_do_not_pass…`; `old_hashes_test.go`; the alerts; `packaging/test` | They add cases, or excuse less. | Stricter. |
+
+No new test lacks a check. These can fail by timing, or pass without the fix:
+
+| test | why |
+|---|---|
+| `nor_does_a_stop_while_the_source_hangs` | **A race.** It stops the node as soon as the parent is asked for. Another thread saves the head, and neither the stop nor the test waits for that. The stop should. |
+| `a_call_at_the_first_block_of_an_unannounced_fork…` | It needs a speed: the mock sleeps for 500 ms, and the node waits for 2 s. A stall of 1.5 s in the mock fails it. |
+| `a_node_that_is_stopped_just_after_a_block…` | It takes the warning that no peer has fetched the block for success. A node that waits, but serves nothing, passes. |
+| `a_sender_hears_of_a_transaction_that_is_mined_at_once…` | An answer after 2 s needs no block. A node that always waits that long passes. |
+
+Of the looser ones in the section before:
+
+| test | since |
+|---|---|
+| The judge of lag | Made good. |
+| The wide seeds' `checkpoint_bytes`; P18 | In part. P18 says broken and names its test. The limit is still raised. |
+| P47 | In part. Its row names a test that has a wrong date. It is still broken. |
+| The echo, in `such_a_block_is_shown_to_no_peer…` | **Not restored.** |

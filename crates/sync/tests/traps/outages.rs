@@ -218,7 +218,7 @@ fn known_issue_stale_roots_that_are_skipped_after_an_absence_do_not_count_as_giv
 #[test]
 fn a_restarted_node_applies_stale_blocks_together_and_one_that_was_only_paused_holds_every_root() {
     for is_restarted in [true, false] {
-        let mut joiner = after_missing_blocks(is_restarted);
+        let joiner = after_missing_blocks(is_restarted);
         let oldest_fresh = 30 - u64::from(joiner.config.fresh_intervals);
         let oldest = if is_restarted { oldest_fresh } else { 0 };
         assert_eq!(joiner.store().reader().held_numbers(), Some(oldest..=30));

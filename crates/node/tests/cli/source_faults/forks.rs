@@ -274,6 +274,8 @@ fn a_backend_that_has_missed_a_forks_calling_off_does_not_bring_that_back() {
     assert_eq!(blob_fee(&it)["result"], price(20));
     for (name, forks) in [(0xa5, &[old, new][..]), (0xa6, &[new])] {
         reach_with_backend(&it, name, config(forks), 4);
-        assert_eq!(blob_fee(&it)["result"], price(20));
+        assert_eq!(blob_fee(&it)["error"]["code"], -32603);
     }
+    reach_with_backend(&it, 0xa7, config(&[old]), 7);
+    assert_eq!(blob_fee(&it)["result"], price(20));
 }
