@@ -57,6 +57,14 @@ And for `4e8086bf`, at full scale:
 
 By the medians the standard join takes 0.3% longer, and `treadmill` 0.1%.
 
+## From 0.2.0 to 0.3.0
+
+[The results](../docs/results/speed.md#against-020) have the runs. By the medians, `standard` takes as long as before, `fast-chain` 1% longer, and the median joiner of `flash-crowd` 7% longer, with 18% more memory at its peak.
+The third run of the new code waited 1,991 s in all for its host's processors, and the other five 9 to 20 s. It is kept, and gives two of the README's figures.
+They replace single runs: 0.935 for `fast-chain` at `9d9b6df1` (109 s, 602 MiB, and 469 s for the servers), and 1.02 and 1.33 for `flash-crowd` at `cdd8df43`.
+
+The lab's whole run grew more than its joins: from 156 to 161 s, from 173 to 202, and from 55 to 65. That was not traced. One likely part is that the audit now reads the device.
+
 ## Following
 
 `scripts/follow-cost 60 60 testing/scenarios/following.toml --seed 32 --scale 0.25`, three times each in turn, on the same kind of machine:
