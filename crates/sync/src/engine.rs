@@ -119,7 +119,8 @@ impl Engine {
 
     /// The header of its newest block, if it has confirmed that, some peer could apply it, and none says that it has it.
     pub fn unshared_block(&self) -> Option<Header> {
-        let base = self.syncer.as_ref()?.base()?;
+        // The store may have closed already.
+        let base = self.chain.base()?;
         (self.chain.is_last_confirmed(base) && self.announcer.do_all_lack(base.number))
             .then_some(**base)
     }

@@ -16,6 +16,7 @@ The server notes which chunks of the newest block it has sent. If the node has c
 The store closes meanwhile. If that was not enough, the log says to submit the block to the node that takes over.
 
 To wait until a peer says that it has the block would delay most stops, since a follower may say so two root intervals later.
+The first version asked the open store for the block. On a busy machine that had often closed already, and the node did not wait.
 
 ## Cost
 

@@ -155,7 +155,7 @@ impl Chain {
         self.known.validators.verdict(tip) != Verdict::Contradicted
     }
 
-    pub(super) fn base(&self) -> Option<&TrustedHeader> {
+    pub(crate) fn base(&self) -> Option<&TrustedHeader> {
         self.known.standing.base.as_ref().map(|(base, _)| base)
     }
 
