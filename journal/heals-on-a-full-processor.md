@@ -20,7 +20,10 @@ With a deadline of 8 s for every request, so that next to none is sent twice, th
 
 In the last run the heals ended too, after 290 s. But they ended 26 roots behind, and the nodes then applied blocks no faster than those were made. The blocks expired, and the next heal began.
 That node was not called stuck. [The later rule](bugs/operating/futile-heals-not-called-stuck.md) counts catching up too, and a second heal gets no further than the first did.
-`a_node_whose_heals_end_without_making_it_synced_is_stuck` plays those statuses, and passed with no change. The real run was not repeated.
+`a_node_whose_heals_end_without_making_it_synced_is_stuck` plays those statuses, and passed with no change.
+
+A later run had a million leaves and 15,500 changes, on a core that other work also used. Six minutes after the cut none of the four was synced. They said `healing` and `limited by cpu`, but none logged that it was stuck,
+since any state that arrives counts as progress. Their warning that healing was not gaining named only the link, the peers and `--download-rate`. It now names the processor and the disk too.
 
 ## The simulated network
 

@@ -196,8 +196,8 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     }
     if heal_gaining == Some(false) {
         warnings.push(
-            "Healing is not gaining on the chain. It needs a faster link, nearer peers or a \
-             higher --download-rate."
+            "Healing is not gaining on the chain. It needs a faster link, nearer peers, a higher \
+             --download-rate, or a less busy processor or disk. `limit` in /status says which, if known."
                 .to_owned(),
         );
     }
