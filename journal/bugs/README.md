@@ -50,6 +50,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A slow heal keeps out blocks that are only just too late](following/slow-heal-makes-a-node-stale.md#what-is-left) | `known_issue_a_slow_heal_does_not_keep_a_node_stale_whose_blocks_are_only_just_too_late` |
 | [Blocks lose their priority behind a queue that is not ours](following/blocks-wait-in-the-modem.md) | `known_issue_such_a_downlink_leaves_the_modem_empty_for_blocks` |
 | [A node with two slots needs minutes to try dozens of peers](connections/two-slots-among-many.md) | `known_issue_a_node_with_two_slots_tries_44_subnets_within_a_minute` |
+| [Old blocks take more memory than the simulator allows a tiny state](room/old-blocks-pass-memory.md#what-is-left) | `known_issue_a_stores_memory_does_not_grow_with_its_old_blocks` |
 | [A late peer can cost a join four slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [Nodes that all heal at once are slow to come back](../heals-on-a-full-processor.md) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |

@@ -1,6 +1,6 @@
 # Knowing where old blocks are took memory on top of `--memory`
 
-Fixed. A sweep of the simulator found it, in seed 740000829.
+Fixed for `--memory`, and open for the simulator's bound. A sweep of the simulator found it, in seed 740000829.
 
 ## How it showed
 
@@ -15,7 +15,10 @@ It takes a state of 16 GiB, and was worked out and not run.
 
 The default of `--retained-blocks` is what fits in a 32nd of the shared memory.
 
-The simulator's bound was older than the block log, and had no share for it. It now allows 448 bytes for each old block that the store has, which is the figure that the default rests on. That, and not the fix, is why the seed passes.
+## What is left
+
+The seed still fails. The simulator allows no memory that grows with time, and old blocks take more until they reach their limit.
+To allow 448 bytes for each block that the store has made it pass, but a second reader judged that to be an eased test, and it was undone.
 
 ## Cost
 
@@ -23,4 +26,4 @@ On a chain with small blocks and a large state, a node keeps 13,000 old blocks a
 
 ## Tests
 
-`old_blocks_take_a_small_part_of_the_memory_unless_the_operator_says_how_many`, in `crates/node/src/driver/config.rs`, and `an_old_block_takes_no_more_memory_than_is_set_aside_for_it`, in `testing/simulator/src/tests/room.rs`.
+`old_blocks_take_a_small_part_of_the_memory_unless_the_operator_says_how_many`, in `crates/node/src/driver/config.rs`, and `known_issue_a_stores_memory_does_not_grow_with_its_old_blocks`, in `testing/simulator/src/tests/room.rs`.

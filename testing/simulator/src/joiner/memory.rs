@@ -1,10 +1,9 @@
 //! The bound on memory, judged from what a process frees when it ends.
 //!
-//! Held roots, heals, recent blocks, old blocks and the backlog each have a setting. All else may grow with the state, the window
+//! Held roots, heals, blocks and the backlog each have a setting. All else may grow with the state, the window
 //! and the number of peers, and with nothing else: not with time, nor with what blocks do.
 
 use larkspur_adversary::Behaviour;
-use larkspur_store::Options;
 
 use crate::chain::Chain;
 use crate::links::ALWAYS_READ_BYTES;
@@ -38,8 +37,7 @@ pub(super) fn is_within_bound(weights: Weights, setup: &Setup, chain: &Chain) ->
     // The limits are passed by at most one write, which may replace all of the state.
     let undo_bytes = setup.store.history_bytes + heal_bytes + flat_bytes;
     let undone_bytes = (index_bytes * setup.store.retained_roots as usize).min(UNDONE_BYTES);
-    let old_blocks_bytes = weights.old_blocks * Options::SAVED_BLOCK_MEMORY_BYTES as usize;
-    let store = undo_bytes + headers_bytes + index_bytes + undone_bytes + old_blocks_bytes;
+    let store = undo_bytes + headers_bytes + index_bytes + undone_bytes;
 
     // The backlog is held as replies, as leaves and as pages, and a bad peer's reply may be too large.
     let bad_peers = setup.peers.iter().filter(|peer| peer.behaviour != Behaviour::Honest).count();

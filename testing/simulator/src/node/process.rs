@@ -52,8 +52,6 @@ pub(crate) struct Weights {
     pub(crate) network: usize,
     /// Whether the store may have been keeping what it takes to undo a heal.
     pub(crate) is_healing: bool,
-    /// How many blocks it had on its disk for peers.
-    pub(crate) old_blocks: usize,
 }
 
 /// What a process is started with, besides the setup.
@@ -133,15 +131,12 @@ impl Process {
     /// Ends it.
     pub(crate) fn weigh(self) -> Weights {
         let is_healing = self.store().is_none_or(|store| store.head().is_none());
-        let old_blocks_of =
-            |store: &Store| Some(store.reader().old_blocks().before(&*store.base()?).count());
-        let old_blocks = self.store().and_then(old_blocks_of).unwrap_or(0);
         let Self { engine, supervisor, trust, network, access, inbox, pool, opening, .. } = self;
         // Messages that wait for the engine have a budget of their own.
         *inbox.lock() = Vec::new();
         let network = network.weigh();
         let engine = weigh((engine, trust, pool, opening));
-        Weights { engine, store: weigh((supervisor, access)), network, is_healing, old_blocks }
+        Weights { engine, store: weigh((supervisor, access)), network, is_healing }
     }
 
     pub(crate) fn engine(&self) -> &Engine {
