@@ -163,12 +163,12 @@ fn damaged_nodes_that_stopped_at_different_blocks_mend_each_other() {
 
 /// The later node has lost an account. The earlier has lost a page of that account's slots, and the block between
 /// them deletes one that starts with `byte`.
-fn a_block_of_slots_apart(byte: u8) -> (Chain, Group) {
+fn a_block_of_slots_apart(byte: u8, delete: fn(&mut Chain, B256, B256)) -> (Chain, Group) {
     let mut chain = chain();
     let mut nodes = [node(&chain, PAGE_BYTES), node(&chain, PAGE_BYTES)];
     chain.offers_blocks = true;
     let slot = (1..).map(hashed).find(|key| key[0] == byte).unwrap();
-    chain.delete_slot(GIANT, slot);
+    delete(&mut chain, GIANT, slot);
     nodes[1].finish(&chain);
     damage(&mut nodes[0], |disk| lose(disk, |it, _| is_under(it, STORAGE, &[0x33])));
     damage(&mut nodes[1], |disk| lose(disk, |it, _| is_under(it, Tree::Accounts, &[0x80])));
@@ -177,14 +177,24 @@ fn a_block_of_slots_apart(byte: u8) -> (Chain, Group) {
 
 #[test]
 fn so_do_two_that_have_lost_an_account_and_some_of_its_slots() {
-    let (chain, mut group) = a_block_of_slots_apart(0xcc);
+    let (chain, mut group) = a_block_of_slots_apart(0xcc, Chain::delete_slot);
     group.finish(&chain);
+}
+
+#[test]
+fn they_do_so_if_the_block_between_them_sets_all_of_those_slots() {
+    for byte in [0xcc, 0x33] {
+        let (chain, mut group) = a_block_of_slots_apart(byte, |chain, account, slot| {
+            chain.change_slots(account, |slots| _ = slots.remove(&slot))
+        });
+        group.finish(&chain);
+    }
 }
 
 #[test]
 #[should_panic(expected = "stuck at [None, None]")]
 fn known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots() {
-    let (chain, mut group) = a_block_of_slots_apart(0x33);
+    let (chain, mut group) = a_block_of_slots_apart(0x33, Chain::delete_slot);
     group.finish(&chain);
 }
 
