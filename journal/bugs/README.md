@@ -22,7 +22,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [`--go-on-from` counts again after the whole folder is rolled back](../asking-before-voting.md#what-no-rule-in-a-node-can-tell) | `known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [A peer of 0.1.0 that is being repaired can count as word of the network](blocks/heard-was-a-latch.md#what-its-tester-found) | `known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it` |
-| [Dropped records stay lost if the block log was away too, and the disk is full](damage/dropped-records-come-back.md#what-is-left) | `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too` |
+| [Dropped records stay lost if an earlier root was left whole, or if the block log was away too and the disk is full](damage/dropped-records-come-back.md#what-is-left) | `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too`, `known_issue_the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole` |
 | [Two damaged nodes do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |

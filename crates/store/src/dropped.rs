@@ -9,8 +9,9 @@ use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 
 use crate::Result;
+use crate::block_log::BlockLog;
 use crate::error::unless_damaged;
-use crate::files::{Log, LogPosition};
+use crate::files::{Log, LogPosition, Name};
 
 /// So many places are tried. Each commit has them, and a bad sector can hold the device up for seconds.
 const MAX_PLACES: usize = 16;
@@ -30,6 +31,8 @@ pub(crate) struct Unreadable {
     start: u64,
     /// The length of the read that the device has failed. Without one, this is the record that starts there.
     len: Option<usize>,
+    /// Set if that read was of the block log.
+    is_of_blocks: Option<bool>,
 }
 
 impl Dropped {
@@ -73,7 +76,7 @@ impl Dropped {
 
 impl Unreadable {
     pub(crate) fn record(start: LogPosition) -> Self {
-        Self { start: start.to_word(), len: None }
+        Self { start: start.to_word(), len: None, is_of_blocks: None }
     }
 
     /// The sectors of `log` that the device has failed in this reading. Nothing says where records start in a run
@@ -83,16 +86,30 @@ impl Unreadable {
         for (number, file) in log.files() {
             for (offset, len) in log.folder().failed_sectors(&file) {
                 let start = LogPosition { file: number, offset: 0 }.after(offset);
-                sectors.insert(Self { start: start.to_word(), len: Some(len) });
+                sectors.insert(Self { start: start.to_word(), len: Some(len), is_of_blocks: None });
             }
         }
         sectors
     }
 
+    /// The same of the block log, whose blocks may make up for what stays bad.
+    pub(crate) fn of_blocks(blocks: &BlockLog) -> Vec<Self> {
+        let place = |(start, len): (LogPosition, usize)| Self {
+            start: start.to_word(),
+            len: Some(len),
+            is_of_blocks: Some(true),
+        };
+        blocks.unread_sectors().into_iter().map(place).collect()
+    }
+
     fn is_back(&self, log: &Log) -> Result<bool> {
         let start = LogPosition::from_word(self.start);
         let Some(len) = self.len else { return log.has_record_at(start) };
-        let Some(file) = log.file(start.file) else { return Ok(false) };
+        let file = match self.is_of_blocks {
+            Some(true) => log.folder().open(Name::BlockLog(start.file))?,
+            _ => log.file(start.file),
+        };
+        let Some(file) = file else { return Ok(false) };
         let read = log.folder().read(&file, &mut vec![0; len], start.offset.into());
         Ok(unless_damaged(read)?.is_some())
     }

@@ -1,6 +1,6 @@
 # Records that had been dropped stayed lost when the device came back
 
-Fixed, but for three faults at once. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
+Partly fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
 
 ## How it showed
 
@@ -44,6 +44,11 @@ One place in each file was too few, since that may be the one which stays bad. A
 
 The first two cases were run on real nodes, with reads that fail by `LD_PRELOAD`, alone and together. The earlier program lost its root in all three runs, and this one had it back within 50 s.
 
+A tester of this fix found two more:
+
+- A store that had lost every commit with a header noted a drop, and had no base to try it for. Once the sectors were back it was repaired for ever, even beside a peer. The fix had caused that. It now takes the floor's header, and every place that is back leads to a try that replaces it.
+- If a sector of the block log came back after the log's own, no further try followed. Such sectors are among the places now.
+
 It costs this:
 
 - A follower too keeps its garbage until it has a root, and begins a heal anew if its sectors come back.
@@ -54,10 +59,11 @@ It costs this:
 ## What is left
 
 - A node whose whole block log was away at a start has forgotten that it confirmed blocks, until it confirms the next. If its disk is full as well, it compacts as a follower does, and the way back may be gone. No fix has been tried: it takes a second record of that, outside the block log.
-- Only an opening reads the block log. A node that lacks nothing but those blocks has to be restarted once they are back.
+- If the end of the log is away, and what is left is a whole earlier root, the store counts as complete and notes nothing. Without the saved blocks since that root, as in a restored backup, it stays there, and removes the files that were away. The floor keeps it from answering.
+  The same tester found this, and no fix has been tried. The note would have to last until the store is back at its floor, through heals and blocks.
 - A sector that comes back alone, from a run of more than 16, may not be among the places that are tried.
 - Under a root source no store goes back, so none notes a drop.
 
 ## Test
 
-`crates/store/tests/store/returning_sectors.rs`. The first of what is left has `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too`.
+`crates/store/tests/store/returning_sectors.rs`. The first of what is left has `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too`, and the second `known_issue_the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole`.

@@ -3,7 +3,7 @@
 //! Each append fills its last sector, so neither a bad sector nor a torn write costs the blocks of two.
 //! The last file ends in zeros, which are room set aside: a full disk can refuse a block, but not the next floor.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::contents::{Contents, SavedBlock};
@@ -45,8 +45,8 @@ pub(super) struct Files {
     sector_bytes: u64,
     /// The size of each, and the salt of its records: a store that has lost all other files gets a new one.
     files: BTreeMap<u32, (u64, u64)>,
-    /// Those of which the device has failed to read a part in this opening.
-    unread: BTreeSet<u32>,
+    /// The start and length of each sector that the device has failed to read in this opening.
+    pub(super) unread: Vec<(LogPosition, usize)>,
     head: Option<Head>,
     with_floor: u32,
     /// After a failed sync nothing is known of the last file, until an opening has read it.
@@ -61,7 +61,7 @@ impl Files {
             file_bytes: (budget_bytes / FILE_DIVISOR).min(u64::from(u32::MAX) / 2),
             sector_bytes: (budget_bytes / LEAST_SECTORS).clamp(1, SECTOR_BYTES as u64),
             files: BTreeMap::new(),
-            unread: BTreeSet::new(),
+            unread: Vec::new(),
             head: None,
             with_floor: 0,
             failure: None,
@@ -99,7 +99,7 @@ impl Files {
 
     /// Whether this file may have more records than were found in it, and show them to a later opening.
     pub(super) fn may_have_more(&self, number: u32) -> bool {
-        self.unread.contains(&number)
+        self.unread.iter().any(|(start, _)| start.file == number)
     }
 
     /// Reads all sound records, and makes ready to append after them.
@@ -158,8 +158,8 @@ impl Files {
                 }
             }
         }
-        if !self.folder.failed_sectors(&file).is_empty() {
-            self.unread.insert(number);
+        for (offset, len) in self.folder.failed_sectors(&file) {
+            self.unread.push((LogPosition { file: number, offset: 0 }.after(offset), len));
         }
         if header.is_none() || salt != self.identity.salt {
             return Ok(None);

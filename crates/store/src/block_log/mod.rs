@@ -34,7 +34,7 @@ use self::files::{Files, read_block};
 pub use self::notes::{Abandoned, ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use self::parts::Checksums;
 pub use self::parts::OpenBlock;
-use crate::files::{Folder, Header, Log, Name, Records, record_bytes};
+use crate::files::{Folder, Header, Log, LogPosition, Name, Records, record_bytes};
 use crate::{Error, Options, Result};
 
 /// A store's block log. Any thread may use it.
@@ -121,6 +121,11 @@ impl BlockLog {
 
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes.load(Ordering::Relaxed)
+    }
+
+    /// The start and length of each sector that the device failed to read when it was loaded.
+    pub(crate) fn unread_sectors(&self) -> Vec<(LogPosition, usize)> {
+        self.state.lock().files.unread.clone()
     }
 
     pub(crate) fn floor(&self) -> Floor {

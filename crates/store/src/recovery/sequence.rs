@@ -23,6 +23,7 @@ use super::replay::{Replayed, Source};
 use super::saved::blocks_that_restore;
 use super::splits::fill_holes;
 use super::unfinished::OnDamage;
+use crate::dropped::Unreadable;
 use crate::error::unless_damaged;
 use crate::files::{BaseMark, Folder, Name};
 use crate::index::{prune, rehash};
@@ -126,7 +127,7 @@ impl Steps<'_> {
     fn roll_back(&self) -> Result<(Replayed, Repair)> {
         let Self { folder, options, go_on } = *self;
         folder.finish_return()?;
-        let (mut replayed, repair) =
+        let (mut replayed, mut repair) =
             folder.read_until_sure(|| drop_damage(folder, options, Source::Snapshot, go_on))?;
         if let Some(mark) = replayed.pinned_base() {
             if !folder.has_pin()? {
@@ -144,6 +145,7 @@ impl Steps<'_> {
         UndoLog::remove_from(folder)?;
         renew_mark(log, options)?;
         replayed.has_floor = replayed.shared.blocks.load(log, replayed.declared())?;
+        repair.unreadable_places.extend(Unreadable::of_blocks(&replayed.shared.blocks));
         // The note is about to be written over, and may be all that knows of the last header.
         if !replayed.has_floor && replayed.noted_base.is_some() {
             return Err(Error::Full);
@@ -155,15 +157,15 @@ impl Steps<'_> {
     fn take_back_dropped(&self) -> Result<(Replayed, Repair)> {
         let (replayed, repair) = self.roll_back()?;
         let Replayed { shared, meta, has_floor, .. } = &replayed;
-        let (dropped, declared) = match meta.dropped.as_ref().zip(replayed.declared()) {
-            Some((dropped, declared)) if dropped.is_any_back(&shared.log)? => {
-                (dropped.clone(), declared.clone())
-            }
+        let dropped = match &meta.dropped {
+            Some(dropped) if dropped.is_any_back(&shared.log)? => dropped.clone(),
             _ => return Ok((replayed, repair)),
         };
         // If the last commits were among those records, only the floor still has their header.
-        let lost = shared.blocks.floor().declared.filter(|it| it.number > declared.number);
-        let goals = [lost, Some(declared)].into_iter().flatten();
+        let declared = replayed.declared().cloned();
+        let number = declared.as_ref().map(|header| header.number);
+        let lost = shared.blocks.floor().declared.filter(|it| Some(it.number) > number);
+        let goals = [lost, declared].into_iter().flatten();
         let ends = Vec::from_iter(goals.map(|it| shared.log.base_mark(dropped.end(), Some(it))));
         let has_floor = *has_floor;
         drop(replayed);
@@ -290,9 +292,10 @@ impl Steps<'_> {
     /// Reads all of a `view` of the store.
     fn read(&self, view: &Folder, source: Source) -> Result<(Replayed, Repair)> {
         let options = Options { read_only: true, ..self.options.clone() };
-        let (replayed, repair) =
+        let (replayed, mut repair) =
             view.read_until_sure(|| drop_damage(view, &options, source, self.go_on))?;
         replayed.shared.blocks.load(&replayed.shared.log, None)?;
+        repair.unreadable_places.extend(Unreadable::of_blocks(&replayed.shared.blocks));
         Ok((replayed, repair))
     }
 

@@ -299,3 +299,44 @@ fn known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_
     assert_has_cut_nothing_off(&store, &validator.head);
     validator.assert_has_confirmed_root(&store);
 }
+
+#[test]
+fn the_root_comes_back_after_every_commit_with_a_header_was_away() {
+    let validator = Validator::new(World::sized(0, 100, 400), options());
+    let disk = validator.without_its_end();
+    assert_eq!(recover(&disk, &validator.options, None).base(), None);
+    end_outage(&disk);
+    let store = recover(&disk, &validator.options, None);
+    store.ensure_recovered().unwrap();
+    validator.assert_has_confirmed_root(&store);
+}
+
+#[test]
+fn the_root_comes_back_if_the_block_that_makes_up_for_a_bad_sector_is_the_last_to_return() {
+    let validator = with_saved_blocks();
+    let (path, bytes) = needed_sectors(&validator).remove(0);
+    let disk = validator.disk.copy();
+    rot(&disk, &code(1));
+    disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..usize::MAX));
+    let store = in_outage(&validator, &disk, (&path, bytes), false);
+    disk.make_unreadable(&path, 0..0);
+    let store = recover(&disk, &validator.options, Some(store));
+    assert!(store.has_lost_records() && store.ensure_recovered().is_ok());
+    end_outage(&disk);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, Some(store)));
+}
+
+#[test]
+#[should_panic(expected = "it has lost its confirmed root")]
+fn known_issue_the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole() {
+    let (mut validator, _) = Validator::new(World::sized(0, 100, 400), options()).restart();
+    validator.confirm_unsaved(World::block);
+    let disk = validator.disk.copy();
+    let last = disk.files().into_iter().filter(|path| is_log(path)).max().unwrap();
+    drop(in_outage(&validator, &disk, (&last, 0..usize::MAX), false));
+    end_outage(&disk);
+    let store = recover(&disk, &validator.options, None);
+    let known = store.gone_back_from().unwrap().or(store.head());
+    assert_eq!(known.as_ref(), Some(&validator.head), "it has become worse");
+    validator.assert_has_confirmed_root(&store);
+}
