@@ -1,6 +1,6 @@
 # Gaps in what a node does when validators go back
 
-Fixed, but for [two cases](#what-is-left). A tester of [the first fix](follower-erases-its-chain.md) showed each gap on real nodes.
+Fixed in part: see [what is left](#what-is-left). A tester of [the first fix](follower-erases-its-chain.md) showed each gap on real nodes.
 
 | how it showed | cause | fix |
 |---|---|---|
@@ -24,6 +24,15 @@ A node that has declared a header with a made-up number, and restarts before the
 
 A follower goes with the second chain if it never saw that below its base, dated over twice the freshness limit later, in its present run. It then sees the loser of two headers, and is promised to follow the chain that went on.
 One that has healed beside peers that could show only a single header goes back at once.
+
+The tester of these fixes showed four more on real nodes. No fix has been tried for them.
+
+| how it showed | cause |
+|---|---|
+| A handover in the second chain, below the base, erases the first chain. If it is the second chain's first block, that happens even at the node that confirmed them, with no alert. | The handover makes the base `Contradicted`, and the base is dated too early to be a proof. |
+| A node that saw the validators go back heals to the second chain, if it misses the headers at and just after its base. | Only those two can contradict the base. |
+| A node that has confirmed one block of the second chain votes beside a witness that has the first. | `counts` takes a header that is dated before the base for misdated. |
+| After a restart, a node that stopped at a second chain answers -32020 to blocks that it confirmed. | Not traced, and it has no test. |
 
 ## Test
 

@@ -22,6 +22,10 @@ The first version asked the open store for the block. On a busy machine that had
 
 With a follower that was held up for 150 ms, a stop took 0.16 s after a small block and 0.67 s after one of 20,000 slots. The follower had the block in 8 of 8 runs, and in 0 of 8 before. With a prompt follower a stop took 16 ms.
 
+## What is left
+
+The tester of this fix showed that a stop neither waits nor warns for a follower that has only just joined, and has yet to say that it is complete: `known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete`.
+
 ## Test
 
 `a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_that` in `crates/node/tests/cli/validating.rs`.

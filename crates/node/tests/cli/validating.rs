@@ -219,8 +219,13 @@ fn a_node_that_has_joined_at_a_block_neither_confirms_nor_refuses_it_and_confirm
     set_balance(&place, "joiner", KEPT, 10);
 }
 
+/// On a busy machine the follower can be too late, and the operator must then be told.
 #[test]
 fn a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_that() {
+    wait_until("a follower was in time", follower_gets_the_block_of_a_stopping_node);
+}
+
+fn follower_gets_the_block_of_a_stopping_node() -> bool {
     let (place, node) = network();
     let follower = place.start(&format!("{RUN} --datadir other --peer {}", node.enode()));
     set_balance(&place, "data", KEPT, 10);
@@ -234,9 +239,9 @@ fn a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_tha
     node.signal(Signal::TERM);
     wait_until("it waits", || node.log().contains("waiting for a peer to fetch block 3"));
     follower.signal(Signal::CONT);
-    // On a busy machine the follower may be too late, and the operator is then told.
     follower.wait_until("it has the block", |status| {
         status["number"] == 3 || node.log().contains("no peer has fetched block 3")
     });
     node.wait_for_exit();
+    follower.status()["number"] == 3
 }

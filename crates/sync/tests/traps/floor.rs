@@ -585,3 +585,13 @@ fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_headers_th
     meet_peer_at(&mut joiner, &mut chain, 4);
     assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[1]), Err(Rejection::Passed(4)));
 }
+
+#[test]
+fn a_confirmed_block_is_confirmed_again_after_a_heal_once_the_headers_between_are_announced() {
+    let (mut joiner, mut chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    let between = chain.headers[2..4].iter().map(|it| it.signed().clone());
+    joiner.gossip(5, &Gossip::Headers(between.collect()));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+}

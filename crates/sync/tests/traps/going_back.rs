@@ -1,6 +1,9 @@
 //! Validators who begin again from an old disk. A node that is further on may have the only copy of what they had confirmed.
 
-use larkspur_chain::{Distrust, Header, TrustedHeader};
+use std::time::Duration;
+
+use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, address_of};
+use larkspur_sync::CatchUp;
 use larkspur_wire::Gossip;
 
 use crate::blocks::{follow, left_behind, submit_real};
@@ -155,4 +158,48 @@ fn known_issue_a_follower_that_was_shown_no_parent_of_its_block_keeps_it_when_va
     date(&mut chain, &[900_000; 2]);
     meet_peer_at(&mut joiner, &mut chain, 2);
     assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[2]));
+}
+
+/// Nothing links the head to the base, or parts it from that.
+#[test]
+fn known_issue_a_follower_that_saw_the_validators_go_back_does_not_heal_to_their_second_chain() {
+    let (mut joiner, mut chain) = left_behind();
+    (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
+    go_back(&mut joiner, &mut chain, |_| {});
+    chain.unix_ms = 900_000;
+    chain.change_every(5);
+    chain.change_every(7);
+    meet_peer_at(&mut joiner, &mut chain, 6);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    assert!(reported(&joiner).is_some());
+}
+
+/// Its base then counts as a misdated header by retired validators.
+#[test]
+fn known_issue_a_handover_in_the_second_chain_does_not_cost_a_follower_its_block() {
+    let (mut joiner, mut chain) = left_behind();
+    chain.network.trust_period = Some(Duration::from_secs(1_000_000));
+    joiner.config.network = chain.network.clone().into();
+    joiner.crash();
+    (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
+    let last = go_back(&mut joiner, &mut chain, |_| {});
+    assert!(!joiner.engine.chain().is_abandoned(&last, joiner.unix_ms));
+    let heirs = vec![address_of(&chain.validator)];
+    let signed = SignedHeader::sign_handover(*chain.headers[3], heirs, &[chain.validator]);
+    hear_of(&mut joiner, &chain, &chain.network.trust(signed).unwrap());
+    assert!(joiner.engine.chain().is_abandoned(&last, joiner.unix_ms));
+}
+
+/// The first chain's head is dated before its base, and so counts as misdated.
+#[test]
+fn known_issue_a_node_that_has_begun_a_second_chain_is_behind_a_peer_with_the_first() {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.unix_ms = 900_000;
+    date(&mut chain, &[900_000]);
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.config.named_peers = 1;
+    joiner.unix_ms = 1_000_000;
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
 }

@@ -287,3 +287,14 @@ fn a_second_block_below_a_saved_handover_is_refused_for_that_whatever_the_operat
         assert_eq!(submit_and_wait(&mut joiner, &chain, &second), Err(Rejection::Behind(4)));
     }
 }
+
+#[test]
+fn known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete() {
+    let (mut joiner, chain) = back_at_block_1(0);
+    joiner.connect_quietly(5);
+    for (offer, waits) in [(EMPTY, false), (COMPLETE, true)] {
+        joiner.gossip(5, &offer);
+        joiner.turn(&chain, |_| false);
+        assert_eq!(joiner.engine.unshared_block().is_some(), waits);
+    }
+}
