@@ -31,6 +31,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A backend of another chain gives its own block for an old number if batches are split](ethereum/old-hash-of-another-chain.md) | `known_issue_a_backend_of_another_chain_gives_its_block_for_a_number_that_is_over_128_old` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [A node that starts with only future blocks follows a late backend](ethereum/future-head-lets-a-late-backend-in.md) | `known_issue_a_node_that_starts_with_only_future_blocks_follows_a_backend_that_is_behind_them_all` |
+| [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
 | [An orphan is followed if its backend gets every call that checks it](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_whose_backend_gets_all_four_calls_is_followed_until_the_next_block` |
 | [A late backend that no poll has met denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |

@@ -17,6 +17,6 @@ Fixed. A tester of the fixes to root sources found it.
 | A poll that reached another chain ended a dispute. | That chain's head took the place of the disputed one. | The disputed one stays. |
 | Another chain's head outlasted a restart with the right source. | It stayed saved until linking ended. | It goes as soon as the chain id has come. |
 
-**Cost.** Two saves for each head that is not the child of the last. A stop or a crash before the first has ended still forgets the head. One before the chain id has come keeps another chain's, and reads then wait for our chain's next block.
+**Cost.** Two saves for each head that is not the child of the last. A stop waits for the first, and a crash before it has ended still forgets the head. A stop before the chain id has come keeps another chain's, and reads then wait for our chain's next block.
 
 **Test.** `nor_does_a_stop_while_the_source_hangs`, in `crates/node/tests/cli/source_faults/late_heads.rs`. These fail with the first version: the test in `stalled_disk.rs`, `a_stop_does_not_forget_a_head_of_an_older_branch_that_is_being_linked`, and the two after it.

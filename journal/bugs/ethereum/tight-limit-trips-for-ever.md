@@ -9,7 +9,7 @@ Fixed. Found by a tester of [the fix before it](catching-up-trips-the-limit.md).
 **Fix.** After a pause each call of catching up takes the place of a poll: one at a time, with a poll's wait before it. The number at once doubles only after a poll that finds at least half as many skipped blocks as the last, as on a fast chain or once there are none (`throttle.rs`).
 
 **The first version** began one at a time however slow the source was. With answers in 0.7 s and a block a second, a tester of the fix saw reads return 30 to 39 s after a pause of 20 s, where they had taken 5 s.
-Following makes three calls for each block, so catching up now asks for at least three blocks in a root interval. That case takes 9 s.
+Following makes three calls for each block, so catching up now asks for at least three blocks in a root interval. That case takes 9 s. A further tester found that three slow answers then left it wide, so it narrows again once they are prompt.
 
 These are 75 s after one ban, with go-ethereum behind a proxy that counts calls in any second. Each is one run.
 

@@ -266,6 +266,9 @@ impl Node {
 
     /// Disconnects, writes a last checkpoint, and returns when the store is closed.
     pub fn stop(&self) {
+        if !self.shared.is_stopping() {
+            root_source::save_head(&self.shared);
+        }
         self.shared.stop();
         self.server.wake_all();
         let mut threads = self.threads.lock();

@@ -19,7 +19,7 @@ use super::last_block::LastBlock;
 use super::offenders::Offenders;
 use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
-use super::root_source::Lag;
+use super::root_source::{HeadToSave, Lag};
 use super::stopwatch::Stopwatch;
 use crate::disk_probe::DiskProbe;
 use crate::source_client::Forks;
@@ -60,6 +60,8 @@ pub(super) struct Shared {
     /// A head of the root source that may not descend from the engine's. Only the roots that
     /// are known to lead to it are read.
     pub awaited_head: Mutex<Option<B256>>,
+    /// The head of the root source that a restart must not forget, once its watcher has said which.
+    pub head_to_save: Mutex<Option<HeadToSave>>,
     /// Since when the root source is being asked for the blocks before a new head.
     pub linking_since: Mutex<Option<Instant>>,
     /// Told when the root at which the node is synced has changed.
@@ -106,6 +108,7 @@ impl Shared {
             source_trouble: Mutex::default(),
             start_failure: Mutex::default(),
             awaited_head: Mutex::default(),
+            head_to_save: Mutex::default(),
             linking_since: Mutex::default(),
             head_moved: watch::Sender::new(()),
             head_log: OnceLock::new(),

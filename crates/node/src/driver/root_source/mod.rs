@@ -32,6 +32,7 @@ use ureq::http::Uri;
 use self::dispute::Dispute;
 pub(super) use self::lag::Lag;
 use self::saved_head::SavedHead;
+pub(super) use self::saved_head::{HeadToSave, save_head};
 use self::seen::{Seen, Sort};
 use self::throttle::Throttle;
 use super::eth_status;
@@ -76,6 +77,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             left_since: None,
             new_branch: unchecked.clone(),
             unchecked,
+            unreached_from: None,
             saved_head,
             dispute: None,
             void_above: None,
@@ -158,6 +160,8 @@ struct Watcher {
     unchecked: Option<TrustedHeader>,
     /// The head after the last reorganisation, which the store may not show. It is `unchecked` after a restart.
     new_branch: Option<TrustedHeader>,
+    /// The number at which that began, until the store is there. Meanwhile it moves on with the head.
+    unreached_from: Option<u64>,
     saved_head: SavedHead,
     dispute: Option<Dispute>,
     /// The number that the chain has gone back to, until no saved tag is above it.
@@ -482,6 +486,13 @@ impl Watcher {
             self.new_branch = branch.last().cloned();
             self.saved_head.set(self.head_to_save());
             self.saved_head.flush();
+            self.unreached_from = Some(self.head_number());
+        } else if let Some(first) = self.unreached_from {
+            if self.held_from(first).pop().is_some_and(|it| self.seen.get(it.hash()).is_some()) {
+                self.unreached_from = None;
+            } else {
+                self.new_branch = branch.last().cloned();
+            }
         }
         // The engine goes below its store's block only if it has seen the source leave that.
         if let Some(left) = from_disk

@@ -11,13 +11,15 @@ const CALLS_PER_HEAD: u32 = 2;
 pub(super) struct Throttle {
     /// How many blocks are asked for at once.
     pub(super) width: usize,
+    /// How many of those are due to slow answers.
+    added: usize,
     /// How many the last poll found skipped, if there has been one since the pause.
     skipped: Option<u64>,
 }
 
 impl Throttle {
-    pub(super) const OPEN: Self = Self { width: BLOCKS_AT_ONCE, skipped: None };
-    pub(super) const AFTER_A_PAUSE: Self = Self { width: 1, skipped: None };
+    pub(super) const OPEN: Self = Self { width: BLOCKS_AT_ONCE, added: 0, skipped: None };
+    pub(super) const AFTER_A_PAUSE: Self = Self { width: 1, added: 0, skipped: None };
 
     /// Whether each round of calls waits as a poll does.
     pub(super) fn is_slowing(&self) -> bool {
@@ -27,8 +29,14 @@ impl Throttle {
     /// Notes a round of calls that took so many root `intervals`. However slow a source is, following makes three
     /// calls for each block, so catching up may do so too.
     pub(super) fn note_round(&mut self, intervals: f64) {
-        if self.is_slowing() && (self.width as f64) < intervals * f64::from(1 + CALLS_PER_HEAD) {
+        let needed = (intervals * f64::from(1 + CALLS_PER_HEAD)).ceil() as usize;
+        if self.is_slowing() && self.width < needed {
             self.width += 1;
+            self.added += 1;
+        } else {
+            let spare = self.added.min(self.width.saturating_sub(needed));
+            self.width -= spare;
+            self.added -= spare;
         }
     }
 
@@ -49,6 +57,8 @@ fn a_slow_source_is_asked_for_three_blocks_in_a_root_interval() {
         let mut throttle = Throttle::AFTER_A_PAUSE;
         (0..20).for_each(|_| throttle.note_round(intervals));
         assert_eq!(throttle.width, width);
+        throttle.note_round(0.1);
+        assert_eq!(throttle.width, 1);
     }
 }
 

@@ -302,9 +302,7 @@ impl Batch {
         let since = Instant::now();
         let arrival = async {
             let block = pass_on(block_of(root_source, transaction), &self.caller).await;
-            if let Ok(Some(number)) = block
-                && self.may_wait_for(number)
-            {
+            if let Ok(Some(number)) = block {
                 self.rpc.heads.wait_for(BlockId::Number(number)).await;
                 tokio::time::sleep_until((self.started + ETHERS_CACHE_TIME).into()).await;
             }

@@ -13,7 +13,8 @@ use crate::harness::Place;
 use crate::source::block;
 use crate::websockets::call;
 
-const POST: &str = "POST / HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/json";
+pub(super) const POST: &str =
+    "POST / HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/json";
 
 #[test]
 fn nothing_is_passed_on_from_a_source_on_another_chain_and_reads_go_on() {

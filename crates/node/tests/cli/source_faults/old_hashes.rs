@@ -1,5 +1,7 @@
 //! The hashes of blocks that are older than the node's own headers.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -103,6 +105,31 @@ fn a_call_under_a_much_lower_number_does_not_fetch_the_headers_between() {
     });
     let params = json!([{ "data": READ_ONE }, "latest", {}, { "number": U64::from(300) }]);
     assert_eq!(it.node.call("eth_call", params)["result"], json!(numbered_hash(100)));
+}
+
+/// Here the source makes each take its 5 s. A busy thread on the node's core does so too.
+#[test]
+fn known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408() {
+    let (it, model) = joined();
+    serve(&it, &model, |_, _| std::thread::sleep(Duration::from_secs(6)));
+    let body = crate::websockets::call("eth_call", json!([{ "data": READ_ONE }])).to_string();
+    let send = |_| {
+        let mut stream = TcpStream::connect(it.node.http).unwrap();
+        write!(
+            stream,
+            "{}\r\ncontent-length: {}\r\n\r\n{body}",
+            super::forwarding::POST,
+            body.len()
+        )
+        .unwrap();
+        stream
+    };
+    let has_timed_out = |mut stream: &TcpStream| {
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).is_ok() && status.ends_with(b"408")
+    };
+    assert!(Vec::from_iter((0..40).map(send)).iter().any(has_timed_out));
+    assert_eq!(it.balance_at("latest")["result"], "0x64");
 }
 
 /// Other backends get every probe and every call for the chain's id, and the state records no hashes.

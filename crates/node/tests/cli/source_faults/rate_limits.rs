@@ -16,6 +16,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[test]
 fn a_node_that_gains_on_the_chain_after_a_pause_asks_no_faster_than_it_polls() {
+    crate::harness::wait_until("a run that is judged past its first head", || judged_gaps() > 32);
+}
+
+/// Has a node catch up, and returns how many gaps between its calls could be judged.
+fn judged_gaps() -> usize {
     // The chain grows while each of these is being linked.
     const HEADS: [u64; 3] = [30, 42, 47];
     let it = Sourced::start();
@@ -39,6 +44,7 @@ fn a_node_that_gains_on_the_chain_after_a_pause_asks_no_faster_than_it_polls() {
         Some(json!({ "result": numbered(&model, number) }))
     });
     it.node.wait_for_block(47);
+    let mut judged = 0;
     for calls in times.lock().windows(3) {
         // On a busy machine a round may take a third of a root interval, and then the next is rightly wider.
         if calls[2] - calls[0] >= Duration::from_secs(1) / 3 + POLL_INTERVAL {
@@ -46,5 +52,7 @@ fn a_node_that_gains_on_the_chain_after_a_pause_asks_no_faster_than_it_polls() {
         }
         let gap = calls[2] - calls[1];
         assert!(gap >= POLL_INTERVAL, "two calls were {gap:?} apart");
+        judged += 1;
     }
+    judged
 }

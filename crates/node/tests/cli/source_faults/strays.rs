@@ -65,7 +65,14 @@ fn known_issue_a_node_that_starts_with_only_future_blocks_follows_a_backend_that
 
 #[test]
 fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reached() {
-    for (b2_later, b3_later, restarts) in [(0, 0, 2), (1, 1, 2), (0, 1, 1)] {
+    for (b2_later, b3_later, restarts, is_at_once) in [
+        (0, 0, 2, true),
+        (1, 1, 2, true),
+        (0, 0, 2, false),
+        (1, 1, 2, false),
+        (0, 1, 1, false),
+        (0, 1, 2, false),
+    ] {
         let mut it = Sourced::start();
         let now = Now::unix_ms() / 1_000;
         let unreachable = |name, parent, second| {
@@ -78,10 +85,12 @@ fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reac
         let b3 = unreachable(0xb3, 0xb2, now + b3_later);
         it.source.blocks.lock().push(a2.clone());
         it.node.wait_until("A2", |status| status["head"] == 2);
-        it.source.blocks.lock().push(b2.clone());
-        it.name_as_latest(&b2, 6);
-        it.source.set_fault(|_, _| None);
-        it.source.blocks.lock().push(b3);
+        if !is_at_once {
+            it.source.blocks.lock().push(b2.clone());
+            it.name_as_latest(&b2, 6);
+            it.source.set_fault(|_, _| None);
+        }
+        it.source.blocks.lock().extend([b2, b3]);
         for restart in 1..=restarts {
             it.node.wait_until("B3", |status| status["head"] == 3);
             it.node.stop();
@@ -97,6 +106,24 @@ fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reac
         it.source.blocks.lock().push(dated(&it, 0xb4, 0xb3, now + 2));
         it.node.wait_for_block(4);
     }
+}
+
+#[test]
+fn nor_is_a_block_followed_that_the_abandoned_branch_got_before_the_last_head() {
+    let mut it = Sourced::start();
+    let now = Now::unix_ms() / 1_000;
+    for (later, (name, parent)) in [(0, (0xa2, 0xa1)), (1, (0xb2, 0xa1)), (3, (0xb3, 0xb2))] {
+        let mut block = dated(&it, name, parent, now + later);
+        block["stateRoot"] = json!(B256::repeat_byte(1));
+        it.source.blocks.lock().push(block.clone());
+        it.name_as_latest(&block, 6);
+    }
+    let late = dated(&it, 0xa3, 0xa2, now + 2);
+    it.node.stop();
+    it.source.set_fault(|_, _| None);
+    it.source.blocks.lock().push(late.clone());
+    it.node = Sourced::run(&it.place, &it.source);
+    assert_is_refused(&it, &late);
 }
 
 #[test]

@@ -177,22 +177,30 @@ fn a_receipt_is_given_if_its_block_comes_while_the_source_is_being_asked() {
 
 #[test]
 fn a_sender_hears_of_a_transaction_that_is_mined_at_once_when_the_node_has_its_block() {
+    // On a busy machine the block may take longer than a call waits, and then a try shows nothing.
+    crate::harness::wait_until("an answer before the wait is over", send_is_answered_in_time);
+}
+
+/// The transaction is in the third of three new blocks.
+fn send_is_answered_in_time() -> bool {
     let it = Sourced::start();
     it.reach_block(header(0xa2, it.root));
-    let (blocks, a3) = (it.source.blocks.clone(), header(0xa3, it.root));
+    let blocks = it.source.blocks.clone();
+    let mined = [0xa3, 0xa4, 0xa5].map(|name| crate::source::block((name, name - 1, it.root)));
     it.source.set_fault(move |method, _| match method {
         "eth_sendRawTransaction" => {
-            blocks.lock().push(a3.clone());
+            blocks.lock().extend(mined.clone());
             Some(json!({ "result": transaction(0xa3) }))
         }
-        "eth_getTransactionReceipt" => Some(json!({ "result": receipt(0xa3) })),
+        "eth_getTransactionReceipt" => Some(json!({ "result": { "blockNumber": "0x5" } })),
         _ => None,
     });
     let sent = std::time::Instant::now();
     let answer = it.node.call("eth_sendRawTransaction", json!(["0x01"]));
     assert_eq!(answer["result"], json!(transaction(0xa3)));
-    // On a busy machine the block may take longer than a call waits.
-    assert!(sent.elapsed().as_secs() >= 2 || it.latest()["result"]["number"] == "0x3");
+    let is_in_time = sent.elapsed().as_secs() < 2;
+    assert!(!is_in_time || it.latest()["result"]["number"] == "0x5");
+    is_in_time
 }
 
 /// These are the calls of ethers' `waitForTransaction`. It counts confirmations by the first number, and then waits
