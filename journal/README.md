@@ -223,6 +223,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The store is fuzzed with a random subset of features for each seed](fuzzing-the-store.md)
 - [Hundreds of real nodes in virtual time](many-nodes.md)
 - [Are the tests that changed since 0.1.0 as strict as before?](review-of-changed-tests.md)
+- [The last check of 0.3.0](last-check-of-0.3.0.md)
 - [Tests that only compute run side by side](tests-side-by-side.md)
 
 ### The lab

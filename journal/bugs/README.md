@@ -40,6 +40,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
 | [A source that gives only some of a block's logs cannot show that there are none](ethereum/source-wants-an-address.md) | `known_issue_no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out` |
 | [Stale roots that a node skips are not counted as given up](following/skipped-stale-roots-are-not-counted.md) | `known_issue_stale_roots_that_are_skipped_after_an_absence_do_not_count_as_given_up` |
+| [A damaged store passes its size limit, and names a root that it lacks](room/damaged-store-names-a-lost-root.md) | `known_issue_a_damaged_store_that_passes_its_limit_has_the_root_that_it_names` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside full pages of short values passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_full_pages_of_short_values` |

@@ -78,3 +78,12 @@ fn known_issue_a_stores_memory_does_not_grow_with_its_old_blocks() {
     assert!(bytes.parse::<usize>().unwrap() < 300_000, "it has become worse: {why}");
     panic!("old blocks take memory");
 }
+
+/// It keeps the files of a root that damage has cost, in case the dropped records come back.
+#[test]
+#[should_panic = "it lacks that root"]
+fn known_issue_a_damaged_store_that_passes_its_limit_has_the_root_that_it_names() {
+    let Err(why) = simulate(Setup::draw(740_018_417, &[]), false) else { return };
+    assert!(why.contains("the store is not complete at root"), "it fails in another way: {why}");
+    panic!("it lacks that root");
+}
