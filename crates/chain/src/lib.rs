@@ -5,6 +5,7 @@
 //! headers appoint the next validators, and a [`ValidatorHistory`] follows those.
 
 mod access_list;
+mod ancestry;
 mod block;
 mod body;
 mod changes;
@@ -17,6 +18,7 @@ mod trust;
 mod validators;
 
 pub use access_list::{AccessList, BadBlock, MAX_LIST_CHANGES};
+pub use ancestry::{BlockRef, Relation, relate};
 pub use block::{AccountChange, Block, EncodedBlock, MAX_BLOCK_BYTES};
 pub use body::BlockBody;
 pub use changes::{AccountEdit, AccountPatch, AccountState, AccountUpdate, BlockChanges};
