@@ -1,0 +1,74 @@
+//! Why a root source gave no answer that can be used.
+//!
+//! Its URL may hold a key, which its refusals may quote in any form. So no error here repeats a word of what the
+//! source sent, nor any part of the URL.
+
+/// Why the source gave nothing. Each message continues a sentence whose subject is the source.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its case means")]
+pub enum SourceError {
+    #[error("does not answer: {0}")]
+    Unreachable(String),
+    #[error("does not answer: {0}")]
+    TimedOut(String),
+    #[error("refuses {0}{code}", code = .1.map(|it| format!(" with error {it}")).unwrap_or_default())]
+    Refused(&'static str, Option<i64>),
+    #[error("does not offer {0}{code}", code = .1.map(|it| format!(": error {it}")).unwrap_or_default())]
+    NoMethod(&'static str, Option<i64>),
+    #[error("objects: {words}")]
+    Objects { code: i32, words: &'static str },
+    #[error("answers {0} in an unexpected way")]
+    Malformed(&'static str),
+    #[error("answers {0} with more than a node passes on")]
+    TooLarge(&'static str),
+    #[error("does not have block {0}")]
+    Lacks(u64),
+    #[error("does not have all blocks of this search: it is behind, or on another branch")]
+    LacksLogs,
+    #[error("does not have this block {0} on its chain: it is behind, or on another branch")]
+    OtherBranch(u64),
+    #[error("leaves out what block {0} is known to have: it is behind, or has pruned that")]
+    Incomplete(u64),
+    #[error(
+        "has a backend that is {0} blocks behind, and nothing shows that this answer is another's"
+    )]
+    Unproven(u64),
+    #[error("calls a transaction pending whose nonce is used at block {0}: it is behind")]
+    StalePool(u64),
+    #[error("has not answered so many calls in the time of one request: ask again")]
+    OutOfTime,
+    #[error("has yet to give all headers that lead to block {0}: ask again")]
+    SlowToLink(u64),
+    #[error("has fallen behind: its head is block {now}, and was block {before}")]
+    Behind { now: u64, before: u64 },
+    #[error("names heads of two branches, blocks {ours} and {rival}: the next block will decide")]
+    Disagrees { ours: u64, rival: u64 },
+    #[error("has backends that differ on the fork of block {0}")]
+    TwoForks(u64),
+    #[error("is on chain {theirs}, and the network file is for chain {ours}")]
+    OtherChain { theirs: u64, ours: u64 },
+}
+
+impl SourceError {
+    /// Whether a search that has fewer results may succeed.
+    pub fn may_be_of_size(&self) -> bool {
+        match self {
+            Self::Objects { .. } => !self.may_be_late(),
+            _ => matches!(self, Self::TooLarge(_) | Self::TimedOut(_) | Self::Refused(..)),
+        }
+    }
+
+    /// Whether a backend that is not late may answer otherwise.
+    pub fn may_be_late(&self) -> bool {
+        matches!(
+            self,
+            Self::Lacks(_)
+                | Self::OtherBranch(_)
+                | Self::LacksLogs
+                | Self::Incomplete(_)
+                | Self::Unproven(_)
+                | Self::StalePool(_)
+                | Self::Objects { words: "unknown block" | "block range", .. }
+        )
+    }
+}
