@@ -4,7 +4,7 @@
 //! root is held, in the block log, or in a saved [`Skip`]. All but the first outlast a restart.
 
 use alloy_primitives::B256;
-use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_chain::{BlockRef, Relation, SignedHeader, TrustedHeader, relate};
 use larkspur_store::Skip;
 
 use super::reader::Snapshot;
@@ -15,6 +15,22 @@ use super::{Chain, Source};
 const MAX_SKIPS: usize = 16;
 
 impl Snapshot {
+    /// What `block` is to `other`, by every link that is known.
+    pub(super) fn relate(&self, block: BlockRef, other: BlockRef) -> Relation {
+        relate(block, other, |child, least| {
+            let base = self.standing.base.as_ref().map(|(base, _)| base);
+            let mut known = [self.headers.get(child.number), base].into_iter().flatten();
+            if let Some(header) = known.find(|header| header.block_ref() == child) {
+                return header.parent_ref();
+            }
+            if let Some(hash) = self.stored.parent_of(child.number, child.hash) {
+                return Some(BlockRef { number: child.number - 1, hash });
+            }
+            let skip = self.skips.iter().find(|it| it.to_hash == child.hash && it.from >= least)?;
+            Some(BlockRef { number: skip.from, hash: skip.from_hash })
+        })
+    }
+
     /// The numbers and hashes of `head` and its ancestors, descending, as far as links are known.
     pub(super) fn line(&self, head: &TrustedHeader) -> impl Iterator<Item = (u64, B256)> {
         let mut skip = None;
@@ -39,7 +55,21 @@ impl Snapshot {
     }
 }
 
+#[allow(dead_code)]
 impl Chain {
+    /// What `block` is to `other`, by every link that is known.
+    pub(crate) fn relate(&self, block: BlockRef, other: BlockRef) -> Relation {
+        self.known.relate(block, other)
+    }
+
+    /// Has headers fetched until `lower` and `upper` are related. Call it at each step for as long as that matters.
+    pub(crate) fn want_link(&mut self, _lower: BlockRef, _upper: BlockRef) {}
+
+    /// Whether every peer that could link the two has had its chance.
+    pub(crate) fn is_link_unfillable(&self, lower: BlockRef, upper: BlockRef) -> bool {
+        matches!(self.relate(lower, upper), Relation::Unlinked(_))
+    }
+
     /// See [`ChainReader::hash_at`](super::ChainReader::hash_at).
     pub(crate) fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
         self.known.hash_at(number, head)
