@@ -54,6 +54,11 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// What a call fails with while the endpoint wants none.
+    pub(crate) fn paused() -> Self {
+        Self::Unreachable(ureq::Error::StatusCode(StatusCode::TOO_MANY_REQUESTS.into()))
+    }
+
     /// Whether it is about the caller, the moment or the answer's size, and so says nothing against the request's form.
     pub(crate) fn is_passing(&self) -> bool {
         match self {

@@ -235,10 +235,15 @@ impl Node {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(role, &net))?;
         }
-        if let Some(url) = settings.root_source {
-            root_source::start(url, &node.network, node.shared.clone(), node.net.clone())?;
+        if let Some(sources) = node.root_sources() {
+            root_source::start(sources, &node.network, node.shared.clone(), node.net.clone())?;
         }
         Ok(node)
+    }
+
+    /// Its root sources, if it has any.
+    pub fn root_sources(&self) -> Option<crate::RootSources> {
+        self.shared.root_sources.clone()
     }
 
     fn spawn(

@@ -24,7 +24,7 @@ use super::stopwatch::Stopwatch;
 use crate::disk_probe::DiskProbe;
 use crate::source_client::Forks;
 use crate::supervisor::Access;
-use crate::{HeadLog, Passed, Settings};
+use crate::{HeadLog, Passed, RootSources, Settings};
 
 pub(super) struct Shared {
     pub inbox: Arc<Inbox>,
@@ -51,6 +51,7 @@ pub(super) struct Shared {
     pub peer_clocks: Mutex<PeerClocks>,
     pub offenders: Mutex<Offenders>,
     pub last_block: LastBlock,
+    pub root_sources: Option<RootSources>,
     pub forks: Forks,
     pub source_lag: Mutex<Lag>,
     /// Why the root source cannot be used, if it cannot.
@@ -103,6 +104,7 @@ impl Shared {
             lead_over_source: Mutex::default(),
             peer_clocks: Mutex::default(),
             last_block: LastBlock::default(),
+            root_sources: RootSources::new(settings.root_source.clone()),
             forks: Forks::default(),
             source_lag: Mutex::default(),
             source_trouble: Mutex::default(),

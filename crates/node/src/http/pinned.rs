@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
 use super::{Extras, metrics};
 use crate::source_client::{OwnChain, SourceClient, recorded_hash};
-use crate::{RpcClient, VERSION};
+use crate::{RootSources, VERSION};
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
 
@@ -54,7 +54,7 @@ impl Pinned {
     pub fn new(
         reader: Reader,
         extras: Extras,
-        root_source: Option<RpcClient>,
+        root_source: Option<RootSources>,
         evm_fork: Option<Fork>,
         commit: &'static str,
     ) -> Option<Self> {

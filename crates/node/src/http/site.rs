@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_evm::Fork;
 
-use crate::{Backend, Monitor, RpcClient};
+use crate::{Backend, Monitor, RootSources};
 
 /// The node that is served.
 pub struct Site {
@@ -16,8 +16,8 @@ pub struct Site {
     pub network: u64,
     /// Its `--memory`, of which requests and answers get a part.
     pub memory_bytes: u64,
-    /// Its root source, if it has one, which is asked for a block's transactions.
-    pub root_source: Option<RpcClient>,
+    /// Its root sources, if it has any, which are asked for a block's transactions.
+    pub root_source: Option<RootSources>,
     /// Its `--evm-fork`.
     pub evm_fork: Option<Fork>,
 }

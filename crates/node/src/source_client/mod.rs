@@ -13,7 +13,6 @@ mod logs;
 mod outline;
 mod pace;
 mod probes;
-mod refusals;
 mod search;
 
 use std::sync::Arc;
@@ -37,9 +36,8 @@ pub(crate) use self::outline::Outline;
 use self::outline::{Outlines, outlines};
 pub(crate) use self::pace::Pace;
 use self::probes::Batches;
-use self::refusals::refusal;
 pub(crate) use self::search::MAX_SEARCHED_BLOCKS;
-use crate::{CallError, RpcClient};
+use crate::{CallError, RootSources, RpcClient};
 
 /// How often a call is made whose answer is a late backend's. A load balancer gives the next to another.
 pub(crate) const ATTEMPTS: usize = 3;
@@ -93,6 +91,7 @@ impl OwnChain for () {
 #[derive(Clone)]
 pub(crate) struct SourceClient {
     client: RpcClient,
+    sources: RootSources,
     /// The chain that the source must be on.
     pub chain_id: u64,
     own: Arc<dyn OwnChain>,
@@ -107,11 +106,12 @@ pub(crate) struct SourceClient {
 }
 
 impl SourceClient {
-    pub(crate) fn new(client: RpcClient, chain_id: u64, own: impl OwnChain + 'static) -> Self {
+    pub(crate) fn new(sources: RootSources, chain_id: u64, own: impl OwnChain + 'static) -> Self {
         let outlines = Arc::new(outlines());
         let unmined = Arc::new(unmined());
         Self {
-            client,
+            client: sources.in_use().client.clone(),
+            sources,
             chain_id,
             own: Arc::new(own),
             outlines,
@@ -175,15 +175,7 @@ impl SourceClient {
     }
 
     fn explain(&self, failure: CallError) -> SourceError {
-        match failure {
-            CallError::Unreachable(why @ ureq::Error::Timeout(_)) => {
-                SourceError::TimedOut(self.describe(&why))
-            }
-            CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
-            CallError::Refused { method, code, message } => refusal(method, code, &message),
-            CallError::Malformed(method, _) => SourceError::Malformed(method),
-            CallError::TooLarge(method) => SourceError::TooLarge(method),
-        }
+        self.sources.in_use().explain(failure)
     }
 
     /// This is asked anew each time, because what stands behind a URL can change without a failed
@@ -208,16 +200,6 @@ impl SourceClient {
     /// The least that our clock was ahead of the source's at its last reply.
     pub(crate) fn clock_lead(&self) -> Duration {
         self.client.clock_lead()
-    }
-
-    fn describe(&self, error: &ureq::Error) -> String {
-        use ureq::Error::{ConnectionFailed, HostNotFound, Io, Rustls, StatusCode, Timeout, Tls};
-        match error {
-            StatusCode(_) | Timeout(_) | HostNotFound | ConnectionFailed => error.to_string(),
-            // A complaint about a certificate names the host.
-            Io(_) | Tls(_) | Rustls(_) => error.to_string().replace(self.client.host(), "its host"),
-            _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
-        }
     }
 }
 

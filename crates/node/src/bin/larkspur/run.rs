@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::{Node, StartError};
 use larkspur::http::{AllowList, Probes, Server, Site, Starting};
-use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
+use larkspur::{Backend, DataDir, Monitor, Settings, units};
 use larkspur_chain::Network;
 use larkspur_store::Error;
 use tracing::{info, warn};
@@ -238,7 +238,7 @@ impl Launcher {
             monitor: monitor.clone(),
             network: network.id,
             memory_bytes: self.settings.memory_bytes,
-            root_source: self.settings.root_source.clone().map(RpcClient::new),
+            root_source: node.root_sources(),
             evm_fork: self.settings.calls.evm_fork,
         };
         self.starting.serve(site);

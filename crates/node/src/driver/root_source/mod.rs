@@ -27,7 +27,6 @@ use larkspur_sync::{Event, Now};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tracing::{info, warn};
-use ureq::http::Uri;
 
 use self::dispute::Dispute;
 pub(super) use self::lag::Lag;
@@ -37,7 +36,7 @@ use self::seen::{Seen, Sort};
 use self::throttle::Throttle;
 use super::eth_status;
 use super::shared::Shared;
-use crate::RpcClient;
+use crate::RootSources;
 use crate::source_client::{ATTEMPTS, SourceClient, SourceError};
 
 /// A new root is then noticed within a tenth of the time that it has until the next.
@@ -56,9 +55,14 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Watches the source at `url` until the node stops. Nobody waits for its threads, because a call
 /// may hang for longer than a stop may take.
-pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) -> io::Result<()> {
+pub(super) fn start(
+    sources: RootSources,
+    network: &Network,
+    shared: Arc<Shared>,
+    net: Net,
+) -> io::Result<()> {
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
-    let source = SourceClient::new(RpcClient::new(url), network.id, ());
+    let source = SourceClient::new(sources, network.id, ());
     let new_heads =
         eth_status::keep_current(source.clone(), shared.forks.clone(), network.eth, net.clone())?;
     let window = network.retained_roots as usize;

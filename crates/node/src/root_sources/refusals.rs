@@ -1,6 +1,6 @@
 //! What a source's JSON-RPC error means. Its own words may quote the key in its URL, and are never repeated.
 
-use super::SourceError;
+use larkspur_gateway::SourceError;
 
 /// The codes with which nodes and providers say that they lack a method, and the words of those that use another.
 const NO_METHOD_CODES: [i64; 3] = [-32601, -32600, -32004];

@@ -1,0 +1,124 @@
+//! The operator's root sources, in order of preference. This is where the gateway's calls reach a socket.
+//!
+//! A source's URL may hold a key, which its refusals may quote in any form. So a source is named by its place in the
+//! list, and no error here repeats a word of what the source sent, nor any part of the URL.
+
+mod refusals;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use larkspur_gateway::{SourceError, Upstream};
+use serde_json::Value;
+use ureq::http::Uri;
+
+use self::refusals::refusal;
+use crate::{CallError, RpcClient};
+
+/// The most calls that one [`Upstream::call_all`] has on their way.
+const CALLS_AT_ONCE: usize = 16;
+
+/// How long clients are told to wait while the node itself needs the source's quota.
+const FOLLOWERS_TURN: Duration = Duration::from_millis(100);
+
+/// A node's root sources. As an [`Upstream`] it makes clients' calls, at the source that the node follows.
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct RootSources {
+    sources: Arc<[RootSource]>,
+    in_use: Arc<AtomicUsize>,
+}
+
+impl RootSources {
+    /// The sources at `urls`, if there are any. The first is in use.
+    pub fn new(urls: impl IntoIterator<Item = Uri>) -> Option<Self> {
+        let source = |url| RootSource { client: RpcClient::new(url), is_reserved: false.into() };
+        let sources: Arc<[_]> = urls.into_iter().map(source).collect();
+        (!sources.is_empty()).then(|| Self { sources, in_use: Arc::default() })
+    }
+
+    pub(crate) fn in_use(&self) -> &RootSource {
+        &self.sources[self.in_use.load(SeqCst)]
+    }
+
+    /// For how much longer a client's call would fail without reaching the source.
+    #[allow(dead_code)]
+    pub(crate) fn pause_left(&self) -> Duration {
+        let source = self.in_use();
+        let least = if source.is_reserved.load(SeqCst) { FOLLOWERS_TURN } else { Duration::ZERO };
+        source.client.pause_left().max(least)
+    }
+}
+
+impl Upstream for RootSources {
+    fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
+        let source = self.in_use();
+        if source.is_reserved.load(SeqCst) {
+            return Err(source.explain(CallError::paused()));
+        }
+        source.call(method, params)
+    }
+
+    fn call_all(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Value, SourceError>> {
+        call_together(self, calls)
+    }
+}
+
+/// One of them. As an [`Upstream`] it makes the node's own calls.
+pub(crate) struct RootSource {
+    pub client: RpcClient,
+    /// Whether the source has asked for a pause, and the node has not had its head since. Clients wait until then, so
+    /// that they cannot use up the quota that everyone's reads depend on.
+    is_reserved: AtomicBool,
+}
+
+impl RootSource {
+    pub(crate) fn explain(&self, failure: CallError) -> SourceError {
+        match failure {
+            CallError::Unreachable(why @ ureq::Error::Timeout(_)) => {
+                SourceError::TimedOut(self.describe(&why))
+            }
+            CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
+            CallError::Refused { method, code, message } => refusal(method, code, &message),
+            CallError::Malformed(method, _) => SourceError::Malformed(method),
+            CallError::TooLarge(method) => SourceError::TooLarge(method),
+        }
+    }
+
+    fn describe(&self, error: &ureq::Error) -> String {
+        use ureq::Error::{ConnectionFailed, HostNotFound, Io, Rustls, StatusCode, Timeout, Tls};
+        match error {
+            StatusCode(_) | Timeout(_) | HostNotFound | ConnectionFailed => error.to_string(),
+            // A complaint about a certificate names the host.
+            Io(_) | Tls(_) | Rustls(_) => error.to_string().replace(self.client.host(), "its host"),
+            _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
+        }
+    }
+}
+
+impl Upstream for RootSource {
+    fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
+        self.client.call(method, params).map_err(|failure| self.explain(failure))
+    }
+
+    fn call_all(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Value, SourceError>> {
+        call_together(self, calls)
+    }
+}
+
+fn call_together(
+    upstream: &(impl Upstream + Sync),
+    calls: Vec<(&'static str, Value)>,
+) -> Vec<Result<Value, SourceError>> {
+    let call = |(method, params): &(&'static str, Value)| upstream.call(method, params.clone());
+    let round = |calls: &[_]| match calls {
+        [only] => vec![call(only)],
+        _ => thread::scope(|scope| {
+            let threads: Vec<_> = calls.iter().map(|it| scope.spawn(|| call(it))).collect();
+            threads.into_iter().map(|it| it.join().expect("a call does not panic")).collect()
+        }),
+    };
+    calls.chunks(CALLS_AT_ONCE).flat_map(round).collect()
+}
