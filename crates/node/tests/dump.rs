@@ -180,6 +180,27 @@ fn a_field_that_may_change_the_state_and_is_not_understood_is_refused_by_name() 
 }
 
 #[test]
+fn a_setting_that_is_not_known_to_leave_the_first_state_alone_is_refused_by_name() {
+    let mint = format!(r#"{{"blockTimestamp": 0, "initialMint": {{"{ONE}": "0x64"}}}}"#);
+    let admins = format!(r#"{{"blockTimestamp": 0, "adminAddresses": ["{ONE}"]}}"#);
+    for (name, value) in [
+        ("contractNativeMinterConfig", &*mint),
+        ("txAllowListConfig", &admins),
+        ("warpConfig", "{}"),
+        ("bor", r#"{"blockAlloc": {}}"#),
+        ("arbitrum", "{}"),
+        ("binaryTrieTime", "0"),
+        ("enableVerkleAtGenesis", "true"),
+        ("someForkTime", "0"),
+        ("alloc", "{}"),
+    ] {
+        let text = genesis().replace(r#""chainId""#, &format!(r#""{name}": {value}, "chainId""#));
+        let error = root_of(&text).unwrap_err().to_string();
+        assert!(error.contains(&format!("`{name}` may change the state")), "{error}");
+    }
+}
+
+#[test]
 fn notes_header_fields_nulls_and_a_true_state_root_change_nothing() {
     let root = expected_root();
     let top =
@@ -187,7 +208,10 @@ fn notes_header_fields_nulls_and_a_true_state_root_change_nothing() {
     let text = genesis()
         .replace(r#""alloc""#, &format!(r#"{top} "alloc""#))
         .replace("0x0000000000000042", "0000000000000042")
-        .replace(r#""chainId""#, r#""someForkTime": 0, "chainId""#)
+        .replace(
+            r#""chainId""#,
+            r#""cancunTime": 0, "clique": {"period": 5}, "verkleTime": null, "chainId""#,
+        )
         .replace(r#""code""#, r#""comment": "a token", "privateKey": "11", "code""#);
     assert_eq!(root_of(&text).unwrap(), root);
 }

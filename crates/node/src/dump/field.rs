@@ -5,7 +5,7 @@
 
 use std::mem::{Discriminant, discriminant};
 
-use serde::de::{Error, MapAccess};
+use serde::de::{Error, IgnoredAny, MapAccess};
 
 /// Fields that say nothing of the state, in small letters.
 #[rustfmt::skip]
@@ -44,9 +44,7 @@ pub(super) enum Field {
     HashedStorage,
     ChainId,
     Harmless,
-    /// A setting from which another client makes a part of the first state.
-    MakesState(String),
-    Unknown(String),
+    Unknown,
 }
 
 /// The fields of one object. Readers differ on which of two values of a field counts, so none that matters may
@@ -57,20 +55,20 @@ pub(super) struct Fields {
 }
 
 impl Fields {
-    /// The next field of `map`, if it has one.
+    /// The next field of `map`, if it has one, and its name as it is written.
     pub(super) fn next<'de, M: MapAccess<'de>>(
         &mut self,
         map: &mut M,
-    ) -> Result<Option<Field>, M::Error> {
+    ) -> Result<Option<(String, Field)>, M::Error> {
         let Some(name) = map.next_key::<String>()? else { return Ok(None) };
         let field = Field::named(&name);
-        if !matches!(field, Field::Harmless | Field::MakesState(_) | Field::Unknown(_)) {
+        if !matches!(field, Field::Harmless | Field::Unknown) {
             if self.seen.contains(&discriminant(&field)) {
                 return Err(M::Error::custom(format!("the field `{name}` is given twice")));
             }
             self.seen.push(discriminant(&field));
         }
-        Ok(Some(field))
+        Ok(Some((name, field)))
     }
 }
 
@@ -93,19 +91,24 @@ impl Field {
             "storage" => Self::Storage,
             "hashedstorage" => Self::HashedStorage,
             "chainid" => Self::ChainId,
-            "accountstartnonce" | "arbitrum" => Self::MakesState(name.into()),
             small if HARMLESS.contains(&small) || small.starts_with(COMMENT_MARKS) => {
                 Self::Harmless
             }
-            _ => Self::Unknown(name.into()),
+            _ => Self::Unknown,
         }
     }
 }
 
-/// Why a file with the field `name` is refused.
-pub(super) fn not_understood(name: &str) -> String {
-    format!(
+/// Refuses the file unless the value of the field `name`, which comes next in `map`, is `null`.
+pub(super) fn refuse_unless_null<'de, M: MapAccess<'de>>(
+    map: &mut M,
+    name: &str,
+) -> Result<(), M::Error> {
+    if map.next_value::<Option<IgnoredAny>>()?.is_none() {
+        return Ok(());
+    }
+    Err(M::Error::custom(format!(
         "`{name:.80}` may change the state, and is not understood. Remove it if it does not. Another \
          client's file, such as a chainspec, must first be converted to go-ethereum's form. The field ends"
-    )
+    )))
 }

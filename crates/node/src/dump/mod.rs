@@ -3,6 +3,7 @@
 //! Both directions stream, so memory does not grow with the state. A load is all or nothing: the
 //! store is renamed into place only once it is complete, and an existing one is never touched.
 
+mod config;
 mod field;
 mod read;
 mod sort;

@@ -16,7 +16,8 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visi
 use serde_json::value::RawValue;
 
 use super::Error;
-use super::field::{Field, Fields, not_understood};
+use super::config::Config;
+use super::field::{Field, Fields, refuse_unless_null};
 use crate::quantity::{DumpedBalance, Quantity};
 
 /// A part of the state. Keys are hashed.
@@ -69,37 +70,6 @@ impl File<'_> {
     }
 }
 
-/// A genesis's settings, of which only the chain id is read. Nearly all are rules for later blocks.
-struct Config;
-
-impl<'de> Visitor<'de> for Config {
-    type Value = Option<u64>;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a chain's settings")
-    }
-
-    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Option<u64>, M::Error> {
-        let mut chain_id = None;
-        let mut fields = Fields::default();
-        while let Some(field) = fields.next(&mut map)? {
-            match field {
-                Field::ChainId => chain_id = map.next_value()?,
-                Field::MakesState(name) => refuse_unless_null(&mut map, &name)?,
-                _ => _ = map.next_value::<IgnoredAny>()?,
-            }
-        }
-        Ok(chain_id)
-    }
-}
-
-fn refuse_unless_null<'de, M: MapAccess<'de>>(map: &mut M, name: &str) -> Result<(), M::Error> {
-    match map.next_value()? {
-        Some(IgnoredAny) => Err(de::Error::custom(not_understood(name))),
-        None => Ok(()),
-    }
-}
-
 /// An account, or at the top of the file also a genesis or the head of a dump.
 struct Object<'a, 'b> {
     file: &'a mut File<'b>,
@@ -127,7 +97,7 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
             draft.address = Some(name.parse().map_err(bad)?);
         }
         let mut fields = Fields::default();
-        while let Some(field) = fields.next(&mut map)? {
+        while let Some((field_name, field)) = fields.next(&mut map)? {
             match field {
                 Field::Alloc | Field::Accounts
                     if name.is_none() && !draft.has_slots && !has_list =>
@@ -171,9 +141,7 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
                     draft.has_slots = true;
                 }
                 Field::Harmless => _ = map.next_value::<IgnoredAny>()?,
-                Field::MakesState(name) | Field::Unknown(name) => {
-                    refuse_unless_null(&mut map, &name)?;
-                }
+                Field::Unknown => refuse_unless_null(&mut map, &field_name)?,
             }
         }
         if draft.is_account() || name.is_some() {
