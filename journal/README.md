@@ -102,6 +102,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A block's root is known before any of it is written](root-before-the-write.md)
 - [An access list is a block like our own](access-lists.md)
 - [Bearing the root sources that operators have](real-root-sources.md)
+- [Other chains' settings and precompiles: refuse what is not known](other-chains-rules.md)
 - [Large blocks travel in chunks, and a node announces all that it has](blocks-in-chunks.md)
 - [How many blocks go into one write](blocks-in-one-write.md)
 - [Blocks from before the window](old-blocks.md)

@@ -43,6 +43,8 @@ pub struct Call<S> {
     pub(crate) transaction: TxEnv,
     pub(crate) env: EvmEnv,
     pub(crate) fork: Fork,
+    /// See [`Rules::is_assumed`].
+    is_fork_assumed: bool,
     /// The gas that the request names.
     pub(crate) stated_gas: Option<u64>,
     /// The precompiles that are overridden, each with the address that it moves to, if any.
@@ -73,6 +75,7 @@ impl<S: State> Call<S> {
             transaction: transaction::from_request(request.transaction, chain_id)?,
             env: EvmEnv::new(settings(chain_id, rules.fork), block(header, rules)),
             fork: rules.fork,
+            is_fork_assumed: rules.is_assumed,
             moves: moves(&request.state, rules.fork)?,
         };
         for (address, account) in request.state {
@@ -83,8 +86,13 @@ impl<S: State> Call<S> {
             call.transaction.nonce = call.cache.load_account(call.transaction.caller)?.info.nonce;
         }
         ensure_can_be_honoured(&request.block)?;
+        // One instruction gives either. A chain that has a difficulty, as BNB Smart Chain does, has no `prevrandao`.
+        let sees_difficulty = !header.difficulty.is_zero() && request.block.random.is_none();
         let block = &mut call.env.block_env;
         apply_block_overrides(request.block, &mut call.cache, block);
+        if sees_difficulty {
+            block.prevrandao = Some(block.difficulty.into());
+        }
         // A call that offers no fee pays none, and sees a block that asks for none.
         if call.transaction.gas_price == 0 {
             block.basefee = 0;
@@ -116,7 +124,7 @@ impl<S: State> Call<S> {
     ) -> Result<Run, Error<S::Error>> {
         self.cache.db.check_deadline()?;
         let precompiles = self.precompiles();
-        let watchdog = Watchdog::new(self.cache.db.deadline);
+        let watchdog = Watchdog::new(self.cache.db.deadline, self.is_fork_assumed);
         let mut evm = EthEvmBuilder::new(&mut self.cache, self.env.clone())
             .precompiles(precompiles)
             .activate_inspector((watchdog, (WrappingPayments::default(), inspector)))

@@ -1,6 +1,6 @@
 //! How a call fails. Clients tell failures apart by go-ethereum's words for them, so we use those.
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Address, Bytes};
 use alloy_sol_types::{Panic, PanicKind, Revert, SolError};
 use revm::context::result::{EVMError, HaltReason, InvalidTransaction};
 use revm::database_interface::DBErrorMarker;
@@ -46,6 +46,11 @@ pub enum Failure {
     /// It needs more memory than a call may have.
     #[error("execution aborted (it needs more memory than a call may have)")]
     Memory,
+    /// It calls an address where the chain may have a precompile that Ethereum lacks.
+    #[error(
+        "execution aborted (it calls {0}, which may be a precompile of this chain's own that this node cannot run)"
+    )]
+    UnknownPrecompile(Address),
 }
 
 impl<E: std::error::Error + Send + Sync + 'static> DBErrorMarker for Error<E> {}

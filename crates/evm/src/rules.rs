@@ -92,6 +92,9 @@ pub struct Rules {
     pub fork: Fork,
     /// What the price of blob gas is computed with. It also changes between forks.
     pub blob_fraction: u64,
+    /// Whether the fork is only the operator's word. The chain may then have precompiles of its own, so a call
+    /// to an address where one could be is an error.
+    pub is_assumed: bool,
 }
 
 impl From<Fork> for Rules {
@@ -108,7 +111,15 @@ impl From<Fork> for Rules {
 
 impl Rules {
     fn new(fork: Fork, blobs: BlobParams) -> Self {
-        Self { fork, blob_fraction: blobs.update_fraction as u64 }
+        Self { fork, blob_fraction: blobs.update_fraction as u64, is_assumed: false }
+    }
+
+    /// The rules of the `fork` that the operator has chosen, on a chain whose own rules are `known`, if they are.
+    pub fn chosen(fork: Fork, known: Option<Self>) -> Self {
+        match known {
+            Some(known) => Self { fork, ..known },
+            None => Self { is_assumed: true, ..fork.into() },
+        }
     }
 
     /// The rules for `header`, if `config`, under which it was made, is of a fork that we know.

@@ -5,6 +5,7 @@
 
 use std::time::Instant;
 
+use alloy_primitives::{Address, address};
 use revm::context::{ContextError, ContextTr, JournalTr, LocalContextTr};
 use revm::inspector::JournalExt;
 use revm::interpreter::{
@@ -27,14 +28,22 @@ const MAX_ENTRIES: usize = 200_000;
 /// A check costs about as much as ten plain instructions.
 const STEPS_PER_CHECK: u32 = 1_024;
 
+/// The last address that EIP-1352 keeps for precompiles.
+const LAST_RESERVED: Address = address!("0x000000000000000000000000000000000000ffff");
+
+/// People burn funds here, so no chain has a precompile at it.
+const BURN_ADDRESS: Address = address!("0x000000000000000000000000000000000000dead");
+
 pub(crate) struct Watchdog {
     deadline: Instant,
+    /// See [`Rules::is_assumed`](crate::Rules::is_assumed).
+    is_fork_assumed: bool,
     steps: u32,
 }
 
 impl Watchdog {
-    pub(crate) fn new(deadline: Instant) -> Self {
-        Self { deadline, steps: 0 }
+    pub(crate) fn new(deadline: Instant, is_fork_assumed: bool) -> Self {
+        Self { deadline, is_fork_assumed, steps: 0 }
     }
 
     /// Has the run fail if it is past a limit, and says whether it is.
@@ -52,10 +61,25 @@ impl Watchdog {
         } else {
             return false;
         };
-        if context.error().is_ok() {
-            *context.error() = Err(ContextError::Db(failure.into()));
-        }
+        fail(context, failure);
         true
+    }
+}
+
+fn fail(context: &mut impl Watched, failure: Failure) {
+    if context.error().is_ok() {
+        *context.error() = Err(ContextError::Db(failure.into()));
+    }
+}
+
+/// Whether a chain could run a precompile for this call, in place of what the state has at its address.
+fn may_be_precompile(call: &CallInputs) -> bool {
+    let address = call.bytecode_address;
+    let is_reserved = !address.is_zero() && address <= LAST_RESERVED && address != BURN_ADDRESS;
+    // Avalanche and Arbitrum put one byte of code at a precompile, so that Solidity will call it.
+    match call.known_bytecode.1.original_byte_slice() {
+        [] => is_reserved,
+        code => matches!(code, [0x01 | 0xfe]),
     }
 }
 
@@ -78,7 +102,10 @@ impl<C: Watched> Inspector<C> for Watchdog {
         }
     }
 
-    fn call_end(&mut self, context: &mut C, _: &CallInputs, outcome: &mut CallOutcome) {
+    fn call_end(&mut self, context: &mut C, call: &CallInputs, outcome: &mut CallOutcome) {
+        if self.is_fork_assumed && !outcome.was_precompile_called && may_be_precompile(call) {
+            fail(context, Failure::UnknownPrecompile(call.bytecode_address));
+        }
         self.stops(context, Some(outcome.result.result));
     }
 

@@ -51,6 +51,60 @@ fn call(code: &str, time: Duration) -> Call<Broken> {
     Call::new(request, Broken, &header, 1, Fork::Prague.into(), Instant::now() + time).unwrap()
 }
 
+/// A call of `code` at a block with a difficulty, as BNB Smart Chain has, under a fork that the operator has named.
+fn call_on_other_chain(code: &str, block: Value) -> Call<Broken> {
+    let no_code = json!({ "code": "0x" });
+    let state = json!({
+        CONTRACT.to_string(): { "code": code },
+        Address::with_last_byte(0x64).to_string(): no_code,
+        Address::left_padding_from(&[0xde, 0xad]).to_string(): no_code,
+        Address::with_last_byte(0x65).to_string(): { "code": "0xfe" },
+    });
+    let request = Request {
+        transaction: from_value(json!({ "to": CONTRACT })).unwrap(),
+        state: from_value(state).unwrap(),
+        block: from_value(block).unwrap(),
+    };
+    let header = Header {
+        difficulty: U256::from(2),
+        mix_hash: B256::repeat_byte(7),
+        gas_limit: 1 << 25,
+        ..Header::default()
+    };
+    let rules = Rules::chosen(Fork::Cancun, None);
+    Call::new(request, Broken, &header, 56, rules, Instant::now() + PATIENCE).unwrap()
+}
+
+#[test]
+fn a_chain_with_a_difficulty_gives_that_and_not_its_mix_hash() {
+    let difficulty = |block| {
+        U256::from_be_slice(&call_on_other_chain("0x445f5260205ff3", block).output().unwrap())
+    };
+    assert_eq!(difficulty(json!({})), U256::from(2));
+    assert_eq!(difficulty(json!({ "difficulty": "0x5" })), U256::from(5));
+}
+
+#[test]
+fn under_an_assumed_fork_a_call_to_what_may_be_the_chains_own_precompile_fails_the_whole_call() {
+    let calling =
+        |to: u16| call_on_other_chain(&format!("0x5f5f5f5f5f61{to:04x}5af100"), json!({}));
+    for to in [0x64, 0x65] {
+        let expected = Failure::UnknownPrecompile(Address::with_last_byte(to));
+        let to = u16::from(to);
+        for error in [
+            calling(to).output().unwrap_err(),
+            calling(to).estimate_gas().unwrap_err(),
+            calling(to).access_list().unwrap_err(),
+        ] {
+            assert!(matches!(&error, Error::Call(it) if *it == expected), "{error}");
+        }
+    }
+    // One of Ethereum's own precompiles, the address for burning, and a system contract.
+    for to in [0x04, 0xdead, 0x1000] {
+        calling(to).output().unwrap();
+    }
+}
+
 /// How each of the three methods fails.
 fn failures(code: &str) -> [Error<io::Error>; 3] {
     [
@@ -151,7 +205,7 @@ fn config(time: u64, more: &[u64], contracts: Value) -> ForkConfig {
 #[test]
 fn a_fork_is_known_by_its_header_and_precompiles_and_any_other_has_no_rules() {
     let rules = |chain, config| Rules::from_config(chain, &config, &header(0));
-    let known = |fork| Some(Rules { fork, blob_fraction: 5 });
+    let known = |fork| Some(Rules { fork, blob_fraction: 5, is_assumed: false });
     assert_eq!(rules(7, config(0, &[], json!({}))), known(Fork::Prague));
     assert_eq!(rules(7, config(u64::MAX, &[0x100], json!(null))), known(Fork::Osaka));
     assert_eq!(rules(7, config(0, &[0x64], json!({}))), None);

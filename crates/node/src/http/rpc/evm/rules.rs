@@ -50,7 +50,7 @@ pub(super) fn at(
     let (rules, is_in_fork) = match described {
         Some((config, times)) => {
             let rules = Rules::from_config(chain_id, &config, header);
-            let chosen = chosen.map(|fork| Rules::from(fork).with_blobs_of(&config));
+            let chosen = chosen.map(|fork| Rules::chosen(fork, rules).with_blobs_of(&config));
             (chosen.or(rules), times.contains(&time))
         }
         // The header has a field that we do not know.
@@ -68,9 +68,11 @@ pub(super) fn at(
             Err(Error::Params("the block override's time is in another fork".into()))
         }
         // Without excess blob gas, its price is the least under any settings.
-        (None, Some(fork), _) if header.excess_blob_gas.unwrap_or(0) == 0 => Ok(fork.into()),
+        (None, Some(fork), _) if header.excess_blob_gas.unwrap_or(0) == 0 => {
+            Ok(Rules::chosen(fork, None))
+        }
         (None, _, Some(failure)) => Err(failure.into()),
-        (None, Some(fork), None) => Ok(fork.into()),
+        (None, Some(fork), None) => Ok(Rules::chosen(fork, None)),
         (None, None, None) => Err(Error::UnknownFork(header.number)),
     }
 }
