@@ -104,20 +104,28 @@ func (n *node) refusesUnheard(b block) {
 	var got reply
 	n.until("trust", "it lacks only word from a peer to take the next block", func(status) bool {
 		got = n.offerWith(patient, n.chain, b)
-		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "--go-on-from")
+		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "larkspur go-on")
 	})
 	n.expect("votes", got.Error != nil && got.Error.Code == -32020, "it confirms no new block before it has heard from a peer: %v", got.Error)
 }
 
-// goOnAlone ends a node that has refused that block, and starts it with its operator's word to go on.
+// goOnAlone ends a node that has refused that block, starts it, and gives it its operator's word to go on.
 func (n *node) goOnAlone(end func()) { n.goOnFrom(n.chain.head().Number-1, end) }
 
 func (n *node) goOnFrom(number uint64, end func()) {
 	end()
-	flags := n.flags
-	n.flags = append(slices.Clip(flags), "--go-on-from", fmt.Sprint(number))
 	n.start()
-	n.flags = flags
+	n.goOn(number)
+}
+
+// goOn gives the running node its operator's word, with the ticket that the command first prints.
+func (n *node) goOn(number uint64) {
+	n.until("votes", "it takes its operator's word", func(status) bool {
+		args := []string{"go-on", "--from", fmt.Sprint(number)}
+		asked, _ := n.command(args...).CombinedOutput()
+		_, ticket, found := strings.Cut(string(asked), "--ticket ")
+		return found && n.command(append(args, "--ticket", strings.TrimSpace(ticket))...).Run() == nil
+	})
 }
 
 // confirmsHead waits until the node confirms the block that it has refused.

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
-use crate::{Forks, HeadLog, Reason, Status};
+use crate::{Forks, HeadLog, OperatorsWord, Reason, Status, Voting, WordRefused};
 
 /// How the answer to a block ends if it names the block to submit next.
 pub const GO_ON: &str = "Go on with that one";
@@ -130,6 +130,16 @@ pub trait Backend: Send + Sync {
         _signatures: Vec<Signature>,
     ) -> Result<(), SubmitError> {
         self.submit(header, block)
+    }
+
+    /// The ticket that the next [`OperatorsWord`] must name.
+    fn go_on_ticket(&self) -> Option<B64> {
+        None
+    }
+
+    /// Has it confirm blocks without an answer from a peer, until one answers. Returns how it votes now.
+    fn go_on(&self, _word: &OperatorsWord) -> Result<Voting, WordRefused> {
+        Err(WordRefused::NoState)
     }
 
     /// A network file with which a new node can join at `head`, its newest root.

@@ -97,11 +97,6 @@ impl DataDir {
         self.0.join("vote.larkspur-lock")
     }
 
-    /// Where the node notes that `--go-on-from` has been used.
-    pub(crate) fn spent_go_on(&self) -> PathBuf {
-        self.0.join("go-on.larkspur-spent")
-    }
-
     /// Where `larkspur block` notes the date of a block that no key's record has.
     pub fn last_block(&self) -> PathBuf {
         self.0.join("last-block.larkspur-date")
@@ -236,7 +231,7 @@ impl DataDir {
     }
 
     /// Reads the node's key, if it has one.
-    pub(crate) fn read_key(&self) -> Result<Option<SecretKey>, DataDirError> {
+    pub fn read_key(&self) -> Result<Option<SecretKey>, DataDirError> {
         let path = self.key_file();
         let failed = |error| DataDirError::Io(path.clone(), error);
         let text = match fs::read(&path) {

@@ -102,11 +102,6 @@ pub struct Settings {
     #[arg(long, value_name = "BLOCK")]
     pub give_up_root: Option<u64>,
 
-    /// If the node starts at this block, let the next be made and confirmed without word from a peer.
-    /// Give it only if you know that the validators have signed no later one. It counts at one start
-    #[arg(long, value_name = "BLOCK")]
-    pub go_on_from: Option<u64>,
-
     // It gains the time to read the store, which is 24 minutes for 180 GB at 125 MB/s. It is off because the node can
     // then say `synced` with a damaged page that it has not met yet, though no read returns one. Turn it on where
     // the disk is slow, and a balancer or a client retries a failed read. See journal/background-check.md.

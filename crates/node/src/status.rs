@@ -9,7 +9,7 @@ use alloy_primitives::B256;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Equivocation, Progress, Reason, Reputation};
+use crate::{Equivocation, Progress, Reason, Reputation, Voting};
 
 /// The name and version of this software, as clients and operators are told it.
 pub const VERSION: &str = concat!("larkspur/v", env!("CARGO_PKG_VERSION"));
@@ -39,6 +39,9 @@ pub struct Status {
     pub roots_given_up: u64,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,
+    /// Whether it would confirm the next block from a validator.
+    #[serde(default)]
+    pub voting: Voting,
     /// The id of its network.
     pub network: u64,
     /// The name and version of its software.

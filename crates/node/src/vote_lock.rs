@@ -14,7 +14,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use tracing::warn;
 
-use crate::{DataDir, go_on, sync_name};
+use crate::{DataDir, sync_name};
 
 /// The file has this length if the node was given no peers, and is otherwise empty. A length takes no room.
 const ALONE_BYTES: u64 = 1;
@@ -58,9 +58,6 @@ impl Voter {
     /// Has the new backup `to` count as the node of `from` would once it is stopped.
     pub fn pass_on(from: &DataDir, to: &DataDir) -> io::Result<()> {
         let Ok(original) = from.vote_lock().metadata() else { return Ok(()) };
-        if original.len() != ALONE_BYTES {
-            go_on::spend_all(to)?;
-        }
         let path = to.vote_lock();
         let file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;

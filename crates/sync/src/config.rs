@@ -66,8 +66,6 @@ pub struct Config {
     pub named_peers: usize,
     /// Whether an earlier run has met peers. If it names none, it then listens for those for a moment before it votes.
     pub remembers_peers: bool,
-    /// The operator's word that the chain has not gone past this block. It counts if the store starts there.
-    pub go_on_from: Option<u64>,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
     pub seed: u64,
 }
@@ -90,7 +88,6 @@ impl Config {
             roll_forward: RollForward::default(),
             named_peers: 0,
             remembers_peers: false,
-            go_on_from: None,
             seed: rand::random(),
         }
     }

@@ -112,11 +112,6 @@ impl Engine {
         self.syncer.is_some().then(|| self.chain.catch_up())
     }
 
-    /// Whether the operator's word on where the chain is would be out of date, even under a new network file.
-    pub fn is_overtaken(&self) -> bool {
-        self.syncer.is_some() && self.chain.is_overtaken()
-    }
-
     /// The header of its newest block, if it has confirmed that, some peer could apply it, and none says that it has it.
     pub fn unshared_block(&self) -> Option<Header> {
         // The store may have closed already.
@@ -216,6 +211,7 @@ impl Engine {
         Report {
             head: self.head().cloned(),
             unknown_validators: self.chain.claims(),
+            voting: syncer.map(|_| self.chain.voting()).unwrap_or_default(),
             is_state_arriving: senders().any(|(id, _)| self.requests.awaits_state_from(id)),
             is_block_arriving: self.recorder.are_chunks_coming(now)
                 || senders().any(|(id, _)| !self.requests.awaits_state_from(id)),
@@ -255,7 +251,9 @@ impl Engine {
                 }
             }
             (Event::Named(peer), _) => self.chain.witnesses_mut().on_named(peer),
-            (Event::Parting(peer, how), _) => self.chain.witnesses_mut().on_parting(peer, how),
+            (Event::GoOn(number, answer), _) => {
+                answer.send(self.chain.go_on_from(number)).ok();
+            }
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Breach(peer, how), _) => self.on_lie(peer, &how),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),

@@ -1,5 +1,6 @@
 //! What the engine is told, and what it asks for.
 
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
@@ -7,7 +8,7 @@ use larkspur_store::{Result, Store};
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{PeerId, Raw, Reputation};
 
-use crate::chain::Parting;
+use crate::chain::Voting;
 use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
 use crate::peers::Connection;
 use crate::phase::{Ready, Submission};
@@ -34,8 +35,6 @@ pub enum Event {
     ConnectedBySnap2(PeerId, Connection),
     /// A peer that has connected is one of the [named](crate::Config::named_peers) ones.
     Named(PeerId),
-    /// A peer's connection is ending in this way. Without this event, it counts as having hung up.
-    Parting(PeerId, Parting),
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer has broken the protocol as described, in a message that the engine was not given. It may have gone.
@@ -53,6 +52,9 @@ pub enum Event {
     Branch(Vec<TrustedHeader>),
     /// A validator has handed in a block.
     Submitted(Submission),
+    /// The operator vouches that the chain has not gone past this block. The answer is how the node votes now, or else
+    /// the number of the other block that it is at.
+    GoOn(u64, SyncSender<std::result::Result<Voting, Option<u64>>>),
     /// A [`Job::Verify`] is done.
     Verified(Verified),
     /// A [`Job::Sketch`] is done.

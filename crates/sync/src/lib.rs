@@ -48,7 +48,7 @@ mod snap;
 mod task;
 mod writer_load;
 
-pub use chain::{CatchUp, ChainReader, Equivocations, Freshness, OldNews, Parting};
+pub use chain::{CatchUp, ChainReader, Equivocations, Freshness, OldNews, Voting};
 pub use clock::{Now, TICK};
 pub use config::{Config, MAX_REPLY_DELAY, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;

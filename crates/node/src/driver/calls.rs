@@ -2,19 +2,23 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Rejection, TICK};
 use tokio::sync::watch;
+use tracing::warn;
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
-use crate::{Backend, Equivocation, HeadLog, Peer, Reason, Status, SubmitError, VERSION};
+use crate::{
+    Backend, Equivocation, HeadLog, OperatorsWord, Peer, Reason, Status, SubmitError, VERSION,
+    Voting, WordRefused,
+};
 
 /// How long a validator's call waits for its block to be applied.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -79,6 +83,7 @@ impl Backend for Node {
             roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
             unbroken_from: held.last().map(|head| unbroken_from(head, &ancestors)),
             head,
+            voting: report.voting,
             network: self.network.id,
             epoch: validators.newest_epoch(),
             trust_left_seconds: trust_period
@@ -216,6 +221,7 @@ impl Backend for Node {
             // This very block may be among those that wait.
             Err(open @ Rejection::Busy) => Err(SubmitError::Undecided(open.to_string())),
             Err(open @ (Rejection::Behind(_) | Rejection::NotHeard(_))) => {
+                warn!("block {} is not confirmed: {open}", named.number);
                 Err(SubmitError::Undecided(open.to_string()))
             }
             // It may have been confirmed before damage set the store back.
@@ -235,6 +241,22 @@ impl Backend for Node {
                 Err(SubmitError::Refused(rejection.to_string()))
             }
         }
+    }
+
+    fn go_on_ticket(&self) -> Option<B64> {
+        Some(self.tickets.current())
+    }
+
+    fn go_on(&self, word: &OperatorsWord) -> Result<Voting, WordRefused> {
+        self.tickets.redeem(word)?;
+        self.wait_for_store().map_err(|_| WordRefused::NoState)?;
+        let (sender, answer) = sync_channel(1);
+        self.shared.tell(Event::GoOn(word.from, sender));
+        let voting = self.wait_for(&answer).map_err(|_| WordRefused::NoState)?;
+        let voting =
+            voting.map_err(|at| at.map_or(WordRefused::NoState, WordRefused::OtherBlock))?;
+        warn!("the operator vouches that the chain has not gone past block {}", word.from);
+        Ok(voting)
     }
 
     fn network_file(&self, head: &TrustedHeader) -> Option<Network> {

@@ -39,19 +39,19 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use larkspur_chain::Network;
-use larkspur_net::rlpx::DisconnectReason;
-use larkspur_net::{CloseReason, NodeId};
+use larkspur_net::NodeId;
 use larkspur_serve::RequestLog;
 use larkspur_store::{Error, OsFileSystem, Store};
-use larkspur_sync::{Engine, Freshness, Now, Parting};
+use larkspur_sync::{Engine, Freshness, Now};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
 use self::server::Server;
 use self::shared::Shared;
+use crate::operator::Tickets;
 use crate::supervisor::{Supervisor, Trust};
 use crate::vote_lock::VoteLock;
-use crate::{DataDir, DataDirError, Settings, go_on};
+use crate::{DataDir, DataDirError, Settings};
 
 /// The name of the engine's thread.
 const SYNC_LOOP: &str = "sync-loop";
@@ -111,6 +111,7 @@ pub struct Node {
     shared: Arc<Shared>,
     server: Arc<Server>,
     trust: Arc<Trust>,
+    tickets: Tickets,
     /// The size of the state, for until the engine has reported on the store.
     first_stored_bytes: Option<u64>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -164,13 +165,11 @@ impl Node {
         let key = datadir.read_key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let go_on_from = go_on::unspent(&datadir, settings.go_on_from);
         let named = config::named_peers(&network, &settings, key);
         let known_peers = known_peers::load(&datadir.peers());
         let config = larkspur_sync::Config {
             remembers_peers: known_peers.iter().any(|record| !record.is_empty()),
             named_peers: named.len(),
-            go_on_from,
             ..config::engine(&network, &settings)
         };
         let freshness = Freshness(config.max_age());
@@ -201,7 +200,6 @@ impl Node {
             config,
             router(shared.clone(), server.clone(), named),
         )?;
-        go_on::spend(&datadir, settings.go_on_from, go_on_from);
 
         let node = Self {
             network,
@@ -209,6 +207,7 @@ impl Node {
             shared,
             server,
             trust: Arc::new(trust),
+            tickets: Tickets::new(key.public_key()),
             first_stored_bytes: supervisor.store().map(Store::stored_bytes),
             threads: Mutex::default(),
         };
@@ -277,7 +276,7 @@ impl Node {
         self.shared.stop();
         self.server.wake_all();
         let mut threads = self.threads.lock();
-        // Peers take a goodbye to mean that they have heard of every block that was confirmed here.
+        // Peers of 0.3.0 take a goodbye to mean that they have heard of every block that was confirmed here.
         if let Some(at) = threads.iter().position(|it| it.thread().name() == Some(SYNC_LOOP)) {
             threads.remove(at).join().ok();
             self.net.take_leave();
@@ -316,8 +315,7 @@ fn router(
                 shared.tell(larkspur_sync::Event::Named(peer));
             }
         }
-        larkspur_net::Event::Disconnected { peer, breach, reason } => {
-            shared.tell(larkspur_sync::Event::Parting(peer, parting(reason)));
+        larkspur_net::Event::Disconnected { peer, breach, .. } => {
             if let Some(breach) = breach {
                 shared.tell(larkspur_sync::Event::Breach(peer, breach.to_string()));
             }
@@ -328,13 +326,5 @@ fn router(
             Ok(Class::Request) => server.enqueue(peer, raw, permit),
             _ => shared.inbox.on_message(peer, raw, permit),
         },
-    }
-}
-
-fn parting(reason: CloseReason) -> Parting {
-    match reason {
-        CloseReason::Left(DisconnectReason::QUITTING) => Parting::Goodbye,
-        CloseReason::TimedOut | CloseReason::Left(DisconnectReason::TIMEOUT) => Parting::Silence,
-        _ => Parting::HungUp,
     }
 }

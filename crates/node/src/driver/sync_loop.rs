@@ -52,9 +52,6 @@ pub(super) fn run(
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
         vote_lock.set(sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp));
-        if sync_loop.engine.is_overtaken() {
-            crate::go_on::on_overtaken();
-        }
         if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }

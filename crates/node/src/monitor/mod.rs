@@ -184,6 +184,13 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
              answers may not be the network's. Tell whoever runs the network; the log has both signed headers."
         ));
     }
+    if status.voting == crate::Voting::OperatorsWord {
+        warnings.push(
+            "this node confirms blocks at its operator's word, with no peer to ask. Submit blocks to no \
+             other node until one of its peers is back"
+                .into(),
+        );
+    }
     warnings.extend(disk.warning(&status.progress));
     if status.roots_given_up > 0 {
         warnings.push(

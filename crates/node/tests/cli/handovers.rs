@@ -73,8 +73,9 @@ fn joins_following_restarts_and_backups_carry_on_across_handovers_and_an_expired
 
 #[test]
 fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
-    join_across_three_files(|_, _, node, follower| {
+    join_across_three_files(|place, name, node, follower| {
         node.stop();
+        place.go_on(name, follower.status()["number"].as_u64().unwrap());
         follower
     });
 }
@@ -82,10 +83,12 @@ fn the_first_network_file_joins_from_a_peer_that_began_with_a_later_one() {
 #[test]
 fn so_it_does_if_each_earlier_node_was_killed() {
     join_across_three_files(|place, name, node, follower| {
-        let number = follower.status()["number"].clone();
+        let number = follower.status()["number"].as_u64().unwrap();
         drop(node);
         drop(follower);
-        place.start(&format!("{RUN} --datadir {name} --network {name}.toml --go-on-from {number}"))
+        let node = place.start(&format!("{RUN} --datadir {name} --network {name}.toml"));
+        place.go_on(name, number);
+        node
     });
 }
 

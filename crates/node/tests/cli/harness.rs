@@ -45,6 +45,20 @@ impl Place {
         }
     }
 
+    /// The command that has the node in `datadir` go on from block `number`, with its present ticket.
+    pub(crate) fn go_on_line(&self, datadir: &str, number: u64) -> String {
+        let line = format!("go-on --datadir {datadir} --from {number}");
+        let asked = self.command(&line).output().unwrap();
+        let said = String::from_utf8(asked.stderr).unwrap();
+        assert!(!asked.status.success(), "{said}");
+        format!("{line} --ticket {}", said.split_once("--ticket ").expect(&said).1.trim())
+    }
+
+    /// Gives that node its operator's word.
+    pub(crate) fn go_on(&self, datadir: &str, number: u64) {
+        self.output(&self.go_on_line(datadir, number));
+    }
+
     /// Flips one bit in the largest file of pages under `name`.
     pub(crate) fn flip_a_bit(&self, name: &str) {
         let mut logs = files(&self.path(name));

@@ -151,50 +151,64 @@ fn a_node_whose_peers_are_gone_goes_on_at_its_operators_word_and_its_own_name_is
 
     let run = format!("{RUN} --peer {}", enode("gone"));
     let node = place.start(&run);
-    place.refuses(BLOCK, 1, &["--go-on-from 2"]);
-    node.stop();
-    let node = place.start(&format!("{run} --go-on-from 2"));
+    place.refuses(BLOCK, 1, &["larkspur go-on", "--from 2"]);
+    assert_eq!(node.status()["voting"], "no_witness");
+    place.refuses(&place.go_on_line("data", 1), 1, &["is at block 2"]);
+    place.go_on("data", 2);
+    node.wait_until("it says so", |status| status["voting"] == "operators_word");
     set_balance(&place, "data", KEPT, 30);
     node.wait_for_block(3);
 }
 
 #[test]
-fn the_operators_word_counts_at_one_start_and_no_backup_brings_it_back() {
+fn the_operators_word_ends_with_a_pause_and_with_a_new_network_file() {
     let (place, node) = network();
-    set_balance(&place, "data", KEPT, 10);
+    change_the_changes(&place);
     node.stop();
     let (run, _silent) = run_with_a_silent_peer(&place);
-    start_and_stop(&place, &run);
-    place.output("backup --datadir data --to copy");
-    let go_on = format!("{run} --go-on-from 1");
-    let node = place.start(&go_on);
-    set_balance(&place, "data", KEPT, 20);
-    drop(node);
-    restore(&place);
-    for datadir in ["data", "copy"] {
-        let node = place.start(&format!("{go_on} --datadir {datadir}"));
-        place.refuses(&format!("block changes.json --datadir {datadir}"), 1, &["has not heard"]);
-        node.wait_for_log("--go-on-from 1 is ignored");
-    }
-    start_and_stop(&place, &run);
-    let node = place.start(&go_on);
-    place.output(BLOCK);
-    let starts = node.log().matches("node record").count();
-    write_edited(&place, "network.toml", |network| network.root_interval *= 2);
-    node.signal(Signal::HUP);
-    node.wait_for_log("taking the new network file");
-    wait_until("the new node runs", || node.log().matches("node record").count() > starts);
+    let node = place.start(&run);
+    let word = place.go_on_line("data", 0);
+    place.output(&word);
     place.output(BLOCK);
 
     // The refusal takes longer than a pause must last.
     node.signal(Signal::STOP);
     wait_until("it is paused", || !place.command(BLOCK).output().unwrap().status.success());
     node.signal(Signal::CONT);
-    wait_until("it has noticed", || !place.command(BLOCK).output().unwrap().status.success());
+    node.wait_until("it has noticed", |status| status["voting"] == "no_witness");
+    place.refuses(&word, 1, &["has been used"]);
+
+    place.go_on("data", 0);
+    let starts = node.log().matches("node record").count();
     write_edited(&place, "network.toml", |network| network.root_interval *= 2);
     node.signal(Signal::HUP);
-    wait_until("the third node runs", || node.log().matches("node record").count() > starts + 1);
+    wait_until("the new node runs", || node.log().matches("node record").count() > starts);
     place.refuses(BLOCK, 1, &["has not heard"]);
+}
+
+#[test]
+fn reaching_the_http_port_is_not_enough_to_give_the_operators_word() {
+    let (place, node) = network();
+    change_the_changes(&place);
+    node.stop();
+    let (run, _silent) = run_with_a_silent_peer(&place);
+    let node = place.start(&run);
+    let ticket = node.call("larkspur_goOnTicket", json!([]))["result"].clone();
+    let ticket = serde_json::from_value(ticket).unwrap();
+    let word = larkspur::OperatorsWord::sign(0, ticket, &larkspur_net::random_key());
+    for params in [json!([word]), json!([0]), json!([])] {
+        assert_eq!(node.call("larkspur_goOn", params)["error"]["code"], -32602);
+    }
+    place.refuses(BLOCK, 1, &["has not heard"]);
+}
+
+#[test]
+fn a_unit_that_still_has_the_flag_for_the_operators_word_is_told_of_the_command() {
+    let place = Place::new();
+    place.write("old.toml", "go-on-from = 1");
+    for setting in ["--go-on-from 1", "LARKSPUR_GO_ON_FROM=1", "--config old.toml"] {
+        place.refuses(&format!("{RUN} {setting}"), 2, &["larkspur go-on"]);
+    }
 }
 
 #[test]
@@ -213,11 +227,11 @@ fn no_block_is_made_from_a_node_that_was_paused_while_its_peer_went_on_and_stopp
     place.refuses("block changes.json --datadir own", 1, &["was paused"]);
     node.signal(Signal::CONT);
     node.wait_until("it has noticed", |status| status["peers"] == json!([]));
-    place.refuses("block changes.json --datadir own", 1, &["--go-on-from 1"]);
+    place.refuses("block changes.json --datadir own", 1, &["larkspur go-on", "--from 1"]);
 }
 
 #[test]
-fn a_follower_takes_over_from_a_node_that_was_stopped_and_not_from_one_that_died() {
+fn a_follower_takes_over_from_its_only_peer_at_its_operators_word_however_that_peer_ended() {
     for is_stopped in [true, false] {
         let (place, peer) = network();
         set_balance(&place, "data", KEPT, 10);
@@ -230,8 +244,9 @@ fn a_follower_takes_over_from_a_node_that_was_stopped_and_not_from_one_that_died
             drop(peer)
         }
         node.wait_until("it has noticed", |status| status["peers"] == json!([]));
-        let made = place.command("block changes.json --datadir own").output().unwrap();
-        assert_eq!(made.status.success(), is_stopped);
+        place.refuses("block changes.json --datadir own", 1, &["larkspur go-on"]);
+        place.go_on("own", 1);
+        set_balance(&place, "own", KEPT, 20);
     }
 }
 
@@ -392,26 +407,25 @@ fn a_backup_from_which_the_network_was_restarted_confirms_nothing_until_it_has_h
     make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
     let (run, _silent) = run_with_a_silent_peer(&place);
     let _node = place.start(&run);
-    place.refuses(SUBMIT, 1, &["--go-on-from 1"]);
+    place.refuses(SUBMIT, 1, &["larkspur go-on", "--from 1"]);
 }
 
-/// The node then has the very folder and flags of the start at which the word was true.
 #[test]
-fn known_issue_the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back() {
+fn the_operators_word_does_not_count_again_after_the_whole_folder_is_rolled_back() {
     let (place, node) = network();
     node.stop();
     place.output("backup --datadir data --to copy");
     let (run, _silent) = run_with_a_silent_peer(&place);
-    let go_on = format!("{run} --go-on-from 0");
-    let node = place.start(&go_on);
+    let node = place.start(&run);
+    let word = place.go_on_line("data", 0);
+    place.output(&word);
     set_balance(&place, "data", KEPT, 10);
     drop(node);
     restore(&place);
-    fs::remove_file(place.path("data/go-on.larkspur-spent")).unwrap();
-    let _node = place.start(&go_on);
+    let _node = place.start(&run);
+    place.refuses(&word, 1, &["from before a restart"]);
     change_the_changes(&place);
-    place.output(BLOCK);
-    place.refuses(&format!("{BLOCK} --key a.key"), 1, &["has signed block 1"]);
+    place.refuses(BLOCK, 1, &["has not heard"]);
 }
 
 #[test]

@@ -9,12 +9,12 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, SignedHeader, TrustedHeader, Untrusted};
+use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 use larkspur_store::Highest;
-use larkspur_wire::{PeerId, Raw};
+use larkspur_wire::PeerId;
 
+use super::Chain;
 use super::witnesses::Word;
-use super::{Chain, Question};
 use crate::config::{Config, LATE_ROOTS, LISTENING, REPLY_TIMEOUT};
 
 /// How a node stands to the validators.
@@ -31,13 +31,10 @@ pub enum CatchUp {
 /// What a node has heard of how far the validators have got.
 #[derive(Debug)]
 pub(super) struct Hearing {
-    /// The highest number of a header that a peer was the first to show.
-    news_number: Option<u64>,
     /// The age from which a head is too late to end the listening.
     late: Duration,
     /// When the store was first opened, in Unix time.
     opened_ms: Option<u64>,
-    go_on_from: Option<u64>,
     /// It is kept even while it does not [count](Chain::counts), since our clock may be what is wrong.
     highest: Option<Highest>,
     /// The hash of the last submitted header that has a wrong root, or descends from one that has.
@@ -49,10 +46,8 @@ pub(super) struct Hearing {
 impl Hearing {
     pub(super) fn new(config: &Config) -> Self {
         Self {
-            news_number: None,
             late: config.network.root_interval * LATE_ROOTS,
             opened_ms: None,
-            go_on_from: config.go_on_from,
             highest: None,
             wrong: None,
             barred: None,
@@ -64,12 +59,6 @@ impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
         self.verdict_beside(self.highest())
-    }
-
-    /// Whether the node is behind, or may be, by more than a saved handover. A restart of the network gives that up.
-    pub(crate) fn is_overtaken(&self) -> bool {
-        let highest = self.highest().filter(|it| it.is_refused || it.heard_number > 0);
-        self.verdict_beside(highest) != CatchUp::CaughtUp
     }
 
     /// Whether a saved handover shows that the node is behind. The operator's word does not change that.
@@ -117,44 +106,6 @@ impl Chain {
             && self.headers().get(header.number).is_some_and(|first| first.parent == header.parent)
             && !self.is_shown(header)
             && child.is_none_or(|child| child.parent != header.hash())
-    }
-
-    /// The requests that put `question` to the witnesses.
-    pub(crate) fn ask(&mut self, question: Question) -> Vec<(PeerId, Raw)> {
-        let ask = |peer| Some((peer, self.questions.ask(peer, question)?));
-        self.witnesses.ids().filter_map(ask).collect()
-    }
-
-    /// The question that a reply of `peer` with this `id` answers, if any.
-    pub(crate) fn question_with_id(&self, peer: PeerId, id: u64) -> Option<Question> {
-        self.questions.with_id(peer, id)
-    }
-
-    /// Takes in the answer of `peer`: its `header` of that number, if it has one. An error means that it lied.
-    pub(crate) fn on_answer(
-        &mut self,
-        peer: PeerId,
-        header: Option<SignedHeader>,
-    ) -> Result<(), Untrusted> {
-        if let Some(header) = header
-            && !self.insert_link(&header)
-        {
-            self.on_announced(peer, header)?;
-        }
-        self.questions.on_answer(peer);
-        Ok(())
-    }
-
-    /// Whether the node relies on witnesses, and none of them has answered `question`.
-    pub(crate) fn lacks_an_answer(&self, question: Question) -> bool {
-        self.witnesses.are_needed()
-            && self.witnesses.ids().next().is_some()
-            && !self.witnesses.ids().any(|peer| self.questions.has_answered(peer, question))
-    }
-
-    /// Whether some witness may yet answer `question`.
-    pub(crate) fn expects_an_answer(&self, question: Question) -> bool {
-        self.witnesses.ids().any(|peer| self.questions.may_yet_answer(peer, question))
     }
 
     /// For how long the store has been open without a word from a peer, if one is needed.
@@ -223,15 +174,11 @@ impl Chain {
         self.hearing.highest = Some(Highest { heard_number, ..higher });
     }
 
-    /// Takes in what an opened store has `saved`. An operator who names its base as the block to go on from
-    /// has said where the network is.
+    /// Takes in what an opened store has `saved`.
     pub(super) fn resume_hearing(&mut self, saved: Option<Highest>) {
         let is_first = self.hearing.opened_ms.is_none();
         self.hearing.opened_ms.get_or_insert(self.known.unix_ms);
-        let Some(base) = self.base().filter(|_| is_first) else { return };
-        if self.hearing.go_on_from == Some(base.number) {
-            self.witnesses.on_operators_word();
-        } else {
+        if is_first && self.base().is_some() {
             self.hearing.highest = saved;
         }
     }
@@ -242,7 +189,6 @@ impl Chain {
             |base: &TrustedHeader| header.number < base.number || header.hash() == base.hash();
         if self.base().is_none_or(|base| !may_be_ours(base) && !self.is_from_future(header)) {
             self.witnesses.on_news(peer);
-            self.hearing.news_number = self.hearing.news_number.max(Some(header.number));
         }
     }
 
@@ -280,10 +226,7 @@ impl Chain {
             0 => LISTENING,
             _ => REPLY_TIMEOUT,
         };
-        let was_first = self.base().is_some_and(|base| {
-            self.is_last_confirmed(base) && self.hearing.news_number < Some(base.number)
-        });
-        self.witnesses.review(was_first, listening);
+        self.witnesses.review(listening);
     }
 
     /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.

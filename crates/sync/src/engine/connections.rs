@@ -63,8 +63,8 @@ impl Engine {
                 }
             }
             (Ok(Class::Response { id }), Some(peer)) => {
-                if let Some(question) = self.chain.question_with_id(from, id) {
-                    self.on_answer(from, question, &raw);
+                if let Some(number) = self.chain.number_asked(from, id) {
+                    self.on_answer(from, number, &raw);
                 } else if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
                     self.on_lie(from, &lie);
                 }
@@ -73,28 +73,17 @@ impl Engine {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
                     let offer = Offer { roots, blocks, state_bytes };
-                    let we_offer_roots =
-                        self.syncer.as_ref().is_some_and(|it| it.served_roots().is_some());
-                    self.chain.witnesses_mut().on_offer(from, &offer, we_offer_roots);
+                    self.chain.witnesses_mut().on_offer(from, &offer);
                     self.announcer.on_offer(from, offer);
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Stored(roots)) => {
                     peer.holdings_mut().announced_stored(roots);
                     self.announcer.on_stored(from);
-                    self.chain.witnesses_mut().on_stored(from);
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
-                Ok(Gossip::HaveChunks(chunks)) => {
-                    self.chain.witnesses_mut().on_lark_2(from);
-                    self.on_have_chunks(from, chunks);
-                }
-                Ok(Gossip::Have(have)) => {
-                    if have.is_joining {
-                        self.chain.witnesses_mut().on_joining(from);
-                    }
-                    self.on_have(from, have);
-                }
+                Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),
+                Ok(Gossip::Have(have)) => self.on_have(from, have),
                 Ok(Gossip::Status { .. } | Gossip::Clock { .. }) => {}
                 Err(_) => self.on_lie(from, &"malformed gossip"),
             },

@@ -4,7 +4,7 @@ use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_wire::{PeerId, Raw, Response};
 
 use super::Engine;
-use crate::chain::{Offer, Question};
+use crate::chain::Offer;
 use crate::event::Action;
 use crate::phase::Syncer;
 
@@ -48,15 +48,15 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_answer(&mut self, from: PeerId, question: Question, raw: &Raw) {
+    pub(super) fn on_answer(&mut self, from: PeerId, number: u64, raw: &Raw) {
         let header = match Response::decode(raw) {
             Ok(Response::Blocks(blocks)) => blocks.into_iter().next().map(|(header, _)| header),
             _ => return self.on_lie(from, &"a malformed answer to a request for a header"),
         };
-        if header.as_ref().is_some_and(|signed| signed.header.number != question.number) {
+        if header.as_ref().is_some_and(|signed| signed.header.number != number) {
             return self.on_lie(from, &"another header than was asked for");
         }
-        if let Err(untrusted) = self.chain.on_answer(from, header) {
+        if let Err(untrusted) = self.chain.on_answer(from, number, header) {
             self.recorder.on_rejected_header(untrusted);
             self.on_lie(from, &untrusted);
         }

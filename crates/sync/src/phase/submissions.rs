@@ -82,9 +82,10 @@ pub enum Rejection {
     Behind(u64),
     /// The store is at this number, and may have missed blocks.
     #[error(
-        "this node has not heard from a peer since it started, was paused or was cut off, so it may have \
-         missed blocks. If one is connected, its answer may only be held up by a full link, so try again. \
-         If you know that the chain has not gone past block {0}, start the node with --go-on-from {0}"
+        "this node has not heard from a peer that holds block {0}, so it may have missed later blocks. \
+         Start one of its peers. If one is connected, its answer may only be held up by a full link. If none \
+         can be reached, and you know that the chain has not gone past block {0}, run \
+         `larkspur go-on --datadir DIR --from {0}`"
     )]
     NotHeard(u64),
     /// The pages that it writes again do not fit on the disk beside the old ones.
@@ -145,14 +146,18 @@ impl Submission {
     }
 
     fn question(&self) -> Question {
-        Question { number: self.header.number, serial: self.serial }
+        Question {
+            number: self.header.number,
+            parent: Some(self.header.parent),
+            serial: self.serial,
+        }
     }
 
     /// The question for the next header on the way back from the base, if the store has once applied a block of
     /// this number and a witness may yet answer. A heal leaves such a gap.
     fn question_for_link(&self, target: &Target<'_>, chain: &Chain) -> Option<Question> {
         let number = chain.missing_link().filter(|number| *number > self.header.number)?;
-        let question = Question { number, serial: self.serial };
+        let question = Question { number, parent: None, serial: self.serial };
         (target.checked.has_number(self.header.number) && chain.expects_an_answer(question))
             .then_some(question)
     }
@@ -174,7 +179,7 @@ impl Submission {
             }
             _ if target.has_base && chain.lacks_word_for(&self.header) => unheard,
             _ if chain.is_shown(&self.header) => Vote::Write,
-            CatchUp::CaughtUp if !chain.lacks_an_answer(question) => Vote::Write,
+            CatchUp::CaughtUp if !chain.lacks_an_answer(question, may_wait) => Vote::Write,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
             CatchUp::NotHeard if !target.has_base && chain.may_be_replayed(&self.header) => {
                 Vote::Write

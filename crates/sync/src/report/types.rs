@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct Report {
     /// How far the join has come.
     pub progress: Progress,
+    /// Whether it would confirm the next block.
+    pub voting: crate::Voting,
     /// The newest trusted header.
     pub head: Option<TrustedHeader>,
     /// What was wrong with the last header for which a peer was called a liar.

@@ -18,7 +18,7 @@ fn a_node_that_has_not_noticed_a_cut_writes_no_new_block() {
     let (mut joiner, chain) = back_at_block_1(1);
     meet(&mut joiner, &chain, &chain.headers[1]);
     let new = signed_again(&joiner, &chain, 2);
-    let is_held_up = |exchange: &mut Exchange| !exchange.show_header(&[]);
+    let is_held_up = |exchange: &mut Exchange| !exchange.show_header(&chain.headers[..2]);
     assert_eq!(submit_among(&mut joiner, &chain, &new, is_held_up), Err(Rejection::NotHeard(1)));
 
     // This answer was made before the block came again.
@@ -53,8 +53,9 @@ fn the_answer_of_one_witness_is_enough_and_that_of_an_empty_joiner_is_not() {
         joiner.connect_quietly(6);
         joiner.gossip(6, &holding);
         let new = signed_again(&joiner, &chain, 2);
-        let answer =
-            submit_among(&mut joiner, &chain, &new, |it| it.peer == 6 && it.show_header(&[]));
+        let answer = submit_among(&mut joiner, &chain, &new, |it| {
+            it.peer == 6 && it.show_header(&chain.headers[..2])
+        });
         assert_eq!(answer, expected);
     }
 }

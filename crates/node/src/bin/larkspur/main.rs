@@ -19,6 +19,7 @@ mod db;
 mod display;
 mod export;
 mod extras;
+mod go_on;
 mod init;
 mod key;
 mod network;
@@ -102,6 +103,8 @@ enum Command {
     Sign(sign::Args),
     /// Hand a signed block to a running node
     Submit(submit::Args),
+    /// Let a running node confirm blocks while none of its peers answers
+    GoOn(go_on::Args),
     /// Write a node's newest state to standard output, in a form that `init` reads
     Export(store::Source),
     /// Look at a node's store
@@ -151,6 +154,7 @@ fn main() -> ExitCode {
         Command::Block(args) => block::main(args),
         Command::Sign(args) => sign::main(&args),
         Command::Submit(args) => submit::main(&args),
+        Command::GoOn(args) => go_on::main(&args),
         Command::Export(source) => export::main(&source),
         Command::Db(command) => db::main(&command),
         Command::Completions { shell } => {

@@ -70,6 +70,9 @@ pub(crate) struct Args {
     #[command(flatten, next_help_heading = "Logging")]
     logging: Logging,
 
+    #[arg(long, hide = true, value_name = "BLOCK", value_parser = crate::go_on::refuse_flag)]
+    go_on_from: Option<u64>,
+
     #[command(flatten)]
     settings: Settings,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use larkspur::http::PinnedStatus;
-use larkspur::{Report, Reputation, State, units};
+use larkspur::{Report, Reputation, State, Voting, units};
 
 use crate::client::{Answer, NodeChoice};
 
@@ -69,6 +69,15 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
     let progress = &report.status.progress;
     let mut rows = Vec::new();
     rows.extend(report.advice.iter().map(|advice| ("what to do", advice.clone())));
+    let confirms = match report.status.voting {
+        Voting::NoWitness => {
+            Some("no block until a peer answers; start one, or see `larkspur go-on`")
+        }
+        Voting::WithWitness => Some("each block once a peer has answered for it"),
+        Voting::OperatorsWord => Some("blocks at its operator's word"),
+        Voting::Behind | Voting::Alone => None,
+    };
+    rows.extend(confirms.map(|it| ("confirms", it.to_owned())));
     rows.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
     if let (Some(oldest), Some(number), Some(root)) =
         (status.unbroken_from, status.number, status.root)

@@ -70,9 +70,9 @@ pub(crate) fn ensure_may_vote(
         Voter::CaughtUp | Voter::StoppedAlone => Ok(()),
         Voter::CatchingUp => bail!(
             "this node has not caught up: it has not heard from a peer since it started, was paused \
-             or lost its peers, or it has just heard of another block. If no peer can be reached, and \
-             you know that the chain has not gone past block {number}, \
-             start the node with --go-on-from {number}"
+             or lost its peers, or it has just heard of another block. Start one of its peers. If none \
+             can be reached, and you know that the chain has not gone past block {number}, run \
+             `larkspur go-on --datadir DIR --from {number}`"
         ),
         Voter::CatchingUpAlone => bail!(
             "this node has not caught up: it is paused, its store is closed, as while it makes room on a \

@@ -1,5 +1,5 @@
-//! Larkspur's own calls. The one that changes something does not trust its caller for having reached
-//! the port: a block carries the validators' signatures.
+//! Larkspur's own calls. Those that change something do not trust their caller for having reached
+//! the port: a block carries the validators' signatures, and the operator's word that of the node's key.
 
 use alloy_primitives::U64;
 use larkspur_chain::SignedHeader;
@@ -19,6 +19,18 @@ pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Er
     let hash = header.header.hash();
     site.node.submit_with_chunk_signatures(header, block, signatures)?;
     Ok(json!(hash))
+}
+
+/// The ticket for [`go_on`]. It is no secret.
+pub(super) fn go_on_ticket(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    Ok(json!(site.node.go_on_ticket()))
+}
+
+/// Takes the operator's word, and returns how the node votes now.
+pub(super) fn go_on(site: &Site, params: &mut Params) -> Result<Value, Error> {
+    let word = params.object("the operator's word")?;
+    let word = word.ok_or_else(|| Error::Params("the operator's word is missing".into()))?;
+    Ok(json!(site.node.go_on(&word).map_err(|refused| Error::Params(refused.to_string()))?))
 }
 
 /// The text of a network file that names the validators in office. Only a synced node knows them.

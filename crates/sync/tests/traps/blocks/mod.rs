@@ -30,7 +30,8 @@ fn submit_block(
     joiner.handle(Event::Submitted(submission));
     joiner.turn(chain, |_| false);
     if joiner.has_asked_for_a_header() {
-        joiner.turn(chain, |exchange| exchange.show_header(&[]));
+        let parent = Vec::from_iter(joiner.store().head());
+        joiner.turn(chain, |exchange| exchange.show_header(&parent));
     }
     answer.try_recv().expect("it is answered once the disk has done its work")
 }

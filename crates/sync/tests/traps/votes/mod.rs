@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
-use larkspur_sync::{CatchUp, Engine, Event, Parting, Rejection, Submission};
+use larkspur_sync::{CatchUp, Engine, Event, Rejection, Submission, Voting};
 use larkspur_wire::{Gossip, Have, Request, Response};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
@@ -59,15 +59,32 @@ pub(crate) fn meet(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
     joiner.run_for(chain, A_WHILE, |_| false);
 }
 
-fn part(joiner: &mut Joiner, parting: Parting) {
-    joiner.handle(Event::Parting(5, parting));
-    joiner.disconnect(5);
+/// Gives the operator's word.
+pub(crate) fn go_on(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    number: u64,
+) -> Result<Voting, Option<u64>> {
+    let (sender, answer) = std::sync::mpsc::sync_channel(1);
+    joiner.handle(Event::GoOn(number, sender));
+    joiner.turn(chain, |_| false);
+    answer.try_recv().unwrap()
+}
+
+/// Submits the block of `header` among peers that are at the node's own block, and answer at once.
+fn submit_beside_a_follower(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    header: &TrustedHeader,
+) -> Result<(), Rejection> {
+    let parent = Vec::from_iter(joiner.store().head());
+    submit_among(joiner, chain, header, |it| it.show_header(&parent))
 }
 
 /// Has that peer show `header`, and stop.
 pub(crate) fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
     meet(joiner, chain, header);
-    part(joiner, Parting::Goodbye);
+    joiner.disconnect(5);
 }
 
 fn verdict_in_a_while(joiner: &mut Joiner, chain: &Chain) -> CatchUp {
@@ -125,18 +142,18 @@ fn a_node_that_was_given_peers_votes_once_it_has_heard_from_one_or_from_its_oper
         let (mut joiner, chain) = left_behind();
         submit_real(&mut joiner, &chain, 1).unwrap();
         joiner.config.named_peers = 1;
-        joiner.config.go_on_from = Some(0);
         come_back(&mut joiner, &chain);
         let new = signed_again(&joiner, &chain, 2);
         assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
         if is_told_by_operator {
-            joiner.config.go_on_from = Some(1);
-            come_back(&mut joiner, &chain);
+            assert_eq!(go_on(&mut joiner, &chain, 0), Err(Some(1)));
+            assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
+            assert_eq!(go_on(&mut joiner, &chain, 1), Ok(Voting::OperatorsWord));
         } else {
-            hear_of(&mut joiner, &chain, &chain.headers[1]);
+            meet(&mut joiner, &chain, &chain.headers[1]);
         }
         let new = signed_again(&joiner, &chain, 2);
-        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Ok(()));
+        assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Ok(()));
         assert_eq!(joiner.synced_at(), Some(new));
     }
 }

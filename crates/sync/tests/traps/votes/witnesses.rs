@@ -16,13 +16,18 @@ fn a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network() {
 }
 
 #[test]
-fn a_named_peer_that_is_empty_counts_once_it_has_said_so_and_nobody_else_is_left_to_ask() {
+fn a_named_peer_that_was_empty_counts_only_once_all_named_peers_have_a_root() {
     let (mut joiner, chain) = back_at_block_1(2);
-    for peer in [5, 6] {
+    for peer in [4, 5, 6] {
         joiner.connect_quietly(peer);
-        joiner.handle(Event::Named(peer));
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        if peer != 4 {
+            joiner.handle(Event::Named(peer));
+        }
         joiner.gossip(peer, &EMPTY);
+    }
+    for peer in [4, 5, 6] {
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        joiner.gossip(peer, &COMPLETE);
     }
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
@@ -31,26 +36,11 @@ fn a_named_peer_that_is_empty_counts_once_it_has_said_so_and_nobody_else_is_left
 fn a_released_peer_that_connects_before_its_store_is_open_counts_afterwards() {
     let (mut joiner, chain) = back_at_block_1(1);
     joiner.connect_quietly(5);
+    joiner.handle(Event::Named(5));
     for (gossip, verdict) in [(EMPTY, CatchUp::NotHeard), (COMPLETE, CatchUp::CaughtUp)] {
         joiner.gossip(5, &gossip);
         assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
     }
-}
-
-#[test]
-fn a_new_network_begins_among_empty_peers_once_all_named_ones_have_answered() {
-    let (mut joiner, chain) = left_behind();
-    joiner.config.named_peers = 2;
-    come_back(&mut joiner, &chain);
-    for peer in [4, 5, 6] {
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-        joiner.connect_quietly(peer);
-        if peer != 4 {
-            joiner.handle(Event::Named(peer));
-        }
-        joiner.gossip(peer, &EMPTY);
-    }
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
 
 #[test]
@@ -76,51 +66,107 @@ fn after_a_pause_a_node_votes_only_if_a_peer_stays_or_comes_back() {
         assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard));
         let new = signed_again(&joiner, &chain, 2);
         if !stays {
-            part(&mut joiner, Parting::Goodbye);
+            joiner.disconnect(5);
             assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
             meet(&mut joiner, &chain, &chain.headers[1]);
         }
-        let answer = submit_among(&mut joiner, &chain, &new, |it| it.show_header(&[]));
+        let answer = submit_beside_a_follower(&mut joiner, &chain, &new);
         assert_eq!(answer, Ok(()));
     }
 }
 
 #[test]
-fn of_two_nodes_that_lose_each_other_at_most_the_one_that_validators_use_goes_on() {
-    for (parting, of_the_used, of_the_follower) in [
-        (Parting::Goodbye, CatchUp::CaughtUp, CatchUp::CaughtUp),
-        (Parting::HungUp, CatchUp::CaughtUp, CatchUp::NotHeard),
-        (Parting::Silence, CatchUp::NotHeard, CatchUp::NotHeard),
-    ] {
-        for (has_followed, verdict) in [(false, of_the_used), (true, of_the_follower)] {
-            let (mut joiner, chain) = back_at_block_1(1);
-            meet(&mut joiner, &chain, &chain.headers[1]);
-            if has_followed {
-                follow(&mut joiner, &chain, 2);
-            }
-            submit_real(&mut joiner, &chain, 2).unwrap();
-            part(&mut joiner, parting);
-            assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict, "{parting:?}");
-            let new = signed_again(&joiner, &chain, 3);
-            let is_confirmed = submit_and_wait(&mut joiner, &chain, &new).is_ok();
-            assert_eq!(is_confirmed, verdict != CatchUp::NotHeard);
+fn of_two_nodes_that_lose_each_other_neither_goes_on() {
+    for has_followed in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        meet(&mut joiner, &chain, &chain.headers[1]);
+        if has_followed {
+            follow(&mut joiner, &chain, 2);
         }
+        submit_real(&mut joiner, &chain, 2).unwrap();
+        joiner.disconnect(5);
+        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+        assert_eq!(joiner.engine.report().voting, Voting::NoWitness);
+        let new = signed_again(&joiner, &chain, 3);
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Err(Rejection::NotHeard(2)));
     }
 }
 
 #[test]
-fn a_named_peer_of_lark_2_that_has_nothing_counts_only_once_it_has_shown_that_its_store_is_open() {
+fn a_named_peer_that_holds_nothing_is_no_witness_whatever_else_it_says() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.connect_quietly(5);
+    joiner.handle(Event::Named(5));
     let greeting = Gossip::Have(Have { is_joining: true, ..Have::default() });
-    let blocks = Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None };
-    for sign in [greeting, Gossip::Stored(None), blocks] {
+    let new = signed_again(&joiner, &chain, 2);
+    for gossip in [EMPTY, Gossip::NO_CHUNKS, greeting, Gossip::Stored(None)] {
+        joiner.gossip(5, &gossip);
+        let answer = submit_beside_a_follower(&mut joiner, &chain, &new);
+        assert_eq!(answer, Err(Rejection::NotHeard(1)), "{gossip:?}");
+    }
+}
+
+#[test]
+fn the_answer_of_a_witness_counts_only_once_that_witness_holds_the_parent() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    let new = signed_again(&joiner, &chain, 2);
+    let answer = submit_among(&mut joiner, &chain, &new, |it| it.show_header(&chain.headers[..1]));
+    assert_eq!(answer, Err(Rejection::NotHeard(1)));
+
+    // The parent reaches it while the block waits.
+    let mut requests = 0;
+    let answer = submit_among(&mut joiner, &chain, &new, |it| {
+        requests += 1;
+        it.show_header(&chain.headers[..if requests < 10 { 1 } else { 2 }])
+    });
+    assert_eq!(answer, Ok(()));
+}
+
+#[test]
+fn the_operators_word_lasts_until_a_peer_answers_or_has_news_or_the_node_is_paused_or_restarted() {
+    let ends: [fn(&mut Joiner, &Chain); 5] = [
+        |joiner, chain| {
+            meet(joiner, chain, &chain.headers[2]);
+            submit_real(joiner, chain, 3).unwrap();
+            joiner.disconnect(5);
+        },
+        |joiner, chain| {
+            hear_of(joiner, chain, &chain.headers[3]);
+            submit_real(joiner, chain, 3).unwrap();
+        },
+        |joiner, _| joiner.now += Duration::from_secs(30),
+        |joiner, _| joiner.unix_ms += 30_000,
+        come_back,
+    ];
+    for end in ends {
         let (mut joiner, chain) = back_at_block_1(1);
-        joiner.connect_quietly(5);
-        joiner.handle(Event::Named(5));
-        joiner.gossip(5, &Gossip::NO_CHUNKS);
-        joiner.gossip(5, &EMPTY);
         assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-        joiner.gossip(5, &sign);
+        go_on(&mut joiner, &chain, 1).unwrap();
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
         assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+        end(&mut joiner, &chain);
+        let base = joiner.store().head().unwrap().number;
+        let answer = submit_and_wait(&mut joiner, &chain, &chain.headers[base as usize + 1]);
+        assert_eq!(answer, Err(Rejection::NotHeard(base)));
+    }
+}
+
+#[test]
+fn at_the_operators_word_a_silent_witness_holds_up_one_block_and_one_that_knows_better_is_heard() {
+    for knows_better in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        meet(&mut joiner, &chain, &chain.headers[1]);
+        go_on(&mut joiner, &chain, 1).unwrap();
+        if knows_better {
+            let second = signed_again(&joiner, &chain, 2);
+            let answer =
+                submit_among(&mut joiner, &chain, &second, |it| it.show_header(&chain.headers));
+            assert_eq!(answer, Err(Rejection::Equivocation(chain.headers[2].hash())));
+        } else {
+            assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]), Ok(()));
+            assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
+        }
     }
 }
 
@@ -166,28 +212,13 @@ fn below_a_saved_handover() -> (Joiner, Chain) {
     (joiner, chain)
 }
 
-/// A restart of the network from before that handover needs the flag.
-#[test]
-fn a_saved_handover_does_not_spend_the_operators_word() {
-    for (go_on_from, is_spent) in [(1, false), (0, true)] {
-        let (mut joiner, chain) = below_a_saved_handover();
-        joiner.config.named_peers = 1;
-        joiner.config.go_on_from = Some(go_on_from);
-        come_back(&mut joiner, &chain);
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(4));
-        assert_eq!(joiner.engine.is_overtaken(), is_spent);
-        hear_of(&mut joiner, &chain, &chain.headers[2]);
-        assert!(joiner.engine.is_overtaken());
-    }
-}
-
 /// That looks just like a cut. The block is confirmed when it is sent again.
 #[test]
 fn known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer() {
     let (mut joiner, chain) = back_at_block_1(1);
     meet(&mut joiner, &chain, &chain.headers[1]);
     assert!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]).is_err());
-    joiner.withheld.retain_mut(|exchange| exchange.show_header(&[]));
+    joiner.withheld.retain_mut(|exchange| exchange.show_header(&chain.headers[..2]));
     joiner.deliver_withheld();
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
@@ -214,14 +245,14 @@ fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
-/// A peer of 0.1.0 then says just what an empty one does. The node is behind as soon as the peer's store is open.
+/// A peer of 0.1.0 then says just what an empty one does.
 #[test]
-fn known_issue_the_only_named_peer_is_no_word_while_a_released_version_repairs_it() {
+fn the_only_named_peer_is_no_word_while_a_released_version_repairs_it() {
     let (mut joiner, chain) = back_at_block_1(1);
     joiner.connect_quietly(5);
     joiner.handle(Event::Named(5));
     joiner.gossip(5, &EMPTY);
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
     joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
 }
@@ -231,7 +262,7 @@ fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silen
     let (mut joiner, chain) = back_at_block_1(0);
     meet(&mut joiner, &chain, &chain.headers[1]);
     joiner.now += Duration::from_secs(30);
-    part(&mut joiner, Parting::Silence);
+    joiner.disconnect(5);
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
 
@@ -254,19 +285,21 @@ fn a_node_that_names_nobody_gives_the_peers_that_it_remembers_a_moment_after_its
     }
 }
 
-/// It goes on once the validators have submitted that block to it too.
 #[test]
-fn known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block() {
+fn a_follower_that_has_only_the_last_header_takes_over_with_that_block_and_the_operators_word() {
     let (mut joiner, chain) = back_at_block_1(1);
     hear_of(&mut joiner, &chain, &chain.headers[2]);
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
+    assert_eq!(go_on(&mut joiner, &chain, 1), Ok(Voting::Behind));
+    let second = signed_again(&joiner, &chain, 2);
+    assert!(submit_and_wait(&mut joiner, &chain, &second).is_err());
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
 }
 
 /// It cannot tell that from an old disk, which must catch up first. It takes the block as soon as a peer is heard.
 #[test]
-fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_own() {
+fn a_node_whose_named_peers_are_all_down_confirms_no_block_until_one_answers() {
     let (mut joiner, chain) = back_at_block_1(1);
     let next = signed_again(&joiner, &chain, 2);
     assert_eq!(submit_and_wait(&mut joiner, &chain, &next), Err(Rejection::NotHeard(1)));
@@ -276,11 +309,14 @@ fn known_issue_a_node_whose_named_peers_are_all_down_takes_the_block_after_its_o
 
 #[test]
 fn a_second_block_below_a_saved_handover_is_refused_for_that_whatever_the_operator_says() {
-    for go_on_from in [None, Some(1)] {
+    for has_word in [false, true] {
         let (mut joiner, chain) = below_a_saved_handover();
         joiner.config.named_peers = 1;
-        joiner.config.go_on_from = go_on_from;
         joiner.crash();
+        if has_word {
+            joiner.turn(&chain, |_| false);
+            assert_eq!(go_on(&mut joiner, &chain, 1), Ok(Voting::Behind));
+        }
         // The handover is still fresh, so its signers do not count as retired.
         joiner.unix_ms += 1;
         let second = signed_again(&joiner, &chain, 2);
