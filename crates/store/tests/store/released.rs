@@ -84,7 +84,9 @@ impl Released {
         let expected = links.iter().map(|link| (link.header.signed(), &link.block));
         assert!(saved.iter().map(|it| (&it.signed, &it.block)).eq(expected));
         let confirmed = store.submitted().unwrap().map(|submitted| submitted.header);
-        assert_eq!(confirmed, (name == "complete").then(|| self.header(4)));
+        // From format 12 on, a backup names the block that its node has confirmed.
+        let has_confirmed = name == "complete" || (name == "backup" && self.format >= 12);
+        assert_eq!(confirmed, has_confirmed.then(|| self.header(4)));
     }
 
     /// A store at the last block.
