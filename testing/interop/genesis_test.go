@@ -76,6 +76,8 @@ func TestANodeJoinsAtHeaderZeroOnceTheValidatorsHaveSignedIt(tt *testing.T) {
 	for _, validator := range []int{0, 1, 2, 1} {
 		key := t.newPath("validator.key")
 		t.check(crypto.SaveECDSA(key, validators[validator]))
+		_, err := larkspur.Command("key", "record", key, "--last-signed", "0")
+		t.check(err)
 		output, err := larkspur.Command("sign", "--key", key, signed)
 		t.check(err)
 		signed = string(bytes.TrimSpace(output))

@@ -97,7 +97,7 @@ impl DataDir {
         self.0.join("vote.larkspur-lock")
     }
 
-    /// Where `larkspur block` notes the date of a block that no key's record has.
+    /// Where `larkspur block` notes the date of a block that it has made without a key.
     pub fn last_block(&self) -> PathBuf {
         self.0.join("last-block.larkspur-date")
     }

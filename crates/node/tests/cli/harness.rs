@@ -40,9 +40,19 @@ impl Place {
 
     /// Lets the two first validators sign any number again.
     pub(crate) fn forget_what_was_signed(&self) {
-        for record in ["a.key.signed", "b.key.signed"] {
-            fs::remove_file(self.path(record)).ok();
+        for key in ["a.key", "b.key"] {
+            if fs::remove_file(self.path(&format!("{key}.signed"))).is_ok() {
+                self.output(&format!("key record {key} --last-signed 0"));
+            }
         }
+    }
+
+    /// The command `line`, which a key must refuse, with the flag and hash that the refusal ends with.
+    pub(crate) fn with_consent(&self, line: &str, flag: &str) -> String {
+        let refused = self.command(line).output().unwrap();
+        let said = String::from_utf8(refused.stderr).unwrap();
+        assert!(!refused.status.success() && refused.stdout.is_empty(), "{said}");
+        format!("{line} {flag} {}", said.rsplit_once(flag).expect(&said).1.trim())
     }
 
     /// The command that has the node in `datadir` go on from block `number`, with its present ticket.

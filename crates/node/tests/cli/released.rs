@@ -96,6 +96,9 @@ fn each_catches_up_with_a_peer() {
         let peer = take_to_last_block(&place, "complete");
         // The archive's roots are stale.
         place.write("none.json", "[]");
+        if !place.path("second.key.signed").exists() {
+            place.output("key record second.key --last-signed 6");
+        }
         place.write(
             "block.json",
             &place.output("block none.json --datadir complete --key second.key"),

@@ -95,7 +95,8 @@ fn block_signs_no_number_again_on_a_follower_that_damage_has_set_back() {
         place.refuses(line, 1, &["back from block 2", "--give-up 2"]);
     }
     place.output(&format!("{restart} --give-up 2"));
-    make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
+    let first = "block changes.json --datadir data --network network.toml --key a.key --key b.key";
+    place.output(&place.with_consent(first, "--sign-below"));
 }
 
 #[test]
@@ -158,7 +159,7 @@ fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart
     place.refuses(&line, 1, &["block 2", "confirmed"]);
     place.refuses(restart, 1, &["back from block 2"]);
     place.output(&format!("{restart} --give-up 2"));
-    place.output(&line);
+    place.output(&place.with_consent(&line, "--sign-below"));
 }
 
 /// A node that is back at block 1, and has lost two handovers and a block after them. `other` is its backup there.
@@ -228,7 +229,7 @@ fn a_lost_block_is_not_missed_once_the_node_has_followed_a_restart_that_gave_it_
 
     place.output("network restart --network network.toml --datadir other --to network.toml");
     let first = "block changes.json --network network.toml --datadir other --key a.key --key b.key";
-    place.write("block.json", &place.output(first));
+    place.write("block.json", &place.output(&place.with_consent(first, "--sign-below")));
     let other = place.start(&format!("{RUN} --datadir other"));
     place.output("submit block.json --datadir other");
     let node = place.start(&format!("{RUN} --peer {}", other.enode()));

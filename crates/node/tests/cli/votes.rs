@@ -27,15 +27,6 @@ fn change_the_changes(place: &Place) {
     place.write("changes.json", &json!([{ "address": KEPT, "balance": 77 }]).to_string());
 }
 
-/// The command `line`, which must be refused, with the flag that the refusal names.
-fn with_the_operators_word(place: &Place, line: &str) -> String {
-    let refused = place.command(line).output().unwrap();
-    let said = String::from_utf8(refused.stderr).unwrap();
-    assert!(!refused.status.success() && refused.stdout.is_empty(), "{said}");
-    let first = said.split_once("--instead-of ").unwrap().1.split_whitespace().next().unwrap();
-    format!("{line} --instead-of {first}")
-}
-
 /// The command that runs the node with a peer which never answers, and that peer's socket.
 fn run_with_a_silent_peer(place: &Place) -> (String, std::net::TcpListener) {
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -50,7 +41,7 @@ fn start_and_stop(place: &Place, line: &str) {
     node.stop();
 }
 
-/// It keeps no state, and no record beside its keys. So only its node can keep it from signing a number again.
+/// It keeps no state, and forgets what its keys have signed. So only its node can keep it from signing a number again.
 struct Validator<'a> {
     place: &'a Place,
     /// How many blocks have been confirmed to it. Each sets a balance to its place among them.
@@ -264,7 +255,8 @@ fn a_key_signs_no_earlier_number_from_the_old_disk_of_a_node_that_has_nobody_to_
     make_block(&place, &json!([]), "");
     place.refuses("sign block.json --key b.key", 1, &["has signed block 3", "b.key.signed"]);
     place.output("network restart --network network.toml --datadir data --to network.toml");
-    make_block(&place, &json!([]), "--network network.toml --key a.key --key b.key");
+    let first = format!("{BLOCK} --network network.toml --key a.key --key b.key");
+    place.output(&place.with_consent(&first, "--sign-below"));
 }
 
 #[test]
@@ -346,16 +338,24 @@ fn a_number_that_was_signed_from_one_node_is_not_signed_again_from_another_that_
 }
 
 #[test]
-fn a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch() {
+fn a_key_signs_no_rival_of_its_handover_nor_a_block_on_top_of_such_a_rival() {
     let (place, _node) = network();
-    make_block(&place, &json!([]), "");
-    fs::rename(place.path("block.json"), place.path("old.json")).unwrap();
+    place.output("backup --datadir data --to other");
+    place.write("changes.json", "[]");
+    let _other = place.start(&format!("{RUN} --datadir other"));
+    extend(&place, "other", "ab", None);
+    place.forget_what_was_signed();
+
     let heir = place.output("key address a.key");
     make_block(&place, &json!([]), &format!("--key a.key --key b.key --next-validator {heir}"));
-    place.output(&with_the_operators_word(&place, &format!("{BLOCK} --key a.key")));
+    let record: Value =
+        serde_json::from_slice(&fs::read(place.path("a.key.signed")).unwrap()).unwrap();
+    let hash = record["record"]["epochs"][0]["hash"].as_str().unwrap();
+    let rival = format!("{BLOCK} --key a.key --instead-of {hash} --sign-below {hash}");
+    place.refuses(&rival, 1, &["has signed block 1", "is a handover"]);
     place.output(SUBMIT);
     extend(&place, "data", "a", None);
-    place.refuses("sign old.json --key a.key", 1, &["has signed block 2"]);
+    place.refuses("block changes.json --datadir other --key a.key", 1, &["is a handover"]);
 }
 
 #[test]
@@ -366,7 +366,7 @@ fn sign_signs_a_number_again_only_in_place_of_a_block_that_is_named() {
         place.output("sign block.json --key a.key");
     }
     make_block(&place, &json!([{ "address": KEPT, "balance": 1 }]), "");
-    let again = with_the_operators_word(&place, "sign block.json --key a.key");
+    let again = place.with_consent("sign block.json --key a.key", "--instead-of");
     place.output(&again);
 
     make_block(&place, &json!([{ "address": KEPT, "balance": 2 }]), "");
@@ -440,6 +440,8 @@ fn sign_does_not_follow_a_proposer_that_has_lost_its_record() {
     change_the_changes(&place);
     place.refuses(&format!("{BLOCK} --key a.key"), 1, &["has signed block 1"]);
     fs::remove_file(place.path("a.key.signed")).unwrap();
+    place.refuses(&format!("{BLOCK} --key a.key"), 1, &["a.key.signed", "missing"]);
+    place.output("key record a.key --last-signed 0");
     make_block(&place, &json!([]), "--key a.key");
     place.refuses("sign block.json --key b.key", 1, &["has signed block 1"]);
 }
@@ -464,11 +466,11 @@ fn a_failed_round_is_repeated_without_a_person_though_its_proposer_has_no_record
 
 /// A signer cannot know that no node has the first block.
 #[test]
-fn known_issue_a_failed_round_is_replaced_without_a_person() {
+fn a_failed_round_is_replaced_by_other_changes_only_at_a_persons_word() {
     let (place, _node) = network();
     make_block(&place, &json!([]), "--key a.key");
     change_the_changes(&place);
-    place.output(&with_the_operators_word(&place, &format!("{BLOCK} --key a.key")));
+    place.output(&place.with_consent(&format!("{BLOCK} --key a.key"), "--instead-of"));
 }
 
 /// It cannot tell that from a clock which has gone back with its disk.
@@ -486,7 +488,7 @@ fn known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_pe
     place.write("block.json", &place.output(&round));
     place.refuses(SUBMIT, 1, &["its timestamp"]);
     change_the_changes(&place);
-    place.write("block.json", &place.output(&with_the_operators_word(&place, &round)));
+    place.write("block.json", &place.output(&place.with_consent(&round, "--instead-of")));
     place.output(SUBMIT);
     node.wait_for_block(1);
 }

@@ -3,25 +3,26 @@
 //! The result is a block file, which `sign` adds signatures to and `submit` hands to a node.
 
 use std::collections::HashSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
 use larkspur::units;
 use larkspur_chain::{
-    ChunkList, Chunking, Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SecretKey, Signature,
-    SignedHeader, address_of, validators_hash,
+    Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, validators_hash,
 };
+use larkspur_validator::BlockFile;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use crate::signed::GivenUp;
 use crate::store::Source;
 use crate::vote::{ensure_may_vote, wait_for_node};
+
+/// A block that nobody has tried to make for an hour was only a preview. With that old date it would renew no trust.
+const MAX_RETRY_PAUSE_MS: u64 = 3_600_000;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -37,12 +38,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
 
-    /// A file with a validator's key to sign with; may be repeated
-    #[arg(long = "key", value_name = "FILE")]
-    keys: Vec<PathBuf>,
-
     #[command(flatten)]
-    given_up: GivenUp,
+    signing: crate::signed::Args,
 
     /// Make the block hand over to new validators, with this address among them; may be repeated
     #[arg(long = "next-validator", value_name = "ADDRESS", value_delimiter = ',')]
@@ -50,45 +47,13 @@ pub(crate) struct Args {
     next_validators: Vec<Address>,
 }
 
-/// The parameters of `larkspur_submitBlock`.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct BlockFile {
-    /// The RLP of the signed header.
-    pub header: Bytes,
-    pub block: Bytes,
-    /// Of the block's [`ChunkList`]. A block of one chunk needs none.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub chunk_signatures: Vec<Signature>,
-}
-
-impl BlockFile {
-    pub(crate) fn new(header: &SignedHeader, block: Bytes) -> Self {
-        Self { header: alloy_rlp::encode(header).into(), block, chunk_signatures: Vec::new() }
-    }
-
-    /// Signs its chunks with those of `keys` that have not yet. `header` is its own, decoded.
-    pub(crate) fn sign_chunks(mut self, header: &Header, keys: &[SecretKey]) -> Self {
-        if Chunking::of(header).is_used() {
-            for signature in ChunkList::sign(header, &self.block, keys).signatures {
-                if !self.chunk_signatures.contains(&signature) {
-                    self.chunk_signatures.push(signature);
-                }
-            }
-        }
-        self
-    }
-
-    pub(crate) fn print(&self) -> Result<()> {
-        crate::print(serde_json::to_string_pretty(self)? + "\n")
-    }
-}
-
 pub(crate) fn main(args: Args) -> Result<()> {
-    let keys = args.keys.iter().map(|path| crate::key::read(path)).collect::<Result<Vec<_>>>()?;
-    ensure!(are_distinct(keys.iter().map(address_of)), "one validator's key is given twice");
+    let signers = args.signing.read()?;
     let heirs = &args.next_validators;
-    ensure!(are_distinct(heirs.iter().copied()), "--next-validator names an address twice");
+    ensure!(
+        HashSet::<&Address>::from_iter(heirs).len() == heirs.len(),
+        "--next-validator names an address twice"
+    );
     ensure!(heirs.len() <= MAX_VALIDATORS, "a network has at most {MAX_VALIDATORS} validators");
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
@@ -111,17 +76,56 @@ pub(crate) fn main(args: Args) -> Result<()> {
         None => parent.child(now_ms, root, &block),
     };
     let header = Header { next_validators: validators_hash(heirs), ..header };
-    let note = args.source.datadir().last_block();
-    let header = crate::signed::as_before(header, &parent, &args.keys, &args.given_up, &note)?;
-    crate::signed::record(&header, &args.keys, &args.given_up)?;
-    let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
+    let redated =
+        |(hash, timestamp_ms)| redated(header, hash, timestamp_ms, &args.signing.instead_of);
+    let header = if args.signing.keys.is_empty() {
+        as_noted(header, &parent, &args.source.datadir().last_block(), redated)
+    } else {
+        signers.last_in_epoch_of(&header)?.into_iter().find_map(redated).unwrap_or(header)
+    };
+    let keys = signers.record(&header)?;
+    let unsigned = SignedHeader::sign_handover(header, args.next_validators, &[]);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
-    BlockFile::new(&signed, block).sign_chunks(&signed.header, &keys).print()
+    print_block(&BlockFile::new(&unsigned, block).sign(&keys)?)
 }
 
-fn are_distinct(mut addresses: impl Iterator<Item = Address>) -> bool {
-    let mut seen = HashSet::new();
-    addresses.all(|address| seen.insert(address))
+/// `new` with this date, if that gives this `hash`. So a round that has failed can be repeated, and gives the same block.
+fn redated(new: Header, hash: B256, timestamp_ms: u64, given_up: &[B256]) -> Option<Header> {
+    let before = Header { timestamp_ms, ..new };
+    if before.hash() != hash || given_up.contains(&hash) {
+        return None;
+    }
+    note!(
+        "block {} was made of these changes before, and keeps its date. If no node has taken that \
+         block and you want another, add --instead-of {hash}",
+        new.number
+    );
+    Some(before)
+}
+
+/// A proposer that has no key has no record either, and keeps the last date in the file `note`. That guards nothing.
+/// So a wrong date in it is dropped, and a folder that cannot be written does without it.
+fn as_noted(
+    new: Header,
+    parent: &Header,
+    note: &Path,
+    redated: impl Fn((B256, u64)) -> Option<Header>,
+) -> Header {
+    let mut header = new;
+    if let Ok((hash, timestamp_ms, tried_ms)) =
+        serde_json::from_slice(&fs::read(note).unwrap_or_default())
+        && (parent.timestamp_ms..=new.timestamp_ms).contains(&timestamp_ms)
+        && new.timestamp_ms.saturating_sub(tried_ms) <= MAX_RETRY_PAUSE_MS
+    {
+        header = redated((hash, timestamp_ms)).unwrap_or(new);
+    }
+    let noted = serde_json::json!([header.hash(), header.timestamp_ms, new.timestamp_ms]);
+    crate::network::replace(note, &noted.to_string()).ok();
+    header
+}
+
+pub(crate) fn print_block(file: &BlockFile) -> Result<()> {
+    crate::print(serde_json::to_string_pretty(file)? + "\n")
 }
 
 /// Reads a JSON file, or standard input for `-`.

@@ -1,4 +1,4 @@
-//! `larkspur key`: makes validators' keys, and shows the names that a network file knows keys by.
+//! `larkspur key`: makes validators' keys and their records, and shows the names that a network file knows keys by.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -9,13 +9,34 @@ use anyhow::{Context, Result, bail};
 use larkspur::{DataDir, sync_name};
 use larkspur_chain::{SecretKey, address_of};
 use larkspur_net::NodeUrl;
+use larkspur_validator::Record;
+
+use crate::signed::record_path;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Make a validator's key, and print its address
+    /// Make a validator's key and its record of what it has signed, and print its address
     New {
         /// The file to make. It is not encrypted, and only its owner can read it
         file: PathBuf,
+
+        /// Where to make the record [default: FILE.signed]
+        #[arg(long, value_name = "FILE")]
+        record: Option<PathBuf>,
+    },
+    /// Make the record for a key that never had one, or has lost it, and print the key's address
+    Record {
+        /// A file with the key, as 64 hex digits
+        file: PathBuf,
+
+        /// The highest block that the key has signed, on any network and any machine, or 0 if none.
+        /// If this is too low, the key can sign a number twice
+        #[arg(long, value_name = "BLOCK")]
+        last_signed: u64,
+
+        /// Where to make the record [default: FILE.signed]
+        #[arg(long, value_name = "FILE")]
+        record: Option<PathBuf>,
     },
     /// Print the address of a validator's key
     Address {
@@ -36,7 +57,15 @@ pub(crate) enum Command {
 
 pub(crate) fn main(command: &Command) -> Result<()> {
     let name = match command {
-        Command::New { file } => address_of(&create(file)?).to_string(),
+        Command::New { file, record } => {
+            let key = larkspur_net::random_key();
+            create(file, "key", &format!("{}\n", key.display_secret()))?;
+            let made = create_record(file, &key, record.as_ref(), 0);
+            made.inspect_err(|_| _ = fs::remove_file(file))?
+        }
+        Command::Record { file, last_signed, record } => {
+            create_record(file, &read(file)?, record.as_ref(), *last_signed)?
+        }
         Command::Address { file } => address_of(&read(file)?).to_string(),
         Command::Enode { datadir, at } => enode(&DataDir::from(datadir).key()?, at)?,
     };
@@ -55,21 +84,32 @@ pub(crate) fn read(path: &Path) -> Result<SecretKey> {
     text.trim().trim_start_matches("0x").parse().with_context(context)
 }
 
-fn create(path: &Path) -> Result<SecretKey> {
-    let key = larkspur_net::random_key();
+/// Returns the key's address.
+fn create_record(
+    file: &Path,
+    key: &SecretKey,
+    named: Option<&PathBuf>,
+    last: u64,
+) -> Result<String> {
+    let address = address_of(key);
+    create(&record_path(file, named)?, "record", &Record::new(address, last).to_text())?;
+    Ok(address.to_string())
+}
+
+/// Durably makes a file that only its owner can read. `what` it is goes into the error.
+fn create(path: &Path, what: &str, text: &str) -> Result<()> {
     let name = path.display();
     let mut file = match File::options().write(true).create_new(true).mode(0o600).open(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-            bail!("{name} exists, and a key is never overwritten")
+            bail!("{name} exists, and a {what} is never overwritten")
         }
         file => file.with_context(|| format!("cannot make {name}"))?,
     };
-    writeln!(file, "{}", key.display_secret())
+    file.write_all(text.as_bytes())
         .and_then(|()| file.sync_all())
         .and_then(|()| sync_name(path))
         .inspect_err(|_| _ = fs::remove_file(path))
-        .with_context(|| format!("cannot write {name}"))?;
-    Ok(key)
+        .with_context(|| format!("cannot write {name}"))
 }
 
 fn enode(key: &SecretKey, at: &str) -> Result<String> {

@@ -89,7 +89,7 @@ enum Command {
     Backup(backup::Args),
     /// Answer reads from a backup at its one root, offline and for as long as wanted
     Pin(pin::Args),
-    /// Make a validator's key, or show a key's address or a node's enode URL
+    /// Make a validator's key or its record, or show a key's address or a node's enode URL
     #[command(subcommand)]
     Key(key::Command),
     /// Write a network file

@@ -1,209 +1,163 @@
-//! The record, beside a validator's key, of how far it has signed.
+//! No record, no signature: keys are read together with their [`Record`]s, and are given out only once those durably
+//! have the header that is to be signed.
 //!
-//! No node can always tell that its disk is an old copy, or that another node has confirmed a block. The record needs
-//! neither: a key signs no number below the highest that it has signed in the same epoch, and a second block of that
-//! number only at a person's word. Another network, and a restarted one, have epochs of their own.
+//! A record is locked from before it is read until it has been replaced, so commands that share one take turns.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, bail};
-use larkspur_chain::Header;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use larkspur_chain::{Header, SecretKey, address_of};
+use larkspur_validator::{Consent, Record};
 use rustix::fs::{Access, access};
-use serde::{Deserialize, Serialize};
 
-/// The record has so many of the epochs that were last signed in, at 300 bytes each.
-const MAX_EPOCHS: usize = 1024;
-
-/// A block that nobody has tried to make for an hour was only a preview. With that old date it would renew no trust.
-const MAX_RETRY_PAUSE_MS: u64 = 3_600_000;
-
-/// The highest header that a key has signed in one epoch.
-#[derive(Serialize, Deserialize)]
-struct Signed {
-    genesis: B256,
-    handover: B256,
-    number: u64,
-    hash: B256,
-    timestamp_ms: u64,
-    /// The hashes of all handovers that it has signed in this epoch. Any of them may have begun the next.
-    #[serde(default)]
-    handovers: BTreeSet<B256>,
-}
-
-impl Signed {
-    fn has_epoch_of(&self, header: &Header) -> bool {
-        (self.genesis, self.handover) == (header.genesis, header.handover)
-    }
-}
-
-/// A person's word that blocks which were signed are in no chain.
+/// The keys to sign with, and what a person allows them.
 #[derive(clap::Args)]
-pub(crate) struct GivenUp {
+#[group(id = "signing")]
+pub(crate) struct Args {
+    /// A file with a validator's key to sign with, as 64 hex digits; may be repeated
+    #[arg(long = "key", value_name = "FILE")]
+    pub keys: Vec<PathBuf>,
+
+    /// The key's record, for a key that comes through a pipe or from a read-only folder. Give one
+    /// for each --key, in the same order [default: KEY.signed]
+    #[arg(long = "record", value_name = "FILE")]
+    records: Vec<PathBuf>,
+
     /// Sign the number of the block with this hash again; may be repeated. Give it only if you know
-    /// that no node has taken that block
+    /// that no node has taken that block. Neither block may be a handover
     #[arg(long, value_name = "HASH")]
-    instead_of: Vec<B256>,
+    pub instead_of: Vec<B256>,
+
+    /// Give up the block with this hash and sign an earlier number, as after `larkspur network
+    /// restart`; may be repeated
+    #[arg(long, value_name = "HASH")]
+    sign_below: Vec<B256>,
 }
 
-/// The header that was last made, if only its date differs from that of `new`, and otherwise `new`. So a round that has
-/// failed can be repeated, and gives the same block. If none of the `keys` can keep a record, the file `note` has that date.
-pub(crate) fn as_before(
-    new: Header,
-    parent: &Header,
-    keys: &[PathBuf],
-    given_up: &GivenUp,
-    note: &Path,
-) -> Result<Header> {
-    for key in files(keys) {
-        if let Some(last) = Record::beside(&key)?.last_in_epoch_of(&new)
-            && let Some(before) = redated(new, last.hash, last.timestamp_ms, given_up)
-        {
-            return Ok(before);
+/// Keys that have been read, with the real paths of their records.
+pub(crate) struct Signers<'a> {
+    keys: Vec<(SecretKey, PathBuf)>,
+    are_records_named: bool,
+    consent: Consent<'a>,
+}
+
+impl Args {
+    pub(crate) fn read(&self) -> Result<Signers<'_>> {
+        ensure!(
+            self.records.is_empty() || self.records.len() == self.keys.len(),
+            "give one --record for each --key, in the same order"
+        );
+        let mut keys: Vec<(SecretKey, PathBuf)> = Vec::new();
+        for (index, file) in self.keys.iter().enumerate() {
+            let key = crate::key::read(file)?;
+            let path = record_path(file, self.records.get(index))?;
+            let path = path.canonicalize().map_err(|error| unusable(&path, error))?;
+            ensure!(keys.iter().all(|it| it.0 != key), "one validator's key is given twice");
+            ensure!(keys.iter().all(|it| it.1 != path), "{} is given for two keys", path.display());
+            keys.push((key, path));
         }
+        let consent = Consent { instead_of: &self.instead_of, sign_below: &self.sign_below };
+        Ok(Signers { keys, are_records_named: !self.records.is_empty(), consent })
     }
-    let can_keep_record = |key: PathBuf| access(key.with_file_name("."), Access::WRITE_OK).is_ok();
-    if !files(keys).any(can_keep_record) {
-        return Ok(as_noted(new, parent, given_up, note));
-    }
-    Ok(new)
 }
 
-/// The note guards nothing. So a wrong date in it is dropped, and a folder that cannot be written does without it.
-fn as_noted(new: Header, parent: &Header, given_up: &GivenUp, note: &Path) -> Header {
-    let mut header = new;
-    if let Ok((hash, timestamp_ms, tried_ms)) =
-        serde_json::from_slice(&fs::read(note).unwrap_or_default())
-        && (parent.timestamp_ms..=new.timestamp_ms).contains(&timestamp_ms)
-        && new.timestamp_ms.saturating_sub(tried_ms) <= MAX_RETRY_PAUSE_MS
+/// Where the record of the `key` is: at the `named` place, or else beside the file that any links lead to.
+pub(crate) fn record_path(key: &Path, named: Option<&PathBuf>) -> Result<PathBuf> {
+    let file = key.canonicalize().ok().filter(|key| key.is_file());
+    let beside = file.map(|file| file.with_added_extension("signed"));
+    let Some(named) = named else {
+        return beside.with_context(|| {
+            format!("{} is no file, so name the key's record with --record", key.display())
+        });
+    };
+    // A record that cannot be replaced allows no signature, and so is no second one.
+    if let Some(beside) = beside.and_then(|it| it.canonicalize().ok())
+        && access(beside.with_file_name("."), Access::WRITE_OK).is_ok()
+        && named.canonicalize().ok().as_ref() != Some(&beside)
     {
-        header = redated(new, hash, timestamp_ms, given_up).unwrap_or(new);
+        bail!("the key has a record in {}, and must not have two; move it", beside.display());
     }
-    let noted = serde_json::json!([header.hash(), header.timestamp_ms, new.timestamp_ms]);
-    crate::network::replace(note, &noted.to_string()).ok();
-    header
+    Ok(named.clone())
 }
 
-/// `new` with this date, if that gives this `hash`.
-fn redated(new: Header, hash: B256, timestamp_ms: u64, given_up: &GivenUp) -> Option<Header> {
-    let before = Header { timestamp_ms, ..new };
-    if before.hash() != hash || given_up.instead_of.contains(&hash) {
-        return None;
+fn unusable(record: &Path, error: io::Error) -> anyhow::Error {
+    let name = record.display();
+    if error.kind() != ErrorKind::NotFound {
+        return anyhow!(
+            "cannot use the key's record {name}: {error}; --record names another place"
+        );
     }
-    note!(
-        "block {} was made of these changes before, and keeps its date. If that was refused, and no \
-         node has taken the block, add --instead-of {hash}",
-        new.number
-    );
-    Some(before)
+    anyhow!(
+        "the key's record {name} is missing, and a key signs nothing without it. Bring it from where the \
+         key last signed, or name it with --record. If the key never had one, or it is lost, run \
+         `larkspur key record`"
+    )
 }
 
-/// Durably records that the `keys` in these files sign `header`. Fails if any has signed past it, or another of its
-/// number that has not been `given_up`.
-pub(crate) fn record(header: &Header, keys: &[PathBuf], given_up: &GivenUp) -> Result<()> {
-    // One key's refusal must not bind the others to a block that nobody has seen.
-    for key in files(keys) {
-        Record::beside(&key)?.check(header, given_up)?;
-    }
-    for key in files(keys) {
-        // Two commands with one key take turns, where the file system has locks.
-        let turn = File::open(&key)?;
-        turn.lock().ok();
-        let record = Record::beside(&key)?;
-        record.check(header, given_up)?;
-        record.add(header)?;
-    }
-    Ok(())
-}
-
-/// A key that comes through a pipe has no place for a record.
-fn files(keys: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
-    keys.iter().filter_map(|key| key.canonicalize().ok()).filter(|key| key.is_file())
-}
-
-struct Record<'a> {
-    key: &'a Path,
-    path: PathBuf,
-    /// The one that was last signed in comes first.
-    epochs: Vec<Signed>,
-}
-
-impl<'a> Record<'a> {
-    fn beside(key: &'a Path) -> Result<Self> {
-        let mut path = key.as_os_str().to_owned();
-        path.push(".signed");
-        let path = PathBuf::from(path);
-        let epochs = read(&path)
-            .with_context(|| format!("cannot read {}; restore or delete it", path.display()))?;
-        Ok(Self { key, path, epochs })
-    }
-
-    fn last_in_epoch_of(&self, header: &Header) -> Option<&Signed> {
-        self.epochs.iter().find(|it| it.has_epoch_of(header))
-    }
-
-    fn check(&self, header: &Header, given_up: &GivenUp) -> Result<()> {
-        let Some(last) = self.last_in_epoch_of(header) else { return Ok(()) };
-        let key = self.key.display();
-        let name = self.path.display();
-        let next_epochs = self.epochs.iter().filter(|it| last.handovers.contains(&it.handover));
-        let highest = next_epochs.map(|it| it.number).fold(last.number, u64::max);
-        if header.number < highest {
-            bail!(
-                "the key in {key} has signed block {highest}, and this is block {}, so it was made from an \
-                 old state. Let the node catch up. If you know that no node has taken the later blocks, \
-                 delete {name}",
-                header.number
-            );
+impl Signers<'_> {
+    /// The hash and date of the last header that each key has signed in the epoch of `header`.
+    pub(crate) fn last_in_epoch_of(&self, header: &Header) -> Result<Vec<(B256, u64)>> {
+        let mut last = Vec::new();
+        for (key, path) in &self.keys {
+            last.extend(self.open(path, key)?.1.last_in_epoch_of(header));
         }
-        let is_second = header.number == last.number && header.hash() != last.hash;
-        if is_second && !given_up.instead_of.contains(&last.hash) {
-            bail!(
-                "the key in {key} has signed block {highest} already, and some node may have taken that. \
-                 Submit that block, which `larkspur block` makes again from the same changes, or let the \
-                 node catch up. If you know that no node has taken it, add --instead-of {} ({name} has \
-                 the record)",
-                last.hash
-            );
-        }
-        Ok(())
+        Ok(last)
     }
 
-    fn add(mut self, header: &Header) -> Result<()> {
-        let hash = header.hash();
-        let last = self.last_in_epoch_of(header);
-        let mut handovers = last.map(|last| last.handovers.clone()).unwrap_or_default();
-        if header.is_handover() {
-            handovers.insert(hash);
+    /// Durably records that the keys sign `header`, and returns them. It fails if any must not.
+    pub(crate) fn record(self, header: &Header) -> Result<Vec<SecretKey>> {
+        // All commands lock in one order.
+        let mut in_order = Vec::from_iter(&self.keys);
+        in_order.sort_by_key(|(_, path)| path);
+        // One key's refusal must not bind the others to a block that nobody has seen.
+        let mut allowed = Vec::new();
+        for (key, path) in in_order {
+            let (lock, mut record) = self.open(path, key)?;
+            let added = record.add(header, self.consent);
+            added.map_err(|why| anyhow!("the key of {} {why}", path.display()))?;
+            allowed.push((lock, record, path));
         }
-        self.epochs.retain(|it| !it.has_epoch_of(header));
-        let Header { genesis, handover, number, timestamp_ms, .. } = *header;
-        self.epochs.insert(0, Signed { genesis, handover, number, hash, timestamp_ms, handovers });
-        self.epochs.truncate(MAX_EPOCHS);
-        let name = self.path.display();
-        match crate::network::replace(&self.path, &serde_json::to_string_pretty(&self.epochs)?) {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
-                ) =>
-            {
-                note!(
-                    "warning: cannot write {name}: {error}. Nothing keeps this key from signing an old number again"
-                );
-                Ok(())
-            }
-            written => written.with_context(|| format!("cannot write {name}")),
+        // Even a record that had this header is written again: the command that wrote it may have died before its sync.
+        for (_lock, record, path) in &allowed {
+            crate::network::replace(path, &record.to_text()).map_err(|it| unusable(path, it))?;
         }
+        Ok(self.keys.iter().map(|(key, _)| *key).collect())
+    }
+
+    /// The record of `key` at `path`, and the lock on it.
+    fn open(&self, path: &Path, key: &SecretKey) -> Result<(File, Record)> {
+        let (lock, text) = lock_and_read(path).map_err(|error| unusable(path, error))?;
+        let parse = if self.are_records_named { Record::parse } else { Record::parse_beside };
+        let record = parse(&text, address_of(key)).map_err(|why| {
+        anyhow!(
+            "cannot use the key's record {}: {why}. Never restore an older one. If the right one is lost, \
+             move this file away and run `larkspur key record`",
+            path.display()
+        )
+    })?;
+        Ok((lock, record))
     }
 }
 
-fn read(path: &Path) -> Result<Vec<Signed>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        bytes => Ok(serde_json::from_slice(&bytes?)?),
+fn lock_and_read(path: &Path) -> io::Result<(File, Vec<u8>)> {
+    loop {
+        let mut file = File::options().read(true).write(true).open(path)?;
+        file.lock()?;
+        let (locked, named) = (file.metadata()?, fs::metadata(path)?);
+        // The command that had the lock before may have replaced the file.
+        if (locked.dev(), locked.ino()) != (named.dev(), named.ino()) {
+            continue;
+        }
+        if !named.is_file() || named.nlink() > 1 {
+            let why = "it must be a file with no second hard link, which would keep an old number";
+            return Err(io::Error::other(why));
+        }
+        let mut text = Vec::new();
+        file.read_to_end(&mut text)?;
+        return Ok((file, text));
     }
 }

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use larkspur::{CallError, GO_ON};
+use larkspur_validator::BlockFile;
 use serde_json::json;
 
-use crate::block::{BlockFile, read_json};
+use crate::block::read_json;
 use crate::client::NodeChoice;
 
 const NO_ANSWER: &str =
