@@ -55,6 +55,11 @@ pub fn relate(
 }
 
 impl Header {
+    /// Its number and its hash.
+    pub fn block_ref(&self) -> BlockRef {
+        BlockRef { number: self.number, hash: self.hash() }
+    }
+
     /// The block before it. Block 0 has none.
     pub fn parent_ref(&self) -> Option<BlockRef> {
         Some(BlockRef { number: self.number.checked_sub(1)?, hash: self.parent })

@@ -52,6 +52,11 @@ impl Header {
 
     /// The header after this one, for an encoded `block` that leads to `root`.
     pub fn child(&self, timestamp_ms: u64, root: B256, block: &[u8]) -> Self {
+        self.child_without_block(timestamp_ms, root).with_block(block)
+    }
+
+    /// The same, but it still names this header's block.
+    pub(crate) fn child_without_block(&self, timestamp_ms: u64, root: B256) -> Self {
         let parent = self.hash();
         Self {
             number: self.number.saturating_add(1),
@@ -61,7 +66,7 @@ impl Header {
             epoch: self.next_epoch(),
             handover: if self.is_handover() { parent } else { self.handover },
             next_validators: B256::ZERO,
-            ..self.with_block(block)
+            ..*self
         }
     }
 

@@ -13,6 +13,7 @@ mod chunks;
 mod header;
 mod network;
 pub mod rlp;
+mod runs;
 mod source_json;
 mod trust;
 mod validators;
@@ -25,6 +26,7 @@ pub use changes::{AccountEdit, AccountPatch, AccountState, AccountUpdate, BlockC
 pub use chunks::{ChunkList, Chunking, MAX_CHUNKS, MIN_CHUNK_BYTES, TrustedChunkList};
 pub use header::{Header, MAX_VALIDATORS, Signature, SignedHeader, address_of, validators_hash};
 pub use network::{Epoch, EthChain, Genesis, Network, NetworkError};
+pub use runs::{PACKED_HEADER_BYTES, ancestors, pack_headers, unpack_headers};
 pub use secp256k1::SecretKey;
 pub use trust::{TrustedHeader, Untrusted};
 pub use validators::{Distrust, Equivocation, ValidatorHistory, Verdict};

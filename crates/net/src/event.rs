@@ -58,6 +58,8 @@ pub struct PeerInfo {
     pub protocols: Vec<String>,
     /// Whether it speaks lark/1.
     pub lark: bool,
+    /// Whether it speaks lark/3 or later, and so can be asked for headers by hash.
+    pub lark_3: bool,
     /// Whether it speaks a version of eth that carries access lists.
     pub access_lists: bool,
     /// Whether snap/2 is spoken in place of snap/1.

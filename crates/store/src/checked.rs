@@ -6,7 +6,7 @@
 
 use alloy_primitives::B256;
 use alloy_rlp::{Decodable, EMPTY_LIST_CODE, RlpDecodable, RlpEncodable, RlpEncodableWrapper};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{BlockRef, TrustedHeader};
 
 /// Every commit has them all. Only a heal or a backlog ends a run, and validators send only recent blocks again.
 const MAX_RUNS: usize = 8;
@@ -31,9 +31,10 @@ impl CheckedBlocks {
         })
     }
 
-    /// Whether a block with this `number` is among them, of whatever chain.
-    pub fn has_number(&self, number: u64) -> bool {
-        self.0.iter().any(|run| (run.first..=run.last).contains(&number))
+    /// The last block of the newest run that has a block with this `number`, of whatever chain.
+    pub fn last_with(&self, number: u64) -> Option<BlockRef> {
+        let run = self.0.iter().rfind(|run| (run.first..=run.last).contains(&number))?;
+        Some(BlockRef { number: run.last, hash: run.last_hash })
     }
 
     /// Notes that blocks have led from all of `base`'s state to `header`.

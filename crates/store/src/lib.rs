@@ -21,6 +21,7 @@
 //! | how ranges, healed leaves, blocks and imports are written | `write` |
 //! | compaction, collecting code, and snapshots of the index | `maintenance` |
 //! | reading every file, to find damage early | `scrub` |
+//! | the headers of the chain, which peers fetch by hash | `header_log` |
 //! | opening after a crash, auditing and repairing | `recovery` |
 
 mod block_log;
@@ -35,6 +36,7 @@ mod dropped;
 mod error;
 mod files;
 mod gaps;
+mod header_log;
 mod import;
 mod index;
 mod maintenance;
@@ -65,6 +67,7 @@ pub use files::{
     read_either_way,
 };
 pub use gaps::Gaps;
+pub use header_log::HEADER_FILE_NUMBERS;
 pub use import::Import;
 pub use options::Options;
 pub use packed::{Packed, PackedRange};

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use crate::block_log::BlockLog;
 use crate::dropped::Dropped;
 use crate::files::Log;
+use crate::header_log::HeaderLog;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::proof_log::ProofLog;
@@ -27,6 +28,7 @@ const ROUND_PAGES: usize = 64 * READ_TOGETHER;
 pub(crate) struct Shared {
     pub log: Log,
     pub blocks: BlockLog,
+    pub headers: HeaderLog,
     pub proofs: ProofLog,
     /// Only the writer changes it, for microseconds at a time and never across a call to the disk.
     pub index: RwLock<Index>,
@@ -45,7 +47,8 @@ impl Shared {
         let blocks = BlockLog::new(&clone, identity, &Options::default());
         blocks.save_notes(self.blocks.notes())?;
         blocks.change_source_notes(|notes| *notes = self.blocks.source_notes())?;
-        blocks.save_floor(&[], &floor)
+        blocks.save_floor(&[], &floor)?;
+        self.headers.clone_to(&clone)
     }
 
     /// Reads pages one after another, once the device has been asked for all of them.

@@ -150,6 +150,7 @@ impl Engine {
         self.ask_witnesses();
         self.finish_submissions();
         self.review_readiness();
+        self.fetch_links();
         self.prefer_nearest();
         self.fetch_chunks();
         self.announce();
@@ -199,7 +200,10 @@ impl Engine {
     fn has_work(&self) -> bool {
         let head = self.chain.headers().newest();
         let is_at_head = self.syncer.as_ref().zip(head).is_some_and(|(it, head)| it.is_at(head));
-        !is_at_head || !self.requests.is_empty() || self.chain.claims() > 0
+        !is_at_head
+            || !self.requests.is_empty()
+            || self.chain.claims() > 0
+            || self.chain.is_fetching_links()
     }
 
     /// The engine as of the last step.
@@ -245,6 +249,7 @@ impl Engine {
                 }
                 self.on_offers_changed();
             }
+            (Event::SpeaksLark3(peer), _) => self.chain.on_lark_3(peer),
             (Event::HandshakeTime(peer, time), _) => {
                 if let Some(peer) = self.peers.get_mut(peer) {
                     peer.set_handshake_time(time);
@@ -269,6 +274,7 @@ impl Engine {
                 self.chain.yield_to_parent_of(submission.header());
                 self.submissions().push(submission, now);
             }
+            (Event::HeadersLogged(logged), _) => self.chain.on_logged_headers(logged),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Sketched(sketches), _) if sketches.opening != self.openings => {}

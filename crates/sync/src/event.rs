@@ -9,7 +9,10 @@ use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::chain::Voting;
-use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
+use crate::jobs::{
+    Checkpoint, HeaderLogJob, LoggedHeaders, ReadSketches, Sketches, Verified, Verify, Write,
+    WriteResult,
+};
 use crate::peers::Connection;
 use crate::phase::{Ready, Submission};
 use crate::resume::Resume;
@@ -29,6 +32,8 @@ pub enum Event {
     Connected(PeerId, Connection),
     /// A peer that has connected speaks eth/71 or later, and so can be asked for access lists.
     ServesAccessLists(PeerId),
+    /// A peer that has connected speaks lark/3 or later, and so can be asked for headers by hash.
+    SpeaksLark3(PeerId),
     /// The key exchange with a peer that has just connected took this long, so it is no further away.
     HandshakeTime(PeerId, Duration),
     /// A peer has connected that speaks snap/2 in place of snap/1. It can be asked for access lists, and not for trie nodes.
@@ -59,6 +64,8 @@ pub enum Event {
     Verified(Verified),
     /// A [`Job::Sketch`] is done.
     Sketched(Sketches),
+    /// The [`Job::HeaderLog`] is done.
+    HeadersLogged(LoggedHeaders),
     /// The oldest [`Job::Write`] is done.
     Written(WriteResult),
     /// The [`Job::Checkpoint`] is done.
@@ -112,6 +119,8 @@ pub enum Job {
     Verify(Verify),
     /// Reads the store for a heal. Any number may run at once, in any order.
     Sketch(ReadSketches),
+    /// Writes and reads the header log. It may run beside any other job.
+    HeaderLog(HeaderLogJob),
     /// Changes the store. Writes must run one at a time, in the order given.
     Write(Write),
     /// Makes the finished writes durable. Later writes may run meanwhile.
@@ -125,6 +134,7 @@ impl Job {
         match self {
             Self::Verify(verify) => Ok(Event::Verified(verify.run(&store.reader()))),
             Self::Sketch(sketch) => sketch.run(&store.reader()).map(Event::Sketched),
+            Self::HeaderLog(job) => Ok(Event::HeadersLogged(job.run(&store.reader()))),
             Self::Write(write) => {
                 write.make_room(store, || true)?;
                 write.run(store).map(Event::Written)

@@ -53,7 +53,10 @@ pub use clock::{Now, TICK};
 pub use config::{Config, MAX_REPLY_DELAY, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;
 pub use event::{Action, Event, Job, Offence};
-pub use jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
+pub use jobs::{
+    Checkpoint, HeaderLogJob, LoggedHeaders, ReadSketches, Sketches, Verified, Verify, Write,
+    WriteResult,
+};
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;
 pub use phase::{Ready, Rejection, Submission};

@@ -1,11 +1,12 @@
 //! What the engine is told of a store that has just been opened.
 
 use alloy_primitives::B256;
-use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_chain::{BlockRef, Header, SignedHeader, TrustedHeader};
 use larkspur_store::{
     ChainNotes, Debt, Gaps, OldBlocks, Proofs, Result, SavedBlock, Store, Submitted,
 };
 
+use crate::chain::DENSE_BLOCKS;
 use crate::held::Held;
 
 /// How many of the blocks that it has applied a restarted node checks and has in memory. It serves their
@@ -24,6 +25,9 @@ pub struct Resume {
     pub(crate) saved_blocks: Vec<SavedBlock>,
     pub(crate) applied_blocks: Vec<SavedBlock>,
     pub(crate) old_blocks: OldBlocks,
+    /// The newest headers of the header log that lead to the base, oldest first, and the oldest root that is held.
+    pub(crate) logged_headers: Vec<Header>,
+    pub(crate) oldest_held: Option<BlockRef>,
     /// The headers of all saved blocks that are handovers.
     pub(crate) handovers: Vec<SignedHeader>,
     /// See [`Store::lost_base`] and [`Store::lost_chains`].
@@ -49,6 +53,10 @@ impl Resume {
         saved_blocks.extend(store.right_waiting_blocks()?);
         saved_blocks.sort_by_key(SavedBlock::number);
         saved_blocks.dedup_by_key(|saved| saved.number());
+        let old_blocks = store.reader().old_blocks();
+        let logged = |base: TrustedHeader| {
+            old_blocks.headers(base.block_ref(), DENSE_BLOCKS as usize, |_| None)
+        };
         Ok(Self {
             root: store.root(),
             held: Held::of(store),
@@ -57,7 +65,9 @@ impl Resume {
             stored_bytes: store.stored_bytes(),
             saved_blocks,
             applied_blocks,
-            old_blocks: store.reader().old_blocks(),
+            logged_headers: store.base().map(logged).unwrap_or_default(),
+            oldest_held: store.reader().held().first().map(TrustedHeader::block_ref),
+            old_blocks,
             handovers: store.saved_handovers()?,
             lost: store.lost_base().into_iter().chain(lost_chains).collect(),
             notes: Box::new(store.reader().chain_notes()),

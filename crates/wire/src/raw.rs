@@ -20,7 +20,7 @@ pub enum Protocol {
     Eth,
     /// snap/1, or snap/2, which has access lists in place of trie nodes.
     Snap,
-    /// Our own. lark/2 has all of lark/1's messages, under the same codes.
+    /// Our own. Each version has all messages of the one before, under the same codes.
     Lark,
 }
 
@@ -43,18 +43,19 @@ impl Protocol {
     pub fn versions(self) -> &'static [u64] {
         match self {
             Self::Eth => &eth::VERSIONS,
-            Self::Lark => &[1, 2],
+            Self::Lark => &[1, 2, 3],
             Self::Snap => &[1, 2],
         }
     }
 
     /// How many ids `version` takes on a connection. That can never change, since the ids of the next
-    /// protocol follow them. So lark/2 takes more than it has messages for.
+    /// protocol follow them. So lark/2 and lark/3 take more than they have messages for.
     pub fn ids(self, version: u64) -> u8 {
         match (self, version) {
             (Self::Eth, _) => eth::messages(version),
             (Self::Lark, 1) => Self::LARK_MESSAGES,
-            (Self::Lark, _) => 40,
+            (Self::Lark, 2) => 40,
+            (Self::Lark, _) => 64,
             (Self::Snap, 1) => Self::SNAP_MESSAGES,
             (Self::Snap, _) => 10,
         }
@@ -138,6 +139,7 @@ pub(crate) enum Subject {
     NamedNodes,
     Outlines,
     Handovers,
+    Ancestors,
     AccessLists(Encoding),
 }
 
@@ -157,6 +159,7 @@ impl Subject {
             | Self::NamedNodes
             | Self::Outlines
             | Self::Handovers
+            | Self::Ancestors
             | Self::AccessLists(_) => None,
         }
     }
@@ -191,7 +194,7 @@ const SNAP: &[(u8, Code)] = &[
     (9, Code::Response(Subject::AccessLists(Encoding::Snap))),
 ];
 
-/// The messages of lark. Those from 15 on are lark/2's.
+/// The messages of lark. Those from 15 on are lark/2's, and those from 40 on lark/3's.
 const LARK: &[(u8, Code)] = &[
     (0, Code::Status),
     (1, Code::Headers),
@@ -219,6 +222,8 @@ const LARK: &[(u8, Code)] = &[
     (27, Code::Clock),
     (28, Code::Stored),
     (29, Code::Request(Subject::Outlines)),
+    (40, Code::Request(Subject::Ancestors)),
+    (41, Code::Response(Subject::Ancestors)),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -282,11 +287,18 @@ impl Raw {
 
     /// Whether it is one of lark's requests that name no root, which a node may answer before it has synced.
     pub fn may_ask_a_joiner(&self) -> bool {
-        use Subject::{Blocks, Chunks, Codes, NamedNodes, Outlines, Piece, Trees};
+        use Subject::{Ancestors, Blocks, Chunks, Codes, NamedNodes, Outlines, Piece, Trees};
         let Ok((Code::Request(subject), _)) = self.open() else { return false };
         matches!(
             subject,
-            Piece | Trees | NamedNodes | Outlines | Codes(Encoding::Packed) | Blocks | Chunks
+            Piece
+                | Trees
+                | NamedNodes
+                | Outlines
+                | Codes(Encoding::Packed)
+                | Blocks
+                | Chunks
+                | Ancestors
         )
     }
 

@@ -3,6 +3,7 @@
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Encodable;
 use larkspur_chain::rlp::put_list;
+use larkspur_chain::{BlockRef, PACKED_HEADER_BYTES};
 use larkspur_trie::{NodeName, Path, Span, Tree};
 
 use crate::raw::{Code, Subject};
@@ -31,6 +32,9 @@ pub const DIFF_OVERSHOOT_BYTES: usize = 12 << 10;
 
 /// More than a handover between two of the largest sets of validators (23 kB).
 const MAX_HANDOVER_BYTES: usize = 24 << 10;
+
+/// The most headers in an answer to [`Request::GetAncestors`]: 760 kB.
+pub const MAX_ANCESTORS: usize = 10_000;
 
 /// The most access lists that are read from a request, as in go-ethereum.
 pub(crate) const MAX_ACCESS_LISTS: usize = 1024;
@@ -152,6 +156,13 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// The header of a block and those before it, without signatures, by lark/3.
+    GetAncestors {
+        /// The newest block whose header is wanted.
+        block: BlockRef,
+        /// The soft limit. It says [how many](Request::ancestor_count) are wanted.
+        bytes: u64,
+    },
     /// The access lists of Ethereum blocks, by eth/71 or snap/2. See [`Request::access_lists`].
     GetAccessLists {
         /// The hash of each block.
@@ -173,6 +184,11 @@ impl Request {
         Self::GetBlocks { first: number, count: 1, bytes: 0 }
     }
 
+    /// How many headers a request for ancestors in `bytes` asks for.
+    pub fn ancestor_count(bytes: u64) -> usize {
+        (bytes / PACKED_HEADER_BYTES as u64).clamp(1, MAX_ANCESTORS as u64) as usize
+    }
+
     /// The state that it reads, if it names one.
     pub fn root(&self) -> Option<B256> {
         match self {
@@ -188,6 +204,7 @@ impl Request {
             | Self::GetNodes { .. }
             | Self::GetOutlines { .. }
             | Self::GetHandovers { .. }
+            | Self::GetAncestors { .. }
             | Self::GetAccessLists { .. } => None,
         }
     }
@@ -216,6 +233,7 @@ impl Request {
         | Self::GetNodes { bytes, .. }
         | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
+        | Self::GetAncestors { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes
     }
@@ -230,6 +248,8 @@ impl Request {
                 limit + DIFF_OVERSHOOT_BYTES + 4 * (sketches.len() + 8)
             }
             Self::GetHandovers { .. } => 2 * limit + MAX_HANDOVER_BYTES,
+            // A header after a restart of the network is sent whole, in under 250 bytes.
+            Self::GetAncestors { bytes, .. } => 250 * (Self::ancestor_count(*bytes) + 1),
             // A list cannot be cut, and no header says how large it is.
             Self::GetAccessLists { .. } => MAX_MESSAGE_BYTES,
             _ => 2 * limit + OVERSHOOT_BYTES,
@@ -280,6 +300,7 @@ impl Request {
         | Self::GetNodes { bytes, .. }
         | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
+        | Self::GetAncestors { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes = limit;
     }
@@ -315,6 +336,7 @@ impl Request {
             | Self::GetPiece { .. }
             | Self::GetBlocks { .. }
             | Self::GetChunks { .. }
+            | Self::GetAncestors { .. }
             | Self::GetHandovers { .. } => unreachable!("a request without a list is short"),
         }
     }
@@ -334,6 +356,7 @@ impl Request {
             Self::GetNodes { .. } => Subject::NamedNodes,
             Self::GetOutlines { .. } => Subject::Outlines,
             Self::GetHandovers { .. } => Subject::Handovers,
+            Self::GetAncestors { .. } => Subject::Ancestors,
             Self::GetAccessLists { .. } => Subject::AccessLists(encoding),
         };
         Raw::build(Code::Request(subject), 0, |out| {
@@ -377,6 +400,10 @@ impl Request {
                 }
                 Self::GetChunks { wanted, .. } => wanted.encode(out),
                 Self::GetHandovers { first, .. } => first.encode(out),
+                Self::GetAncestors { block, .. } => {
+                    block.number.encode(out);
+                    block.hash.encode(out);
+                }
                 Self::GetAccessLists { hashes, .. } if encoding == Encoding::Snap => {
                     hashes.encode(out)
                 }
@@ -456,6 +483,10 @@ impl Request {
             Subject::Handovers => {
                 Self::GetHandovers { first: fields.item()?, bytes: fields.item()? }
             }
+            Subject::Ancestors => Self::GetAncestors {
+                block: BlockRef { number: fields.item()?, hash: fields.item()? },
+                bytes: fields.item()?,
+            },
             Subject::AccessLists(encoding) => Self::GetAccessLists {
                 hashes: fields.list()?.take(MAX_ACCESS_LISTS, Reader::item)?,
                 bytes: if encoding == Encoding::Snap { fields.item()? } else { MAX_SOFT_BYTES },

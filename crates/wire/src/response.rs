@@ -6,7 +6,10 @@
 use alloy_primitives::Bytes;
 use alloy_rlp::{EMPTY_STRING_CODE, Encodable};
 use larkspur_chain::rlp::put_list;
-use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader, TrustedHeader};
+use larkspur_chain::{
+    Header, MAX_BLOCK_BYTES, PACKED_HEADER_BYTES, SignedHeader, TrustedHeader, pack_headers,
+    unpack_headers,
+};
 use larkspur_trie::{Kind, Leaves, NodeName, Tree};
 
 use crate::leaves::{put_pairs, read_pairs, runs};
@@ -14,8 +17,8 @@ use crate::raw::{Code, Subject};
 use crate::reader::Reader;
 use crate::request::{MAX_ACCESS_LISTS, MAX_SOFT_BYTES};
 use crate::{
-    Chunks, Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, PackedRange, Raw, Request, codes,
-    packed,
+    Chunks, Encoding, LARGE_ITEM_BYTES, MAX_ANCESTORS, MAX_ITEMS, Malformed, PackedRange, Raw,
+    Request, codes, packed,
 };
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
@@ -70,6 +73,8 @@ pub enum Response {
     Chunks(Chunks),
     /// The handovers of consecutive epochs.
     Handovers(Vec<SignedHeader>),
+    /// Consecutive headers, oldest first. The last is that of the block that was asked for.
+    Ancestors(Vec<Header>),
     /// Encoded access lists in the order asked for. No bytes say that the sender lacks that one.
     AccessLists(Vec<Bytes>),
 }
@@ -105,6 +110,7 @@ impl Response {
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
             Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
             Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
+            Request::GetAncestors { .. } => Self::Ancestors(Vec::new()),
             Request::GetAccessLists { .. } => Self::AccessLists(Vec::new()),
         }
     }
@@ -166,6 +172,7 @@ impl Response {
             Self::Blocks(blocks) => blocks.is_empty(),
             Self::Chunks(chunks) => chunks.indices.is_empty(),
             Self::Handovers(handovers) => handovers.is_empty(),
+            Self::Ancestors(headers) => headers.is_empty(),
             Self::AccessLists(lists) => lists.iter().all(|list| list.is_empty()),
         }
     }
@@ -184,6 +191,7 @@ impl Response {
             | Self::AccessLists(blobs) => sum(blobs),
             Self::Chunks(chunks) => chunks.bytes(),
             Self::Handovers(handovers) => handovers.iter().map(Encodable::length).sum(),
+            Self::Ancestors(headers) => headers.len() * PACKED_HEADER_BYTES,
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
             }
@@ -210,6 +218,7 @@ impl Response {
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
             Self::Chunks(chunks) => (Subject::Chunks, 0, chunks.chunks.len()),
             Self::Handovers(_) => (Subject::Handovers, 0, 0),
+            Self::Ancestors(_) => (Subject::Ancestors, 0, 0),
             Self::AccessLists(lists) => (Subject::AccessLists(encoding), 0, lists.len()),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
@@ -231,6 +240,11 @@ impl Response {
                 Self::Blocks(blocks) => put_blocks(blocks, out),
                 Self::Chunks(chunks) => chunks.put(out),
                 Self::Handovers(handovers) => handovers.encode(out),
+                Self::Ancestors(headers) => {
+                    let mut packed = Vec::new();
+                    pack_headers(headers, &mut packed);
+                    packed.as_slice().encode(out);
+                }
                 Self::AccessLists(lists) => put_access_lists(lists, out),
             }
         })
@@ -266,6 +280,9 @@ impl Response {
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Chunks => Self::Chunks(Chunks::read(&mut fields, &raw.payload)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),
+            Subject::Ancestors => {
+                Self::Ancestors(unpack_headers(fields.string()?, MAX_ANCESTORS).ok_or(Malformed)?)
+            }
             Subject::AccessLists(_) => {
                 Self::AccessLists(fields.list()?.all(MAX_ACCESS_LISTS, |lists| {
                     Ok(raw.payload.slice_ref(lists.encoded_list()?))

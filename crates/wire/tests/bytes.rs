@@ -129,7 +129,7 @@ fn a_message_that_is_too_large_or_has_an_unknown_code_is_refused_unread() {
     let large = Response::ByteCodes(vec![vec![1; MAX_MESSAGE_BYTES].into()]);
     assert_eq!(large.encode(1, Encoding::Snap).class(), Err(Malformed));
     assert_eq!(message(Snap, Snap.ids(2), &[]).class(), Err(Malformed));
-    assert_eq!(message(Lark, Lark.ids(2), &[]).class(), Err(Malformed));
+    assert_eq!(message(Lark, Lark.ids(3), &[]).class(), Err(Malformed));
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_key_of_the_wrong_length_is_refused() {
 #[test]
 fn deep_nesting_is_refused_without_recursion() {
     let nested = [(0..20_000).fold(vec![], |inner, _| list(&[inner]))];
-    for code in 0..Lark.ids(2) {
+    for code in 0..Lark.ids(3) {
         for raw in [message(Snap, code, &nested), message(Lark, code, &nested)] {
             assert!(Request::decode(&raw).is_err());
             match Response::decode(&raw) {

@@ -91,6 +91,7 @@ pub(crate) fn questions(chain: &Chain) -> Vec<Asked> {
         Request::GetTrieNodes { root, paths: paths.collect(), bytes },
         Request::GetTrieDiffs { root, salt: 0, sketches, bytes },
         Request::GetBlocks { first: 2, count: 3, bytes: 1 << 20 },
+        Request::GetAncestors { block: chain.honest.newest().unwrap().block_ref(), bytes },
     ];
     let ask = |encoding| requests.clone().map(|request| Asked { id: 7, encoding, request });
     [ask(Encoding::Snap), ask(Encoding::Packed)].concat()

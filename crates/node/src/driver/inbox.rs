@@ -98,6 +98,9 @@ impl Inbox {
         let connected = if info.snap_2 { Event::ConnectedBySnap2 } else { Event::Connected };
         self.send(Input::Event(connected(peer, connection)));
         self.send(Input::Event(Event::HandshakeTime(peer, info.handshake_time)));
+        if info.lark_3 {
+            self.send(Input::Event(Event::SpeaksLark3(peer)));
+        }
         if info.access_lists {
             self.send(Input::Event(Event::ServesAccessLists(peer)));
         }

@@ -159,6 +159,14 @@ impl SyncLoop<'_> {
                     drop(sketching);
                 });
             }
+            (Action::Run(Job::HeaderLog(job)), _) => {
+                let access = self.shared.store.clone();
+                let sketching = self.sketching.clone();
+                self.checkers.spawn_fifo(move || {
+                    access.use_header_log(job);
+                    drop(sketching);
+                });
+            }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
             (Action::Stale, _) => self.net.on_stale(),
             (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),

@@ -8,7 +8,7 @@ use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::TrustedHeader;
 use larkspur_serve::{RecentPieces, answer_while_joining, answer_within};
 use larkspur_store::{Error, Reader, Result, View};
-use larkspur_sync::{ChainReader, Checkpoint, Event, ReadSketches, Ready, Verify};
+use larkspur_sync::{ChainReader, Checkpoint, Event, HeaderLogJob, ReadSketches, Ready, Verify};
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{Answer, Encoding, Request, Response};
 use parking_lot::RwLock;
@@ -171,6 +171,11 @@ impl Access {
     /// Reads the store for a heal.
     pub fn sketch(&self, sketches: ReadSketches) {
         self.run(|reader| Ok(Some(Event::Sketched(sketches.run(reader)?))));
+    }
+
+    /// Writes and reads the header log.
+    pub fn use_header_log(&self, job: HeaderLogJob) {
+        self.run(|reader| Ok(Some(Event::HeadersLogged(job.run(reader)))));
     }
 
     /// Makes the finished writes durable.

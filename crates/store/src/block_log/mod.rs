@@ -16,7 +16,7 @@ mod format_10;
 mod notes;
 mod parts;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -263,6 +263,13 @@ impl BlockLog {
         }
         headers.reverse();
         Ok(headers)
+    }
+
+    /// The hashes of the checked blocks up to number `last`.
+    pub(crate) fn hashes_up_to(&self, last: u64) -> BTreeMap<u64, B256> {
+        let state = self.state.lock();
+        let entries = state.contents.of(Kind::Checked).range(..=last);
+        entries.map(|(number, entry)| (*number, entry.hash)).collect()
     }
 
     /// The number of the oldest retained block that parent hashes lead to from `child`.

@@ -8,7 +8,7 @@ use larkspur_chain::{Header, TrustedHeader};
 #[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
 pub struct ChainNotes {
-    /// The latest skips, oldest first.
+    /// The latest skips under a root source, oldest first.
     pub skips: Vec<Skip>,
     /// How far the validators are known to have got, if that was past the base.
     pub highest: Option<Highest>,

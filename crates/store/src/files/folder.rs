@@ -37,6 +37,8 @@ pub(crate) enum Name {
     BlockLog(u32),
     /// The same for the undo log.
     Undo(u32),
+    /// A part of the header log. Numbers start at zero.
+    Headers(u64),
     /// The trie nodes of the proof log.
     Proofs,
     OlderProofs,
@@ -89,6 +91,7 @@ impl Name {
                 ("applied", place) => Self::Applied(place.parse().ok()?),
                 ("blocks", number) if number.len() >= 8 => Self::BlockLog(number.parse().ok()?),
                 ("undo", number) if number.len() >= 8 => Self::Undo(number.parse().ok()?),
+                ("headers", number) if number.len() >= 8 => Self::Headers(number.parse().ok()?),
                 _ => Self::Log(log_number(name)?),
             },
         })
@@ -112,6 +115,7 @@ impl fmt::Display for Name {
             Self::Reserve => f.write_str("reserve"),
             Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
             Self::Undo(number) => write!(f, "undo.{number:08}"),
+            Self::Headers(number) => write!(f, "headers.{number:08}"),
             Self::Blocks => f.write_str("blocks"),
             Self::BlocksDraft => f.write_str("blocks.draft"),
             Self::Submitted => f.write_str("submitted"),

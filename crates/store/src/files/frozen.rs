@@ -111,13 +111,16 @@ impl Frozen {
     }
 }
 
-/// The files that have blocks. The last of the block log is copied, since any writer goes on in it.
+/// The files that have blocks or headers. The last of the block log is copied, since any writer goes on in it.
 fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
     let folder = &folder.clone().read_only(true);
     let mut files = BTreeMap::new();
     let mut last = None;
     for name in folder.names()? {
-        let is_wanted = matches!(name, Name::BlockLog(_) | Name::Submitted | Name::Applied(_));
+        let is_wanted = matches!(
+            name,
+            Name::BlockLog(_) | Name::Headers(_) | Name::Submitted | Name::Applied(_)
+        );
         if is_wanted && let Some(file) = folder.open(name)? {
             files.insert(folder.path(name), file);
             if let Name::BlockLog(number) = name {

@@ -40,7 +40,7 @@ pub trait FileSystem: Send + Sync {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
 
     /// Opens a file for writing over its bytes, which takes no more room on most file systems. The
-    /// store does that only to its mark, and to the room at the end of its block log.
+    /// store does that only to its mark, to its header log, and to the room at the end of its block log.
     fn open_to_overwrite(&self, _path: &Path) -> io::Result<Arc<dyn File>> {
         Err(io::ErrorKind::Unsupported.into())
     }

@@ -1,4 +1,4 @@
-//! The block log, as the threads that serve peers see it.
+//! The block log and the header log, as the threads that serve peers see it.
 //!
 //! The log may have blocks of a chain that was given up. So only the ancestors of a header that the caller
 //! trusts can be read.
@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{BlockRef, Header, TrustedHeader, ancestors};
 use parking_lot::RwLock;
 
 use super::reader::Published;
@@ -40,6 +40,21 @@ impl OldBlocks {
             Some(held) if held.hash() == hash => Some(held.parent),
             _ => self.shared.upgrade()?.blocks.parent_of(number, hash),
         }
+    }
+
+    /// The header of `newest` and those before it, `count` at most, oldest first. The header log is read for each
+    /// that the caller has not `in_memory`.
+    pub fn headers(
+        &self,
+        newest: BlockRef,
+        count: usize,
+        in_memory: impl Fn(BlockRef) -> Option<Header>,
+    ) -> Vec<Header> {
+        let shared = self.shared.upgrade();
+        let mut logged = shared.as_ref().map(|shared| shared.headers.cursor());
+        ancestors(newest, count, |block| {
+            in_memory(block).or_else(|| logged.as_mut()?.get(block.number))
+        })
     }
 
     /// The numbers of the retained blocks that parent hashes lead to from `child`.

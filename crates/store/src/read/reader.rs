@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{BlockRef, Header, TrustedHeader};
 use larkspur_trie::{Tree, VerifiedNodes};
 use parking_lot::RwLock;
 
@@ -292,6 +292,17 @@ impl Reader {
     /// Makes a `change` to that durably, or not at all. One that changes nothing does not wait for the disk.
     pub fn change_source_notes(&self, change: impl Fn(&mut SourceNotes)) -> Result<()> {
         self.shared.blocks.change_source_notes(change)
+    }
+
+    /// Keeps `headers` in the header log, durably as far as the disk allows. Each displaces any other of its number.
+    pub fn save_headers(&self, headers: &[Header]) {
+        self.shared.headers.put(headers);
+        self.shared.headers.sync();
+    }
+
+    /// Lets the header log drop whole files of headers that are dated before `unix_ms`, and lie well below `base`.
+    pub fn expire_headers(&self, unix_ms: u64, base: BlockRef) {
+        self.shared.headers.expire(unix_ms, base);
     }
 
     /// The blocks that are kept for peers.

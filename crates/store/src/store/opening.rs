@@ -92,6 +92,7 @@ impl Store {
         self.heal_bytes = self.provisional.disk_bytes as usize;
         self.if_there_is_room(Self::redo_lost_writes)?;
         self.hold_head();
+        self.refill_header_log();
         self.publish_disk_use();
         Ok(())
     }
@@ -142,6 +143,7 @@ impl Store {
         }
         self.maintenance.settle(&mut self.writer)?;
         self.writer.undo_log().sync();
+        self.writer.shared().headers.sync();
         Ok(())
     }
 }

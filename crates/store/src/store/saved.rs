@@ -33,7 +33,9 @@ impl Store {
             bytes > limit_bytes || saved.signed.names_access_list()
         });
         let newest = &blocks[too_old.map_or(0, |at| at + 1)..];
-        self.block_log().save_floor(newest, &self.floor_at_base()?)
+        self.block_log().save_floor(newest, &self.floor_at_base()?)?;
+        self.log_headers(blocks);
+        Ok(())
     }
 
     /// Does the same for a validator's block, which is the base's or an earlier one, and notes it as
@@ -42,7 +44,9 @@ impl Store {
         let floor = Floor { confirmed: Some(header.clone()), ..self.floor_at_base()? };
         let floor = Floor { declared: floor.declared.or_else(|| Some(header.clone())), ..floor };
         let saved = [SavedBlock { signed: header.signed().clone(), block: block.clone() }];
-        self.block_log().save_floor(if block.is_empty() { &[] } else { &saved }, &floor)
+        self.block_log().save_floor(if block.is_empty() { &[] } else { &saved }, &floor)?;
+        self.log_headers(&[]);
+        Ok(())
     }
 
     /// Durably keeps consecutive `blocks` whose roots cannot be compared yet, in place of any before.

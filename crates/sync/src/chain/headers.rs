@@ -86,6 +86,11 @@ impl Headers {
             && child.is_none_or(|child| child.parent != header.hash())
     }
 
+    /// How many numbers the window has.
+    pub(super) fn retained(&self) -> u64 {
+        self.retained
+    }
+
     /// The least number within the window.
     pub(crate) fn oldest_number(&self) -> u64 {
         self.newest().map_or(0, |newest| newest.number.saturating_sub(self.retained - 1))

@@ -42,6 +42,8 @@ pub(crate) use self::fetcher::{CROWDED_RATE, Fetcher};
 pub use self::freshness::Freshness;
 pub(crate) use self::gossip::{Announcer, Offer, proof_message};
 pub(crate) use self::headers::Headers;
+pub(crate) use self::links::DENSE_BLOCKS;
+use self::links::LinkFetcher;
 use self::notes::SavedNotes;
 pub use self::old_news::OldNews;
 pub(crate) use self::questions::Question;
@@ -80,6 +82,7 @@ pub(crate) struct Chain {
     reader: ChainReader,
     freshness: Freshness,
     claims: Claims,
+    links: LinkFetcher,
     hearing: Hearing,
     witnesses: Witnesses,
     questions: Questions,
@@ -118,6 +121,7 @@ impl Chain {
             blocks,
             freshness,
             claims: Claims::default(),
+            links: LinkFetcher::default(),
             hearing: Hearing::new(config),
             witnesses,
             questions: Questions::default(),
@@ -265,6 +269,7 @@ impl Chain {
     }
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
+        self.stop_asking_for_links(peer);
         self.claims.remove(peer);
         self.witnesses.remove(peer);
         self.questions.remove(peer);
@@ -332,6 +337,9 @@ impl Chain {
         let unix_ms = self.known.unix_ms;
         self.on_heard(&header);
         let is_sound = !header.is_signed() || self.admit(&header);
+        if is_sound && header.is_signed() {
+            self.note_link(&header);
+        }
         if !header.is_signed() {
             let standing = &mut self.known.standing;
             standing.source_reached = standing.source_reached.max(header.number);

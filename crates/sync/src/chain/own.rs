@@ -35,6 +35,7 @@ impl Chain {
         if let Some(base) = resume.held.position.base() {
             self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
         }
+        self.resume_links(resume);
         let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
         self.known.standing.lost = resume.lost.iter().map(judged).collect();
         self.recover_handovers(&resume.handovers);

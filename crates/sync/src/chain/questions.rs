@@ -144,9 +144,7 @@ impl Chain {
         header: Option<SignedHeader>,
     ) -> Result<(), Untrusted> {
         let hash = header.as_ref().map(|signed| signed.header.hash());
-        if let Some(header) = header
-            && !self.insert_link(&header)
-        {
+        if let Some(header) = header {
             self.on_announced(peer, header)?;
         }
         let Some(asked) = self.questions.0.get_mut(&peer) else { return Ok(()) };

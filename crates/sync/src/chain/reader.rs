@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 
 use super::blocks::Blocks;
 use super::chunks::SavedChunks;
+use super::links::Lines;
 use super::standing::Standing;
 use super::{Equivocations, Freshness, Headers, ServedChunks};
 
@@ -21,7 +22,8 @@ pub(super) struct Snapshot {
     pub validators: ValidatorHistory,
     pub equivocations: Equivocations,
     pub standing: Standing,
-    /// The store's own headers, and the links over those that it has skipped.
+    pub lines: Lines,
+    /// The store's own headers, and the links over the root source's blocks that it has skipped.
     pub stored: OldBlocks,
     pub skips: Vec<Skip>,
     pub unix_ms: u64,
@@ -34,6 +36,7 @@ impl Snapshot {
             validators,
             equivocations: Equivocations::default(),
             standing: Standing::default(),
+            lines: Lines::default(),
             stored: OldBlocks::default(),
             skips: Vec::new(),
             unix_ms: 0,
@@ -94,7 +97,7 @@ impl ChainReader {
         self.snapshot.write().unix_ms = unix_ms;
     }
 
-    /// The answer to a request for blocks, chunks, access lists or handovers. Other requests are the store's to answer.
+    /// The answer to a request for blocks, chunks, access lists, handovers or ancestors. Other requests are the store's to answer.
     pub fn answer(&self, request: &Request) -> Option<Response> {
         match *request {
             Request::GetBlocks { first, .. } if *request == Request::header(first) => {
@@ -112,6 +115,13 @@ impl ChainReader {
             }
             Request::GetHandovers { first, bytes } => {
                 Some(Response::handovers(self.validators().handovers_from(first).iter(), bytes))
+            }
+            Request::GetAncestors { block, bytes } => {
+                // The disk is read under no lock.
+                let known = self.snapshot.read().clone();
+                Some(Response::Ancestors(
+                    known.headers_up_to(block, Request::ancestor_count(bytes)),
+                ))
             }
             _ => None,
         }

@@ -62,6 +62,9 @@ impl Engine {
                     self.on_lie(from, &"malformed outlines");
                 }
             }
+            (Ok(Class::Response { id }), Some(_)) if self.chain.awaits_links(from, id) => {
+                self.on_links(from, id, &raw);
+            }
             (Ok(Class::Response { id }), Some(peer)) => {
                 if let Some(number) = self.chain.number_asked(from, id) {
                     self.on_answer(from, number, &raw);

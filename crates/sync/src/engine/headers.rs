@@ -63,6 +63,19 @@ impl Engine {
         self.on_offers_changed();
     }
 
+    /// Asks the header log and peers for the links that this step has wanted.
+    pub(super) fn fetch_links(&mut self) {
+        let (is_open, now) = (self.syncer.is_some(), self.clock.now());
+        self.actions.extend(self.chain.fetch_links(&mut self.peers, is_open, &self.config, now));
+    }
+
+    pub(super) fn on_links(&mut self, from: PeerId, id: u64, raw: &Raw) {
+        if self.chain.on_links(from, id, raw, self.clock.now()).is_err() {
+            self.on_lie(from, &"headers that do not lead to the hash that was asked for");
+        }
+        self.on_offers_changed();
+    }
+
     /// Checks the headers that waited for a handover, and notes whom to ask for more.
     pub(super) fn review_claims(&mut self) {
         let claims = self.chain.claims();

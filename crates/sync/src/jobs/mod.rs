@@ -1,6 +1,7 @@
 //! The work that the engine hands to other threads, and the bound on how much is outstanding.
 
 mod backlog;
+mod header_log;
 mod headers;
 mod heal;
 mod outbox;
@@ -12,6 +13,7 @@ mod waiting;
 mod write;
 
 pub(crate) use self::backlog::{Backlog, Usage};
+pub use self::header_log::{HeaderLogJob, LoggedHeaders};
 pub(crate) use self::heal::HealReply;
 pub(crate) use self::outbox::Outbox;
 pub use self::sketch::{ReadSketches, Sketches};

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedChunkList, TrustedHeader};
+use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, Relation, TrustedChunkList, TrustedHeader};
 use larkspur_store::CheckedBlocks;
 
 use crate::chain::{CatchUp, Chain, ChainReader, Question};
@@ -153,13 +153,18 @@ impl Submission {
         }
     }
 
-    /// The question for the next header on the way back from the base, if the store has once applied a block of
-    /// this number and a witness may yet answer. A heal leaves such a gap.
-    fn question_for_link(&self, target: &Target<'_>, chain: &Chain) -> Option<Question> {
-        let number = chain.missing_link().filter(|number| *number > self.header.number)?;
-        let question = Question { number, parent: None, serial: self.serial };
-        (target.checked.has_number(self.header.number) && chain.expects_an_answer(question))
-            .then_some(question)
+    /// Has the headers fetched that link its block to the base, if the store has once applied a block of this number.
+    /// Returns whether they may yet come.
+    fn awaits_link(&self, target: &Target<'_>, chain: &Chain) -> bool {
+        let base = target.base.block_ref();
+        let Some(last) = target.checked.last_with(self.header.number) else { return false };
+        let mut may_come = false;
+        for block in [self.header.block_ref(), last] {
+            chain.want_link(block, base);
+            may_come |= matches!(chain.relate(block, base), Relation::Unlinked(_))
+                && !chain.is_link_unfillable(block, base);
+        }
+        may_come
     }
 
     /// Whether its block, which is the next, may be written. Unless it `may_wait`, the answer is final.
@@ -421,17 +426,10 @@ impl Submissions {
                         self.waiting.push((submission, came));
                     }
                 }
-                Some(outcome @ Err(Rejection::Passed(_))) if may_wait => {
-                    match submission.question_for_link(target, chain) {
-                        Some(question) => {
-                            // A peer that owes this answer is not waited for, if a node that is behind has to vote.
-                            if chain.catch_up() == CatchUp::CaughtUp {
-                                self.question = Some(question);
-                            }
-                            self.waiting.push((submission, came));
-                        }
-                        None => self.finished.push((submission, outcome)),
-                    }
+                Some(Err(Rejection::Passed(_)))
+                    if may_wait && submission.awaits_link(target, chain) =>
+                {
+                    self.waiting.push((submission, came));
                 }
                 Some(outcome) => self.finished.push((submission, outcome)),
                 None if heal_is_served && self.without_room == Some(submission.header.hash()) => {

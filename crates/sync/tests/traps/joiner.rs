@@ -101,6 +101,8 @@ pub(crate) struct Joiner {
     pub judged: Vec<(PeerId, Reputation)>,
     /// Peers that claim other roots than the chain's window.
     pub claims: BTreeMap<PeerId, RangeInclusive<u64>>,
+    /// The peers that connect without lark/3.
+    pub released: Vec<PeerId>,
     /// The wall clock. The chain's headers are all of time zero.
     pub unix_ms: u64,
     /// The headers that it has announced, and to whom.
@@ -146,6 +148,7 @@ impl Joiner {
             withheld: Vec::new(),
             judged: Vec::new(),
             claims: BTreeMap::new(),
+            released: Vec::new(),
             unix_ms: 0,
             announced: Vec::new(),
             needs_peers: true,
@@ -260,6 +263,9 @@ impl Joiner {
     pub(crate) fn connect_quietly(&mut self, peer: PeerId) {
         let subnet = Subnet::of([10, 0, peer as u8, 1].into());
         self.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled: true }));
+        if !self.released.contains(&peer) {
+            self.handle(Event::SpeaksLark3(peer));
+        }
     }
 
     /// Connects a peer that speaks only snap/1.

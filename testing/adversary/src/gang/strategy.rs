@@ -191,8 +191,10 @@ impl Kind {
             Request::GetTrieDiffs { sketches, .. } => (Self::Nodes, sketches.len() as u32),
             Request::GetBlocks { count, .. } => (Self::Blocks, *count),
             Request::GetAccessLists { hashes, .. } => (Self::Blocks, hashes.len() as u32),
-            // A node that lacks a handover can take no block, so a gang treats them alike.
-            Request::GetChunks { .. } | Request::GetHandovers { .. } => (Self::Blocks, 1),
+            // A node that lacks a handover or a link can take no block, so a gang treats them alike.
+            Request::GetChunks { .. }
+            | Request::GetAncestors { .. }
+            | Request::GetHandovers { .. } => (Self::Blocks, 1),
         }
     }
 }

@@ -27,6 +27,7 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
         }
         (GetBlocks { first: a, .. }, GetBlocks { first: b, .. })
         | (GetHandovers { first: a, .. }, GetHandovers { first: b, .. }) => a == b,
+        (GetAncestors { block: a, .. }, GetAncestors { block: b, .. }) => a == b,
         (GetChunks { wanted: a, .. }, GetChunks { wanted: b, .. }) => {
             a.number == b.number && !(a.indices & b.indices).is_empty()
         }
@@ -65,6 +66,7 @@ pub fn first_item(request: &Request) -> Request {
         | Request::GetPiece { .. }
         | Request::GetBlocks { .. }
         | Request::GetChunks { .. }
+        | Request::GetAncestors { .. }
         | Request::GetHandovers { .. } => {}
     }
     short

@@ -9,7 +9,7 @@ use rand::seq::{IndexedMutRandom, IteratorRandom};
 use super::draft::{Draft, place};
 use super::{Misbehaviour, SeededRng};
 
-/// Alters a value, key, proof node, trie node, diff, code, block, chunk or handover, if the answer has any.
+/// Alters a value, key, proof node, trie node, diff, code, block, chunk, header or handover, if the answer has any.
 pub(super) fn alter(
     mut response: Response,
     rng: &mut SeededRng,
@@ -30,6 +30,11 @@ pub(super) fn alter(
         }
         Response::Chunks(Chunks { chunks, .. }) => {
             flip_any(chunks, rng).map(|()| "altered chunks")?
+        }
+        Response::Ancestors(headers) => {
+            let header = headers.choose_mut(rng)?;
+            header.root[rng.random_range(0..32)] ^= 1;
+            "altered headers"
         }
         Response::Handovers(handovers) => {
             handovers.choose_mut(rng)?.next_validators.choose_mut(rng)?[0] ^= 1;

@@ -54,6 +54,7 @@ impl Draft {
             | Response::Blocks(_)
             | Response::AccessLists(_)
             | Response::Chunks(_)
+            | Response::Ancestors(_)
             | Response::Handovers(_) => None,
         }
     }

@@ -66,6 +66,16 @@ pub(super) fn answer(asked: &Asked, replica: &Replica, rng: &mut SeededRng) -> R
             real.push(usurp(header, &last, replica, rng));
             Response::Handovers(real)
         }
+        // A chain of its own, in which every header names the one before.
+        (Request::GetAncestors { .. }, Response::Ancestors(mut headers), _) => {
+            let mut parent = None;
+            for header in &mut headers {
+                header.root = keccak256(THIEF);
+                header.parent = parent.unwrap_or(header.parent);
+                parent = Some(header.hash());
+            }
+            Response::Ancestors(headers)
+        }
         (Request::GetChunks { wanted, bytes }, own, _) => {
             let mut recent = replica.recent().map(|(signed, block)| (&signed.header, block));
             let Some((header, block)) = recent.find(|it| it.0.number == wanted.number) else {

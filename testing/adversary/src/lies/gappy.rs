@@ -47,6 +47,7 @@ fn edit_items(
         Response::Blocks(blocks) => shuffle(blocks, rng)?,
         Response::Chunks(reply) => shuffle(&mut reply.chunks, rng)?,
         Response::Handovers(handovers) => shuffle(handovers, rng)?,
+        Response::Ancestors(headers) => shuffle(headers, rng)?,
         Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,
     };
     Some((misbehaviour, response))

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, Header};
+use larkspur_chain::BlockRef;
 use larkspur_chain::rlp::put_list;
 use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Request, Response};
@@ -152,7 +153,7 @@ fn any_request(rng: &mut SeededRng) -> Request {
     let root = B256::from(rng.random::<[u8; 32]>());
     let span = Span { first: Span::ALL.last, last: Span::ALL.first };
     let bytes = pick(&[0, u64::MAX], rng);
-    match rng.random_range(0..6) {
+    match rng.random_range(0..7) {
         0 => Request::GetAccountRange { root, span, bytes, known: 0 },
         1 => Request::GetStorageRanges { root, accounts: Vec::new(), span, bytes, known: 0 },
         2 => Request::GetByteCodes { hashes: vec![root; 3], bytes },
@@ -161,6 +162,7 @@ fn any_request(rng: &mut SeededRng) -> Request {
             let sketches = vec![(Tree::Storage(root), rng.random::<[u8; 40]>().into()); 3];
             Request::GetTrieDiffs { root, salt: u8::MAX, sketches, bytes }
         }
+        5 => Request::GetAncestors { block: BlockRef { number: bytes, hash: root }, bytes },
         _ => Request::GetBlocks { first: u64::MAX, count: u32::MAX, bytes },
     }
 }

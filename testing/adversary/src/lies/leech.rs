@@ -124,6 +124,9 @@ impl KnownContracts {
             _ if replica.validators().change() && rng.random() => {
                 ("floods of handovers", Request::GetHandovers { first: 0, bytes })
             }
+            _ if let Some(newest) = replica.newest().filter(|_| rng.random_ratio(1, 4)) => {
+                ("floods of ancestors", Request::GetAncestors { block: newest.block_ref(), bytes })
+            }
             _ if let Some(wanted) = newest_chunks(replica).filter(|_| rng.random()) => {
                 ("floods of chunks", Request::GetChunks { wanted, bytes })
             }

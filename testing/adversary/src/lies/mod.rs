@@ -412,6 +412,9 @@ fn from_other_root(
         Request::GetHandovers { first, bytes } => {
             Request::GetHandovers { first: first.checked_sub(1).unwrap_or(1), bytes }
         }
+        Request::GetAncestors { block, bytes } => {
+            Request::GetAncestors { block: replica.heard(block)?.parent_ref()?, bytes }
+        }
         ref request if request.is_for_pieces() => {
             let mut others =
                 Vec::from_iter(replica.roots().iter().map(|it| replica.renamed(request, it)));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use alloy_primitives::{B256, Bytes, keccak256};
-use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
+use larkspur_chain::{Block, BlockRef, Header, SignedHeader, TrustedHeader, ancestors};
 use larkspur_state::Validators;
 use larkspur_store::{Reader, Result, Store, View};
 use larkspur_trie::{NodeName, Path, Tree};
@@ -21,6 +21,8 @@ pub struct Replica {
     newest: Option<TrustedHeader>,
     /// The handovers that it has heard of, by the epoch that each ended.
     handovers: BTreeMap<u64, TrustedHeader>,
+    /// Every real header that it has heard of.
+    heard: BTreeMap<BlockRef, Header>,
     validators: Validators,
 }
 
@@ -35,6 +37,7 @@ impl Replica {
             recent: VecDeque::new(),
             newest: None,
             handovers: BTreeMap::new(),
+            heard: BTreeMap::new(),
             validators,
         }
     }
@@ -70,8 +73,14 @@ impl Replica {
         self.newest.as_ref()
     }
 
+    /// The real header of `block`, if it has heard of that.
+    pub(super) fn heard(&self, block: BlockRef) -> Option<Header> {
+        self.heard.get(&block).copied()
+    }
+
     /// Notes a header.
     pub fn hear(&mut self, header: &TrustedHeader) {
+        self.heard.insert(header.block_ref(), **header);
         if header.is_handover() {
             self.handovers.insert(header.epoch, header.clone());
         }
@@ -125,6 +134,7 @@ impl Replica {
     ) -> Result<()> {
         let prepared = self.store.prepare(&[step])?;
         self.store.commit(prepared, header.clone())?;
+        self.heard.insert(header.block_ref(), **header);
         self.newest = Some(header.clone());
         self.recent.pop_back();
         self.recent.push_back((header.signed().clone(), bytes));
@@ -136,6 +146,10 @@ impl Replica {
         if let Request::GetHandovers { first, bytes } = *request {
             let known = (first..=u64::MAX).map_while(|epoch| self.handovers.get(&epoch));
             return Response::handovers(known, bytes);
+        }
+        if let Request::GetAncestors { block, bytes } = *request {
+            let count = Request::ancestor_count(bytes);
+            return Response::Ancestors(ancestors(block, count, |block| self.heard(block)));
         }
         if let Request::GetChunks { wanted, bytes } = request {
             let recent = self.recent.iter().map(|(signed, block)| (&signed.header, block));

@@ -66,6 +66,7 @@ fn a_trickle_is_one_item_at_once() {
         Response::Blocks(blocks) => blocks.len(),
         Response::Chunks(reply) => reply.chunks.len(),
         Response::Handovers(handovers) => handovers.len(),
+        Response::Ancestors(headers) => headers.len(),
     };
     all(Behaviour::Trickle, |it| it.plan.after.is_zero() && items(it.response()) == 1);
 }

@@ -68,6 +68,7 @@ fn assert_proves_nothing(response: Response) {
         | Response::Blocks(_)
         | Response::AccessLists(_)
         | Response::Chunks(_)
+        | Response::Ancestors(_)
         | Response::Handovers(_) => {}
     }
 }

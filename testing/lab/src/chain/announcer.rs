@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use larkspur_adversary::lies::answer_with_chunks;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{BlockRef, Header, TrustedHeader, ancestors};
 use larkspur_net::{Contact, Event, NetworkHandle, PeerId};
 use larkspur_state::recipients::{Recipients, Role, Step};
 use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response, WantedChunks};
@@ -41,6 +41,8 @@ pub(super) struct Announcer {
     validators: Validators,
     /// The handover that ended each epoch.
     handovers: Vec<TrustedHeader>,
+    /// Every header that it has announced.
+    headers: HashMap<BlockRef, Header>,
 }
 
 impl Announcer {
@@ -58,6 +60,7 @@ impl Announcer {
             peers: HashMap::new(),
             recent: VecDeque::new(),
             handovers: Vec::new(),
+            headers: HashMap::new(),
             retained: chain.retained_roots as usize,
             validators,
         }
@@ -99,6 +102,7 @@ impl Announcer {
     /// A producer that has started again tells of blocks that are known already.
     fn add(&mut self, made: Made) {
         self.keep_if_handover(&made.0);
+        self.headers.insert(made.0.block_ref(), *made.0);
         if made.0.number > self.head() {
             self.recent.push_back(made);
             self.recent.drain(..self.recent.len().saturating_sub(self.retained));
@@ -174,6 +178,10 @@ impl Announcer {
             let answer = match request {
                 Request::GetHandovers { first, bytes } => {
                     Response::handovers(self.handovers.iter().skip(first as usize), bytes)
+                }
+                Request::GetAncestors { block, bytes } => {
+                    let find = |block| self.headers.get(&block).copied();
+                    Response::Ancestors(ancestors(block, Request::ancestor_count(bytes), find))
                 }
                 Request::GetChunks { wanted, bytes } => self.chunks(&wanted, bytes),
                 _ => Response::refusal(&request),

@@ -75,7 +75,7 @@ impl Prober {
             return None;
         };
         let deadline = Instant::now() + TIMEOUT;
-        let has_pieces = info.protocols.iter().any(|it| it == "lark/2");
+        let has_pieces = info.protocols.iter().any(|it| it.starts_with("lark/") && it != "lark/1");
         Some(Call { has_pieces, network: &self.network, peer, events, deadline, next_id: 0 })
     }
 }

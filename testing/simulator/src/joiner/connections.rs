@@ -60,6 +60,9 @@ impl Joiner {
                 EngineEvent::Connected(link, Connection { lark, subnet, dialled: !inbound }),
                 env,
             );
+            if lark {
+                self.tell(EngineEvent::SpeaksLark3(link), env);
+            }
             self.poll_within(POLL_AFTER_CHANGE, env);
         }
         is_admitted

@@ -60,6 +60,7 @@ impl Running {
         let connection =
             larkspur_sync::Connection { lark: true, subnet: host.subnet(), dialled: !inbound };
         self.process.tell(EngineEvent::Connected(peer, connection));
+        self.process.tell(EngineEvent::SpeaksLark3(peer));
         self.process.tell(EngineEvent::HandshakeTime(peer, env.wires.ack(socket).min_rtt * 2));
         true
     }

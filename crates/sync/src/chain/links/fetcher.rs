@@ -1,0 +1,231 @@
+//! Getting the headers that link two blocks: from the node's own header log, and else from peers.
+//!
+//! Both are asked in the same way, for the headers that end at a hash, and both answers are checked by that hash.
+
+use std::time::Duration;
+
+use larkspur_chain::{BlockRef, Header, Relation, TrustedHeader};
+use larkspur_store::HEADER_FILE_NUMBERS;
+use larkspur_wire::{MAX_ANCESTORS, PeerId, Raw};
+use parking_lot::Mutex;
+
+use super::asks::{Asks, FalseHeaders, Gap};
+use super::lines::dense_from;
+use super::logging::Logging;
+use super::wants::Wants;
+use crate::chain::Chain;
+use crate::config::{Config, LISTENING};
+use crate::event::{Action, Job};
+use crate::jobs::LoggedHeaders;
+use crate::peers::Peers;
+use crate::resume::Resume;
+
+/// The state of all that.
+#[derive(Debug, Default)]
+pub(crate) struct LinkFetcher {
+    /// A decision that only reads the chain can still want a link.
+    wants: Mutex<Wants>,
+    asks: Asks,
+    logging: Logging,
+    /// The gaps that the log and all peers lacked at the last step.
+    lacked: Vec<Gap>,
+    /// A block from which the log should reach the base, and may not. Nothing waits for that.
+    unlogged_from: Option<BlockRef>,
+    /// The last base, which outlasts an opening of the store.
+    base: Option<TrustedHeader>,
+}
+
+impl Chain {
+    /// Has headers fetched until `lower` and `upper` are related. Call it at each step for as long as that matters.
+    pub(crate) fn want_link(&self, lower: BlockRef, upper: BlockRef) {
+        if self.gap(lower, upper).is_some() {
+            self.links.wants.lock().insert(lower.min(upper), lower.max(upper));
+        }
+    }
+
+    /// Whether the two are not related, though every peer that could link them has had its chance since they were
+    /// [wanted](Self::want_link). The fetcher goes on trying.
+    pub(crate) fn is_link_unfillable(&self, lower: BlockRef, upper: BlockRef) -> bool {
+        self.gap(lower, upper).is_some_and(|gap| {
+            self.links.lacked.contains(&gap) || self.links.wants.lock().is_overdue(lower.min(upper))
+        })
+    }
+
+    fn gap(&self, block: BlockRef, other: BlockRef) -> Option<Gap> {
+        let Relation::Unlinked(top) = self.relate(block, other) else { return None };
+        let lower = block.number.min(other.number);
+        Some(Gap { top, lower, is_recent: lower + 1 >= self.headers().oldest_number() })
+    }
+
+    /// Whether a reply with headers is expected at any moment.
+    pub(crate) fn is_fetching_links(&self) -> bool {
+        self.links.asks.is_waiting()
+    }
+
+    /// The requests and the job for the header log that are due. Only a store that `is_open` can run a job.
+    pub(crate) fn fetch_links(
+        &mut self,
+        peers: &mut Peers,
+        is_open: bool,
+        config: &Config,
+        now: Duration,
+    ) -> Vec<Action> {
+        if config.network.validators.is_empty() {
+            return Vec::new();
+        }
+        self.review_move(config);
+        self.want_own_links();
+        let may_ask = is_open && !self.links.logging.is_full();
+        let mut gaps = Vec::new();
+        let could_answer = may_ask && peers.all().next().is_some();
+        self.links.wants.lock().advance(now, could_answer, |lower, upper| {
+            self.gap(lower, upper).inspect(|gap| gaps.push(*gap)).is_some()
+        });
+        gaps.dedup();
+
+        let LinkFetcher { asks, logging, lacked, .. } = &mut self.links;
+        asks.review(&gaps, peers, now);
+        let mut actions = Vec::new();
+        if is_open && let Some(job) = logging.take_job(&gaps, now) {
+            actions.push(Action::Run(Job::HeaderLog(job)));
+        }
+        for gap in gaps.iter().filter(|gap| may_ask && !logging.may_soon_fill(**gap, now)) {
+            let requests = asks.ask(*gap, peers, now).into_iter();
+            actions.extend(requests.map(|(peer, raw)| Action::Send(peer, raw)));
+        }
+        // The other peers that were dialled with the first must have had the time to connect.
+        let has_peers = could_answer && peers.since_first(now) >= Some(LISTENING);
+        gaps.retain(|gap| has_peers && logging.lacks(gap.top) && asks.do_all_lack(*gap, peers));
+        *lacked = gaps;
+        actions
+    }
+
+    /// Takes in the newest headers of the log of a store that has just been opened.
+    pub(in crate::chain) fn resume_links(&mut self, resume: &Resume) {
+        self.links.logging.on_opened();
+        if let Some(base) = resume.held.position.base().filter(|base| base.is_signed()) {
+            self.add_links(&resume.logged_headers, base.block_ref());
+            self.links.unlogged_from = self.links.unlogged_from.or(resume.oldest_held);
+        }
+    }
+
+    /// Keeps the link of a signed header that has been taken in, for when it has left the window.
+    pub(crate) fn note_link(&mut self, header: &TrustedHeader) {
+        if !self.known.lines.has_parent_of(header.block_ref()) {
+            self.add_links(&[**header], header.block_ref());
+        }
+        if self.base().is_none_or(|base| header.number > base.number) {
+            self.links.logging.on_heard(header.block_ref(), **header);
+        }
+    }
+
+    fn add_links(&self, run: &[Header], newest: BlockRef) {
+        let wanted = self.links.wants.lock().pairs().into_iter().flat_map(<[BlockRef; 2]>::from);
+        let mut in_use = Vec::from_iter(wanted.map(|block| block.number..=block.number));
+        // Held roots lie below the base, and the next blocks above it.
+        let window = self.headers().retained();
+        in_use.extend(
+            self.base().map(|it| it.number.saturating_sub(window)..=*dense_from(it.number).end()),
+        );
+        self.known.lines.add(run, newest, &in_use);
+    }
+
+    /// Has the log follow the base, if that has moved.
+    fn review_move(&mut self, config: &Config) {
+        let Some(base) = self.base().filter(|it| self.links.base.as_ref() != Some(it)).cloned()
+        else {
+            return;
+        };
+        let left = self.links.base.replace(base.clone());
+        let known = &self.known;
+        let first_with_block = known.stored.before(&base).start;
+        self.links.logging.on_moved(base.block_ref(), |block| {
+            let is_passed_over = left.is_some() && block.number < first_with_block;
+            is_passed_over && known.relate(block, base.block_ref()) == Relation::Ancestor
+        });
+        let Some(left) = left else { return };
+        let unlogged_from = match self.relate(left.block_ref(), base.block_ref()) {
+            Relation::Ancestor | Relation::Same | Relation::Descendant => None,
+            Relation::Unlinked(_) if left.number < base.number => Some(left.block_ref()),
+            // The network has been restarted from an earlier block, and the log has the chain that was given up.
+            _ if left.handover != base.handover => {
+                let number = left.number.min(base.number).saturating_sub(MAX_ANCESTORS as u64);
+                Some(BlockRef { number, ..left.block_ref() })
+            }
+            _ => None,
+        };
+        self.links.unlogged_from =
+            [self.links.unlogged_from, unlogged_from].into_iter().flatten().min();
+        if let Some(period) = config.network.trust_period
+            && left.number / HEADER_FILE_NUMBERS < base.number / HEADER_FILE_NUMBERS
+        {
+            let period_ms = u64::try_from(period.as_millis()).unwrap_or(u64::MAX);
+            let newest_ms = base.timestamp_ms.min(self.known.unix_ms);
+            self.links.logging.expire(newest_ms.saturating_sub(period_ms), base.block_ref());
+        }
+    }
+
+    /// Wants the links that the log lacks below the base, until no peer has them.
+    fn want_own_links(&mut self) {
+        let Some((from, base)) = self.links.unlogged_from.zip(self.base()) else { return };
+        let base = base.block_ref();
+        if self.gap(from, base).is_none() || self.is_link_unfillable(from, base) {
+            self.links.unlogged_from = None;
+        } else {
+            self.want_link(from, base);
+        }
+    }
+
+    pub(crate) fn on_logged_headers(&mut self, LoggedHeaders(read): LoggedHeaders) {
+        let lacked = read.as_ref().filter(|(_, run)| run.is_empty()).map(|(block, _)| *block);
+        self.links.logging.on_done(lacked);
+        if let Some((newest, run)) = read {
+            self.take_run(&run, newest);
+        }
+    }
+
+    pub(crate) fn on_lark_3(&mut self, peer: PeerId) {
+        self.links.asks.on_lark_3(peer);
+    }
+
+    pub(in crate::chain) fn stop_asking_for_links(&mut self, peer: PeerId) {
+        self.links.asks.remove_peer(peer);
+    }
+
+    /// Whether the reply of `peer` with this `id` is for [`Self::on_links`].
+    pub(crate) fn awaits_links(&self, peer: PeerId, id: u64) -> bool {
+        self.links.asks.awaits(peer, id)
+    }
+
+    pub(crate) fn on_links(
+        &mut self,
+        peer: PeerId,
+        id: u64,
+        raw: &Raw,
+        now: Duration,
+    ) -> Result<(), FalseHeaders> {
+        let Some((newest, run)) = self.links.asks.on_reply(peer, id, raw, now)? else {
+            return Ok(());
+        };
+        if self.take_run(&run, newest)
+            && let Some(base) = self.base().map(TrustedHeader::block_ref)
+        {
+            // Up to the base the log is of the node's own chain, and a rival must not displace that.
+            let highest_below = run.iter().rfind(|header| header.number <= base.number);
+            let is_own = highest_below.is_some_and(|header| {
+                matches!(self.relate(header.block_ref(), base), Relation::Ancestor | Relation::Same)
+            });
+            self.links.logging.save(run.into_iter().filter(|it| is_own || it.number > base.number));
+        }
+        Ok(())
+    }
+
+    /// Takes in a `run` that ends at `newest`. Returns whether it leads further down than was known.
+    fn take_run(&mut self, run: &[Header], newest: BlockRef) -> bool {
+        let parent = run.first().and_then(Header::parent_ref);
+        let Some(gap) = parent.and_then(|parent| self.gap(parent, newest)) else { return false };
+        self.add_links(run, newest);
+        self.links.wants.lock().on_headers(gap.count(run.len()));
+        true
+    }
+}
