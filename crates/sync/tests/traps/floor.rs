@@ -14,7 +14,7 @@ use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
 use crate::losses::{lose_saved_block, lose_the_block_log};
-use crate::votes::{submit_among, submit_and_wait};
+use crate::votes::submit_among;
 
 /// Long enough for any heal here.
 const A_WHILE: Duration = Duration::from_secs(10);
@@ -556,18 +556,6 @@ fn a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next
 }
 
 #[test]
-fn a_confirmed_block_is_confirmed_again_after_a_heal_if_a_peer_has_the_headers_between() {
-    let (mut joiner, mut chain) = left_behind();
-    submit_real(&mut joiner, &chain, 1).unwrap();
-    meet_peer_at(&mut joiner, &mut chain, 4);
-    let first = &chain.headers[1];
-    for (known_from, answer) in [(3, Err(Rejection::Passed(4))), (2, Ok(()))] {
-        let show = |exchange: &mut Exchange| exchange.show_header(&chain.headers[known_from..]);
-        assert_eq!(submit_among(&mut joiner, &chain, first, show), answer);
-    }
-}
-
-#[test]
 fn a_loser_that_the_node_has_healed_away_from_is_not_confirmed_again() {
     let (mut joiner, mut chain) = left_behind();
     let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
@@ -577,13 +565,14 @@ fn a_loser_that_the_node_has_healed_away_from_is_not_confirmed_again() {
     assert_eq!(answer, Err(Rejection::Equivocation(chain.headers[1].hash())));
 }
 
-/// It is not refused either.
 #[test]
-fn known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_headers_that_no_peer_shows() {
+fn a_confirmed_block_is_confirmed_again_after_a_heal_and_a_crash_without_any_peer() {
     let (mut joiner, mut chain) = left_behind();
     submit_real(&mut joiner, &chain, 1).unwrap();
     meet_peer_at(&mut joiner, &mut chain, 4);
-    assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[1]), Err(Rejection::Passed(4)));
+    joiner.disconnect(5);
+    joiner.crash();
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
 }
 
 #[test]

@@ -90,7 +90,8 @@ fn stale_peers_refusers_and_leeches_serve_no_new_root() {
 #[test]
 fn a_corrupt_peer_alters_every_answer_in_every_way() {
     let misbehaviours = all(Behaviour::Corrupt, |it| !it.is_right());
-    let parts = ["blocks", "codes", "diffs", "keys", "proof nodes", "trie nodes", "values"];
+    let parts =
+        ["blocks", "codes", "diffs", "headers", "keys", "proof nodes", "trie nodes", "values"];
     assert_eq!(misbehaviours, parts.map(|part| format!("altered {part}")));
 }
 
@@ -191,7 +192,7 @@ fn a_leech_asks_for_what_a_server_really_has() {
         assert_eq!((raw.class(), request.bytes()), (Ok(Class::Request), u64::MAX));
         assert!(request.root().is_none() || !replica.answer(&request, encoding).is_refusal());
     }
-    assert_eq!(liar.tally().len(), 9);
+    assert_eq!(liar.tally().len(), 10);
 }
 
 #[test]
