@@ -36,6 +36,9 @@ pub struct Network {
     /// What to say to Ethereum clients, if any are to be our peers.
     #[serde(default)]
     pub eth: Option<EthChain>,
+    /// The forks of an Ethereum chain, in order, for contract calls. A public network needs none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forks: Vec<EthFork>,
     /// Where the chain began. `larkspur init` adds it to the file.
     #[serde(default)]
     pub genesis: Option<Genesis>,
@@ -105,6 +108,19 @@ pub struct EthChain {
     /// The number and hash of the block to announce as our newest; the genesis if left out.
     #[serde(default)]
     pub latest: Option<(u64, B256)>,
+}
+
+/// A fork of an Ethereum chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EthFork {
+    /// The name of its rules, as `--evm-fork` takes them. No call runs under one that this release does not know.
+    pub name: String,
+    /// The timestamp from which it holds, in seconds since 1970.
+    pub time: u64,
+    /// The `baseFeeUpdateFraction` of blob gas. If left out, it is what mainnet had when that fork began.
+    #[serde(default)]
+    pub blob_fraction: Option<u64>,
 }
 
 /// Why a network file cannot be used.
@@ -202,6 +218,10 @@ impl Network {
         rule(distinct <= MAX_VALIDATORS, "validators", "must have at most 256 addresses")?;
         let outlasts_a_root = self.trust_period.is_none_or(|period| period > self.root_interval);
         rule(outlasts_a_root, "trust_period", "must be longer than `root_interval`")?;
+        let are_in_order = self.forks.is_sorted_by(|fork, next| fork.time < next.time);
+        rule(are_in_order, "forks", "must each have a later `time` than the one before")?;
+        let has_zero = self.forks.iter().any(|fork| fork.blob_fraction == Some(0));
+        rule(!has_zero, "forks", "must not have a `blob_fraction` of 0")?;
         let Epoch { number, handover, .. } = self.epoch();
         rule(
             (number == 0) == handover.is_zero(),

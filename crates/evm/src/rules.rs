@@ -50,6 +50,11 @@ impl Fork {
         Precompiles::new(PrecompileSpecId::from_spec_id(self.spec()))
     }
 
+    /// Whether its headers have the fields that `header` has.
+    pub fn fits(self, header: &Header) -> bool {
+        Self::with_fields_of(header).contains(&self)
+    }
+
     /// The forks whose headers have the fields that `header` has.
     fn with_fields_of(header: &Header) -> &'static [Self] {
         if !header.difficulty.is_zero() || header.base_fee_per_gas.is_none() {

@@ -4,7 +4,7 @@
 //! source sent, nor any part of the URL.
 
 /// Why the source gave nothing. Each message continues a sentence whose subject is the source.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says what its case means")]
 pub enum SourceError {
     #[error("does not answer: {0}")]
@@ -41,10 +41,21 @@ pub enum SourceError {
     SlowToLink(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]
     Behind { now: u64, before: u64 },
-    #[error("names heads of two branches, blocks {ours} and {rival}: the next block will decide")]
-    Disagrees { ours: u64, rival: u64 },
-    #[error("has backends that differ on the fork of block {0}")]
-    TwoForks(u64),
+    #[error(
+        "names block {now} of an older branch than that of block {ours}: a newer block will decide"
+    )]
+    OlderBranch { now: u64, ours: u64 },
+    #[error(
+        "is on a chain without block {0}, which this node has given as finalized. Bring the source back to \
+         that chain, or if its chain is the right one, start the node with --forget-finalized {1}"
+    )]
+    LeavesFinalized(u64, alloy_primitives::B256),
+    #[error("gives a header of block {0} whose fields do not have its hash")]
+    AlteredHeader(u64),
+    #[error("names block {0}, which is too far from our head to be linked")]
+    TooFarToLink(u64),
+    #[error("has another block 0 than the `genesis` of the network file")]
+    OtherGenesis,
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

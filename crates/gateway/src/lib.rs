@@ -4,9 +4,18 @@
 //! that head, or it is an error. Nothing here has a clock, a thread or a socket.
 
 mod error;
+mod forks;
+mod handshake;
 mod header;
+mod heads;
 mod upstream;
 
 pub use error::SourceError;
+pub use forks::{ForkList, NoRules, forks_to_list};
+pub use handshake::{DESCRIPTION_METHOD, Description};
 pub use header::{hashed_header, vouched_header};
+pub use heads::{
+    BlockRef, Call, Canonical, Due, Follower, FollowerConfig, FollowerNotes, FollowerStatus, Tag,
+    tagged_block,
+};
 pub use upstream::Upstream;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
+use larkspur_gateway::{BlockRef, SourceError, Tag, Upstream};
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
@@ -27,6 +28,20 @@ pub enum SubmitError {
     /// This node cannot check it against its parent, and names the block that it needs next.
     #[error("neither confirmed nor refused: {0}. {GO_ON}")]
     Unchecked(String),
+}
+
+/// Why a node cannot say which block is `safe` or `finalized`.
+#[derive(Debug, thiserror::Error)]
+pub enum TagError {
+    /// Its store is not open.
+    #[error("the node is starting")]
+    Starting,
+    /// The root source gave nothing that can be linked to the head.
+    #[error(transparent)]
+    Source(#[from] SourceError),
+    /// The block could not be saved.
+    #[error(transparent)]
+    Store(#[from] larkspur_store::Error),
 }
 
 /// A block before a head.
@@ -103,15 +118,19 @@ pub trait Backend: Send + Sync {
         None
     }
 
-    /// What its root source has said of the chain's forks.
+    /// The forks of its root source's chain.
     fn forks(&self) -> Forks {
         Forks::default()
     }
 
-    /// By how many blocks a backend of its root source has lately been behind, if that is far and no probe shows
-    /// which answers are that backend's.
-    fn hidden_lag(&self) -> Option<u64> {
-        None
+    /// The highest block of its chain that a root source has given this `tag`, now or before, if the source has one.
+    /// That is on the disk when this returns.
+    fn tagged_block(
+        &self,
+        _tag: Tag,
+        _upstream: &dyn Upstream,
+    ) -> Result<Option<BlockRef>, TagError> {
+        Ok(None)
     }
 
     /// Whether it would be synced, but has yet to link its root source's new head to its own.

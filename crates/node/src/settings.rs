@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use clap::builder::TypedValueParser;
 use clap::error::ErrorKind;
-use clap::{Arg, ArgAction, Command, Parser, value_parser};
+use clap::{Arg, Command, Parser, value_parser};
 use larkspur_evm::Fork;
 use larkspur_net::NodeUrl;
 use larkspur_sync::RollForward;
@@ -45,10 +45,14 @@ pub struct Settings {
     #[arg(value_parser = |url: &str| url.parse::<NodeUrl>().map(|_| url.to_owned()))]
     pub peers: Vec<String>,
 
-    /// One Ethereum JSON-RPC endpoint, http or https, to trust for roots in place of signed headers
-    // Appending keeps a second value, which the command line can then refuse.
-    #[arg(long, value_name = "URL", value_parser = SecretUrl, action = ArgAction::Append)]
-    pub root_source: Option<Uri>,
+    /// An Ethereum JSON-RPC endpoint, http or https, to trust for its head in place of signed headers; may be
+    /// repeated, in order of preference
+    #[arg(long, value_name = "URL", value_parser = SecretUrl, value_delimiter = ' ')]
+    pub root_source: Vec<Uri>,
+
+    /// Follow the root source although its chain lacks this block, which the node has given as finalized
+    #[arg(long, value_name = "HASH")]
+    pub forget_finalized: Option<alloy_primitives::B256>,
 
     /// The most peers to keep, those that join from us included
     #[arg(long, value_name = "N", default_value = "150")]

@@ -37,6 +37,8 @@ pub struct Status {
     /// How many more roots it would hold with more `--memory`, if the store were not near its
     /// size limit, or if it had not applied blocks together to catch up.
     pub roots_given_up: u64,
+    /// Which root source is in use, by its place in the list from 1 on.
+    pub root_source: Option<u64>,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,
     /// Whether it would confirm the next block from a validator.

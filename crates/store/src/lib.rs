@@ -53,9 +53,7 @@ mod shared;
 mod store;
 mod write;
 
-pub use block_log::{
-    Abandoned, ChainNotes, Highest, OpenBlock, SavedBlock, Skip, SourceNotes, Tagged,
-};
+pub use block_log::{ChainNotes, Highest, OpenBlock, SavedBlock, Skip, SourceNotes, Tagged};
 pub use bodies::decode_block;
 pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};

@@ -142,7 +142,6 @@ impl Engine {
         self.chain.restore_own_headers();
         self.chain.restore_saved_blocks();
         self.chain.review_early_blocks();
-        self.chain.review_branch();
         self.chain.review_hearing();
         self.review_fellows();
         self.rebuild_nodes();

@@ -47,6 +47,7 @@ impl Validators {
             trust_period: chain.handover_every.map(|_| TRUST_PERIOD),
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
+            forks: Vec::new(),
             handovers: Vec::new(),
             eth: None,
             // The seed stands for the first state, which not every machine of a run makes.

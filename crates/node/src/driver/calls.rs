@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
+use larkspur_gateway::{BlockRef, Tag, Upstream};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Rejection, TICK};
@@ -16,8 +17,8 @@ use tracing::warn;
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
 use crate::{
-    Backend, Equivocation, HeadLog, OperatorsWord, Peer, Reason, Status, SubmitError, VERSION,
-    Voting, WordRefused,
+    Backend, Equivocation, HeadLog, OperatorsWord, Peer, Reason, Status, SubmitError, TagError,
+    VERSION, Voting, WordRefused,
 };
 
 /// How long a validator's call waits for its block to be applied.
@@ -84,6 +85,7 @@ impl Backend for Node {
             unbroken_from: held.last().map(|head| unbroken_from(head, &ancestors)),
             head,
             voting: report.voting,
+            root_source: self.root_sources().and_then(|it| Some(it.place_in_use()? as u64 + 1)),
             network: self.network.id,
             epoch: validators.newest_epoch(),
             trust_left_seconds: trust_period
@@ -127,8 +129,7 @@ impl Backend for Node {
             if self.shared.store.synced(Now::unix_ms()).is_none() {
                 return self.why_not_synced();
             }
-            let trouble = self.shared.source_trouble.lock().clone();
-            trouble.map_or(Reason::CatchingUp, Reason::RootSource)
+            self.shared.source_state.lock().reason().unwrap_or(Reason::CatchingUp)
         })
     }
 
@@ -178,13 +179,17 @@ impl Backend for Node {
         self.shared.forks.clone()
     }
 
-    fn hidden_lag(&self) -> Option<u64> {
-        self.shared.source_lag.lock().hidden(Instant::now())
+    fn tagged_block(
+        &self,
+        tag: Tag,
+        upstream: &dyn Upstream,
+    ) -> Result<Option<BlockRef>, TagError> {
+        super::root_source::tagged_block(&self.shared, tag, upstream)
     }
 
     fn is_linking_head(&self) -> bool {
         self.shared.source_limit().is_none()
-            && self.shared.source_trouble.lock().is_none()
+            && self.shared.source_state.lock().trouble.is_none()
             && self.shared.store.synced(Now::unix_ms()).is_some()
     }
 

@@ -127,7 +127,7 @@ pub(super) fn named_peers(
 /// A root source's timestamps are whole seconds, so its newest block may seem a second old. On a chain with
 /// many blocks a second, its roots are therefore fresh for two seconds.
 fn fresh_intervals(network: &Network, settings: &Settings) -> u32 {
-    if settings.root_source.is_none() || network.root_interval.as_secs() > 0 {
+    if settings.root_source.is_empty() || network.root_interval.as_secs() > 0 {
         return settings.fresh_intervals;
     }
     settings.fresh_intervals.max((2.0 / network.root_interval.as_secs_f64()).ceil() as u32)
@@ -135,7 +135,7 @@ fn fresh_intervals(network: &Network, settings: &Settings) -> u32 {
 
 pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> larkspur_net::Config {
     // A root source gives us an eth Status too.
-    let speaks_eth = network.eth.is_some() || settings.root_source.is_some();
+    let speaks_eth = network.eth.is_some() || !settings.root_source.is_empty();
     larkspur_net::Config {
         max_peers: settings.peer_slots(),
         descriptors: Descriptors::of_process().peers,
@@ -151,7 +151,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         eth: network.eth.map(|chain| eth_status::of(&chain, network.id)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its
         // address for 30 s. The root source tells us what the Status should be.
-        hold_dials: settings.root_source.is_some(),
+        hold_dials: !settings.root_source.is_empty(),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
     }
 }

@@ -1,42 +1,21 @@
-//! The Status that the eth handshake sends, from the network file or from the root source.
+//! The Status that the eth handshake sends, from the network file and, for what that leaves out, the root source.
 
 use std::time::Duration;
 use std::{io, thread};
 
-use alloy_primitives::{B256, FixedBytes, U64};
 use crossbeam_channel::{RecvTimeoutError, Sender, bounded};
-use larkspur_chain::EthChain;
+use larkspur_chain::{EthChain, Network};
+use larkspur_gateway::{Description, SourceError};
 use larkspur_net::NetworkHandle as Net;
 use larkspur_wire::eth;
-use serde::Deserialize;
-use serde_json::json;
 
-use crate::source_client::{Forks, SourceClient, SourceError};
+use crate::{Forks, RootSources};
 
 /// How soon a source that gave no answer is asked again. It is the shortest pause after HTTP 429.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After so many failures in a row it is asked only at each new head, and peers are dialled without its answer.
 const RETRIES: u64 = 4;
-
-/// The answer to `eth_config` (EIP-7910).
-#[derive(Deserialize)]
-struct Config {
-    current: Fork,
-    next: Option<Fork>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Fork {
-    fork_id: FixedBytes<4>,
-    activation_time: u64,
-}
-
-#[derive(Deserialize)]
-struct Genesis {
-    hash: B256,
-}
 
 /// The Status for `chain`, whose network id is `network_id` unless it names one. A node has no
 /// Ethereum block to give, so unless it is told otherwise it announces the genesis as its newest.
@@ -49,32 +28,32 @@ pub(super) fn of(chain: &EthChain, network_id: u64) -> eth::Status {
     eth::Status { network, genesis, fork_hash, fork_next, earliest, latest, latest_hash }
 }
 
-/// Asks `source` for the Status after each message on the channel that is returned, and lets `net`
+/// Asks the source in use for the Status after each message on the channel that is returned, and lets `net`
 /// dial once it has asked. This has a thread of its own, so that its calls delay no head.
 pub(super) fn keep_current(
-    source: SourceClient,
+    sources: RootSources,
     forks: Forks,
-    from_file: Option<EthChain>,
+    network: &Network,
     net: Net,
 ) -> io::Result<Sender<()>> {
     let (sender, new_heads) = bounded(1);
+    let (from_file, chain_id) = (network.eth, network.id);
+    let mut told =
+        Told { sources, forks, from_file, chain_id, description: Description::default() };
     let run = move || {
-        let mut told = Told::default();
+        let mut failures = 0;
         while new_heads.recv().is_ok() {
-            told.is_config_current = false;
+            let mut is_due = true;
+            let is_doubted = net.peers().is_empty();
             loop {
-                let is_unanswered = matches!(
-                    told.ask(&source, &forks),
-                    Err(SourceError::Unreachable(_) | SourceError::TimedOut(_))
-                );
-                let network_id = from_file.and_then(|it| it.network_id);
-                let chain = told.chain.map(|it| EthChain { network_id, ..it }).or(from_file);
-                if let Some(chain) = &chain {
-                    net.set_eth(of(chain, told.network_id.unwrap_or(source.chain_id)));
+                let asked = told.ask(&mut is_due, is_doubted);
+                if let Some(chain) = told.chain() {
+                    net.set_eth(of(&chain, chain_id));
                 }
-                told.failures = if is_unanswered { told.failures + 1 } else { 0 };
-                let asks_again = (1..=RETRIES).contains(&told.failures);
-                if !asks_again {
+                let is_unanswered =
+                    matches!(asked, Err(SourceError::Unreachable(_) | SourceError::TimedOut(_)));
+                failures = if is_unanswered { failures + 1 } else { 0 };
+                if !(1..=RETRIES).contains(&failures) {
                     net.start_dialling();
                     break;
                 }
@@ -88,61 +67,48 @@ pub(super) fn keep_current(
     Ok(sender)
 }
 
-/// The source's answers. Each is kept by itself, since a rate limit may never let all through in a row.
-#[derive(Default)]
 struct Told {
-    config: Option<Config>,
-    /// Whether that was asked for since the last new head.
-    is_config_current: bool,
-    chain: Option<EthChain>,
-    network_id: Option<u64>,
-    /// The rounds in a row in which a call got no answer.
-    failures: u64,
+    sources: RootSources,
+    forks: Forks,
+    from_file: Option<EthChain>,
+    chain_id: u64,
+    description: Description,
 }
 
 impl Told {
-    fn ask(&mut self, source: &SourceClient, forks: &Forks) -> Result<(), SourceError> {
-        let chain = self.ask_chain(source, forks);
-        let network_id = self.ask_network_id(source);
-        chain.and(network_id)
-    }
-
-    fn ask_chain(&mut self, source: &SourceClient, forks: &Forks) -> Result<(), SourceError> {
-        if !self.is_config_current {
-            if let Ok(config) = Config::deserialize(forks.ask(source)?) {
-                self.config = Some(config);
+    /// Asks for the forks if they are due, and for what is missing. While no peer takes our Status it is doubted, and
+    /// all that the source has said is asked for again: a backend of another chain may have said it.
+    fn ask(&mut self, are_forks_due: &mut bool, is_doubted: bool) -> Result<(), SourceError> {
+        let source = self.sources.in_use();
+        let known = &mut self.description;
+        let mut next = known.clone();
+        if *are_forks_due {
+            let new = Description::ask_forks(source)?;
+            *are_forks_due = false;
+            if self.forks.list.lock().describe(&new.config, self.chain_id) {
+                if !new.config.is_null() {
+                    next.config = new.config;
+                }
+                let is_kept = !is_doubted || known.chain().is_none();
+                next.genesis = new.genesis.or(known.genesis.filter(|_| is_kept));
+                next.network_id = new.network_id.or(known.network_id.filter(|_| is_kept));
             }
-            self.is_config_current = true;
         }
-        let Some(Config { current, next }) = &self.config else { return Ok(()) };
-        // A fork's id covers the genesis.
-        let genesis = match self.chain {
-            Some(chain) if chain.fork_hash == current.fork_id => chain.genesis,
-            _ => ask_genesis(source)?,
-        };
-        self.chain = Some(EthChain {
-            network_id: None,
-            genesis,
-            fork_hash: current.fork_id,
-            fork_next: next.as_ref().map_or(0, |fork| fork.activation_time),
-            latest: None,
-        });
-        Ok(())
+        if let Some(file) = self.from_file {
+            next.genesis = Some(file.genesis);
+            next.network_id = file.network_id.or(next.network_id);
+        }
+        let completed = next.complete(source);
+        next.genesis = next.genesis.or(known.genesis);
+        next.network_id = next.network_id.or(known.network_id);
+        *self.forks.description.lock() = Some(next.clone());
+        *known = next;
+        completed
     }
 
-    fn ask_network_id(&mut self, source: &SourceClient) -> Result<(), SourceError> {
-        if self.network_id.is_none() {
-            let told: U64 = source.call_on_our_chain("net_version", json!([]))?;
-            self.network_id = Some(told.to());
-        }
-        Ok(())
+    /// The file's fork id is out of date after the next fork, so the source's goes first.
+    fn chain(&self) -> Option<EthChain> {
+        let network_id = self.description.network_id;
+        self.description.chain().or(self.from_file.map(|it| EthChain { network_id, ..it }))
     }
-}
-
-fn ask_genesis(source: &SourceClient) -> Result<B256, SourceError> {
-    // A client that has pruned its old blocks still has their headers.
-    let genesis: Genesis = source
-        .call_on_our_chain("eth_getBlockByNumber", json!(["0x0", false]))
-        .or_else(|_| source.call_on_our_chain("eth_getHeaderByNumber", json!(["0x0"])))?;
-    Ok(genesis.hash)
 }

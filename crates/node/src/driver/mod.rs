@@ -120,7 +120,7 @@ pub struct Node {
 impl Node {
     /// Finds what in a network file alone would keep a node from starting now.
     pub fn check_network(network: &Network, settings: &Settings) -> Result<(), StartError> {
-        let has_validators = !network.validators.is_empty() && settings.root_source.is_none();
+        let has_validators = !network.validators.is_empty() && settings.root_source.is_empty();
         if has_validators && network.genesis.is_none() {
             return Err(StartError::NoGenesis);
         }
@@ -155,7 +155,7 @@ impl Node {
         abort_on_panic::install();
         Self::check(&network, &settings)?;
         settings.warn_of_limits();
-        let has_root_source = settings.root_source.is_some();
+        let has_root_source = !settings.root_source.is_empty();
         let (trust, history) =
             Trust::open(Arc::new(OsFileSystem), datadir.validators(), network, has_root_source);
         let network = trust.network().clone();
@@ -235,7 +235,13 @@ impl Node {
             node.spawn("server", move |_, net| server.run(role, &net))?;
         }
         if let Some(sources) = node.root_sources() {
-            root_source::start(sources, &node.network, node.shared.clone(), node.net.clone())?;
+            root_source::start(
+                sources,
+                &node.network,
+                &settings,
+                node.shared.clone(),
+                node.net.clone(),
+            )?;
         }
         Ok(node)
     }
@@ -271,7 +277,7 @@ impl Node {
     /// Disconnects, writes a last checkpoint, and returns when the store is closed.
     pub fn stop(&self) {
         if !self.shared.is_stopping() {
-            root_source::save_head(&self.shared);
+            root_source::save_notes(&self.shared).ok();
         }
         self.shared.stop();
         self.server.wake_all();

@@ -21,9 +21,6 @@ const STALLED_WRITE: Duration = Duration::from_secs(30);
 /// A change of peers or of the pivot can stop useful replies for a moment, but not for this long.
 const UNSERVED: Duration = Duration::from_secs(5);
 
-/// A root source looks up a header in milliseconds.
-const SLOW_LINK: Duration = Duration::from_secs(2);
-
 pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     if let Some(why) = shared.start_failure.lock().clone() {
         return Reason::StartFailed(why);
@@ -85,8 +82,8 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
     if !shared.trusts_anyone {
         return Some(Reason::NoValidators);
     }
-    if let Some(why) = shared.source_trouble.lock().clone() {
-        return Some(Reason::RootSource(why));
+    if let Some(reason) = shared.source_state.lock().reason() {
+        return Some(reason);
     }
     Some(match shared.chain.distrust(Now::unix_ms())? {
         Distrust::Expired(ago) => Reason::TrustExpired(ago),
@@ -97,11 +94,9 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
 
 /// Why the engine still has the `stale` head, if the root source has named another.
 fn newer_head_coming(shared: &Shared, stale: &TrustedHeader) -> Option<Reason> {
-    if shared.linking_since.lock().is_some_and(|since| since.elapsed() > SLOW_LINK) {
-        return Some(Reason::RootSource("it is slow to link its new head to ours".into()));
-    }
-    let awaited = (*shared.awaited_head.lock())?;
-    (awaited != stale.hash()).then_some(Reason::CatchingUp)
+    let state = shared.source_state.lock();
+    let is_coming = state.limit.is_none() || state.awaited.is_some_and(|it| it != stale.hash());
+    is_coming.then_some(Reason::CatchingUp)
 }
 
 /// Whether it is, or may be, our clock that keeps `head` from being fresh.

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use alloy_primitives::B256;
 use larkspur_chain::{Header, Network, TrustedHeader};
+use larkspur_gateway::Follower;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
@@ -19,12 +19,11 @@ use super::last_block::LastBlock;
 use super::offenders::Offenders;
 use super::own_delay::OwnDelay;
 use super::peer_clocks::PeerClocks;
-use super::root_source::{HeadToSave, Lag};
+use super::root_source::SourceState;
 use super::stopwatch::Stopwatch;
 use crate::disk_probe::DiskProbe;
-use crate::source_client::Forks;
 use crate::supervisor::Access;
-use crate::{HeadLog, Passed, RootSources, Settings};
+use crate::{Forks, HeadLog, Passed, RootSources, Settings};
 
 pub(super) struct Shared {
     pub inbox: Arc<Inbox>,
@@ -53,18 +52,11 @@ pub(super) struct Shared {
     pub last_block: LastBlock,
     pub root_sources: Option<RootSources>,
     pub forks: Forks,
-    pub source_lag: Mutex<Lag>,
-    /// Why the root source cannot be used, if it cannot.
-    pub source_trouble: Mutex<Option<String>>,
+    /// What follows the root sources, once the store is open.
+    pub follower: OnceLock<Mutex<Follower>>,
+    pub source_state: Mutex<SourceState>,
     /// Why no node can be started in place of this one, which has stopped.
     pub start_failure: Mutex<Option<String>>,
-    /// A head of the root source that may not descend from the engine's. Only the roots that
-    /// are known to lead to it are read.
-    pub awaited_head: Mutex<Option<B256>>,
-    /// The head of the root source that a restart must not forget, once its watcher has said which.
-    pub head_to_save: Mutex<Option<HeadToSave>>,
-    /// Since when the root source is being asked for the blocks before a new head.
-    pub linking_since: Mutex<Option<Instant>>,
     /// Told when the root at which the node is synced has changed.
     pub head_moved: watch::Sender<()>,
     /// Where each such root is noted, once the node is served over HTTP.
@@ -90,7 +82,7 @@ impl Shared {
             chain,
             freshness,
             large_block_bytes: large_block_bytes(settings),
-            trusts_anyone: !network.validators.is_empty() || settings.root_source.is_some(),
+            trusts_anyone: !network.validators.is_empty() || !settings.root_source.is_empty(),
             store: Arc::new(store),
             writing: Stopwatch::default(),
             checkpointing: Stopwatch::default(),
@@ -105,13 +97,10 @@ impl Shared {
             peer_clocks: Mutex::default(),
             last_block: LastBlock::default(),
             root_sources: RootSources::new(settings.root_source.clone()),
-            forks: Forks::default(),
-            source_lag: Mutex::default(),
-            source_trouble: Mutex::default(),
+            forks: Forks::new(network.forks.clone()),
+            follower: OnceLock::new(),
+            source_state: Mutex::default(),
             start_failure: Mutex::default(),
-            awaited_head: Mutex::default(),
-            head_to_save: Mutex::default(),
-            linking_since: Mutex::default(),
             head_moved: watch::Sender::new(()),
             head_log: OnceLock::new(),
             started: Instant::now(),
@@ -123,6 +112,10 @@ impl Shared {
         Now::since(self.started)
     }
 
+    pub(super) fn uptime(&self) -> Duration {
+        self.started.elapsed()
+    }
+
     pub(super) fn tell(&self, event: Event) {
         self.inbox.send(Input::Event(event));
     }
@@ -130,10 +123,8 @@ impl Shared {
     /// The highest number that may be read, by the root source's last word. There is none while its
     /// head is not among the engine's headers.
     pub(super) fn source_limit(&self) -> Option<u64> {
-        match *self.awaited_head.lock() {
-            Some(awaited) => self.chain.number_of(awaited),
-            None => Some(u64::MAX),
-        }
+        let state = self.source_state.lock();
+        state.limit.filter(|_| state.awaited.is_none_or(|it| self.chain.number_of(it).is_some()))
     }
 
     /// The newest root, if it may be read at this moment.

@@ -100,6 +100,11 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
             status.trust_left_seconds,
         ),
         ("trust_period_seconds", "The network's trust period.", status.trust_period_seconds),
+        (
+            "root_source",
+            "Which root source is in use, from 1 on.",
+            status.root_source.and_then(count),
+        ),
         ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
         ("epoch", "How often the set of validators has changed.", count(status.epoch)),
         (

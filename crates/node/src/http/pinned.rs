@@ -12,13 +12,15 @@ use axum::routing::get;
 use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
 use larkspur_evm::Fork;
+use larkspur_gateway::{BlockRef, Canonical, Tag, Upstream};
 use larkspur_store::{Reader, View};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
 use super::{Extras, metrics};
 use crate::source_client::{OwnChain, SourceClient, recorded_hash};
-use crate::{RootSources, VERSION};
+use crate::{RootSources, TagError, VERSION};
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
 
@@ -43,6 +45,8 @@ pub struct Pinned {
     state: View,
     extras: Extras,
     root_source: Option<SourceClient>,
+    root_sources: Option<RootSources>,
+    canonical: Mutex<Canonical>,
     evm_fork: Option<Fork>,
     commit: &'static str,
 }
@@ -60,8 +64,20 @@ impl Pinned {
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
         let own = PinnedChain { header: header.clone(), state: state.clone() };
+        let canonical = Mutex::new(Canonical::ending_at(&header));
+        let root_sources = root_source.clone();
         let root_source = root_source.map(|client| SourceClient::new(client, header.network, own));
-        Some(Self { reader, header, state, extras, root_source, evm_fork, commit })
+        Some(Self {
+            reader,
+            header,
+            state,
+            extras,
+            root_source,
+            root_sources,
+            canonical,
+            evm_fork,
+            commit,
+        })
     }
 
     pub(super) fn routes(self) -> Router {
@@ -126,6 +142,18 @@ impl StateSource for Pinned {
 
     fn root_source(&self) -> Option<SourceClient> {
         self.root_source.clone()
+    }
+
+    fn root_sources(&self) -> Option<RootSources> {
+        self.root_sources.clone()
+    }
+
+    fn tagged_block(
+        &self,
+        tag: Tag,
+        upstream: &dyn Upstream,
+    ) -> Result<Option<BlockRef>, TagError> {
+        Ok(larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?)
     }
 
     fn extras(&self) -> Option<&Extras> {

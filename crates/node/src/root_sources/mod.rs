@@ -3,17 +3,20 @@
 //! A source's URL may hold a key, which its refusals may quote in any form. So a source is named by its place in the
 //! list, and no error here repeats a word of what the source sent, nor any part of the URL.
 
+mod forks;
 mod refusals;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
 use larkspur_gateway::{SourceError, Upstream};
+use parking_lot::Mutex;
 use serde_json::Value;
 use ureq::http::Uri;
 
+pub use self::forks::Forks;
 use self::refusals::refusal;
 use crate::{CallError, RpcClient};
 
@@ -28,7 +31,8 @@ const FOLLOWERS_TURN: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct RootSources {
     sources: Arc<[RootSource]>,
-    in_use: Arc<AtomicUsize>,
+    /// The place of the source in use. If all are on other chains there is none, and this says which chain.
+    in_use: Arc<Mutex<Result<usize, SourceError>>>,
 }
 
 impl RootSources {
@@ -36,11 +40,28 @@ impl RootSources {
     pub fn new(urls: impl IntoIterator<Item = Uri>) -> Option<Self> {
         let source = |url| RootSource { client: RpcClient::new(url), is_reserved: false.into() };
         let sources: Arc<[_]> = urls.into_iter().map(source).collect();
-        (!sources.is_empty()).then(|| Self { sources, in_use: Arc::default() })
+        (!sources.is_empty()).then(|| Self { sources, in_use: Arc::new(Mutex::new(Ok(0))) })
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.sources.len()
+    }
+
+    pub(crate) fn at(&self, place: usize) -> &RootSource {
+        &self.sources[place]
+    }
+
+    pub(crate) fn place_in_use(&self) -> Option<usize> {
+        self.in_use.lock().as_ref().ok().copied()
+    }
+
+    pub(crate) fn set_in_use(&self, place: Result<usize, SourceError>) {
+        *self.in_use.lock() = place;
+    }
+
+    /// The source in use, or else the first.
     pub(crate) fn in_use(&self) -> &RootSource {
-        &self.sources[self.in_use.load(SeqCst)]
+        self.at(self.place_in_use().unwrap_or(0))
     }
 
     /// For how much longer a client's call would fail without reaching the source.
@@ -54,7 +75,7 @@ impl RootSources {
 
 impl Upstream for RootSources {
     fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
-        let source = self.in_use();
+        let source = self.at(self.in_use.lock().clone()?);
         if source.is_reserved.load(SeqCst) {
             return Err(source.explain(CallError::paused()));
         }
@@ -75,6 +96,11 @@ pub(crate) struct RootSource {
 }
 
 impl RootSource {
+    /// Keeps clients from it once it has asked for a pause, and for as long after that as the node links its head.
+    pub(crate) fn reserve(&self, is_paused: bool, is_linking: bool) {
+        self.is_reserved.store(is_paused || (is_linking && self.is_reserved.load(SeqCst)), SeqCst);
+    }
+
     pub(crate) fn explain(&self, failure: CallError) -> SourceError {
         match failure {
             CallError::Unreachable(why @ ureq::Error::Timeout(_)) => {

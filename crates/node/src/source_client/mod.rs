@@ -8,7 +8,6 @@
 mod ancestors;
 mod chain;
 mod denials;
-mod forks;
 mod logs;
 mod outline;
 mod pace;
@@ -28,9 +27,8 @@ use serde_json::{Value, json};
 
 pub(crate) use self::ancestors::{Ancestors, recorded_hash};
 use self::ancestors::{Parents, parents};
-pub(crate) use self::chain::{FETCHED_FOR_DENIAL, SourceChain};
+pub(crate) use self::chain::SourceChain;
 use self::denials::{Unmined, unmined};
-pub use self::forks::Forks;
 pub(crate) use self::logs::{Filter, Log, LogFields, ensure_are_all};
 pub(crate) use self::outline::Outline;
 use self::outline::{Outlines, outlines};
@@ -69,7 +67,6 @@ pub(crate) trait OwnChain: Send + Sync {
         None
     }
 
-    /// See [`Backend::hidden_lag`](crate::Backend::hidden_lag).
     fn hidden_lag(&self) -> Option<u64> {
         None
     }
@@ -195,11 +192,6 @@ impl SourceClient {
     /// For how much longer a call would fail without reaching the source, which has asked for a pause.
     pub(crate) fn pause_left(&self) -> Duration {
         self.client.pause_left()
-    }
-
-    /// The least that our clock was ahead of the source's at its last reply.
-    pub(crate) fn clock_lead(&self) -> Duration {
-        self.client.clock_lead()
     }
 }
 

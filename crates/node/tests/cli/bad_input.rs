@@ -20,7 +20,7 @@ fn a_wrong_flag_or_value_is_named_with_what_is_allowed() {
         ("--peer enode://nonsense", ["--peer", "enode://"]),
         ("--root-source http://a.test:85450", ["--root-source", "https://"]),
         ("--root-source ws://a.test", ["--root-source", "https://"]),
-        ("--root-source http://a.test --root-source https://b.test", ["--root-source", "only one"]),
+        ("--root-source http://a.test --root-source b.test", ["--root-source", "https://"]),
         ("LARKSPUR_MEMORY=lots", ["LARKSPUR_MEMORY", "512MiB"]),
         ("LARKSPUR_MAX_PEER=3", ["LARKSPUR_MAX_PEER ", "LARKSPUR_MAX_PEERS"]),
         ("LARKSPUR_MEMROY=1GiB", ["LARKSPUR_MEMROY", "LARKSPUR_MEMORY"]),
@@ -41,7 +41,7 @@ fn a_wrong_key_or_value_in_the_settings_file_is_named_with_what_is_allowed() {
         ("max-peers = -1", ["`max-peers`", "1..=65535"]),
         ("log-level = 'loud'", ["`log-level`", "debug"]),
         ("listen = ['127.0.0.1:1']", ["`listen`", "one string"]),
-        ("root-source = ['http://a.test', 'http://b.test']", ["--root-source", "only one"]),
+        ("root-source = ['http://a.test', 'b.test']", ["--root-source", "https://"]),
         ("\nmemory: 1GiB", ["settings.toml", "line 2"]),
     ] {
         place.write("settings.toml", text);

@@ -112,13 +112,14 @@ fn is_for_handshake(calls: &[Value]) -> bool {
         && (question["method"] == "net_version" || question["params"][0] == "0x0")
 }
 
+/// A head is left only for a newer one, so each branch from B on is dated a second after the one before.
 pub(crate) fn block((name, parent, root): (u8, u8, B256)) -> Value {
     json!({
         "number": U64::from(name & 0xf),
         "hash": B256::repeat_byte(name),
         "parentHash": B256::repeat_byte(parent),
         "stateRoot": root,
-        "timestamp": U64::from(Now::unix_ms() / 1_000),
+        "timestamp": U64::from(Now::unix_ms() / 1_000 + u64::from((name >> 4).saturating_sub(0xa))),
     })
 }
 

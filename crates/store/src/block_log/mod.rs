@@ -31,7 +31,7 @@ pub(crate) use self::contents::Floor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
-pub use self::notes::{Abandoned, ChainNotes, Highest, Skip, SourceNotes, Tagged};
+pub use self::notes::{ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use self::parts::Checksums;
 pub use self::parts::OpenBlock;
 use crate::files::{Folder, Header, Log, LogPosition, Name, Records, record_bytes};

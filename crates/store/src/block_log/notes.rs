@@ -12,7 +12,7 @@ pub struct ChainNotes {
     pub skips: Vec<Skip>,
     /// How far the validators are known to have got, if that was past the base.
     pub highest: Option<Highest>,
-    /// The head for which a root source has left the store's branch, until the store has got that far.
+    /// Only format 12 wrote this: a head that now goes into [`SourceNotes::newest`].
     pub new_branch: Option<TrustedHeader>,
 }
 
@@ -20,14 +20,16 @@ pub struct ChainNotes {
 #[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
 pub struct SourceNotes {
-    /// Blocks that the chain has left, and whose dates do not show it.
+    /// Only format 12 wrote these. A head is now left only for a newer one, so dates show which blocks the chain has left.
     pub abandoned: Vec<Abandoned>,
     /// The highest block that it has called `safe`.
     pub safe: Option<Tagged>,
     /// The highest that it has called `finalized`.
     pub finalized: Option<Tagged>,
-    /// A newer head that it has named, and that the node could neither follow nor rule out.
-    pub unchecked: Option<TrustedHeader>,
+    /// The newest head that it has named, if the store may not show that.
+    pub newest: Option<TrustedHeader>,
+    /// A recent block that is known to descend from `finalized`.
+    pub descendant: Option<Tagged>,
 }
 
 /// A block that the chain has left.
@@ -37,12 +39,6 @@ pub struct Abandoned {
     pub hash: B256,
     /// Its time.
     pub timestamp_ms: u64,
-}
-
-impl From<&TrustedHeader> for Abandoned {
-    fn from(header: &TrustedHeader) -> Self {
-        Self { hash: header.hash(), timestamp_ms: header.timestamp_ms }
-    }
 }
 
 /// The block that a tag stands for.

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use larkspur_chain::TrustedHeader;
 use larkspur_store::ChainNotes;
 
 use super::Chain;
@@ -16,13 +15,11 @@ use crate::config::Config;
 pub(super) struct SavedNotes {
     notes: ChainNotes,
     at: Option<Duration>,
-    /// What [`ChainNotes::new_branch`] should be.
-    new_branch: Option<TrustedHeader>,
 }
 
 impl SavedNotes {
     pub(super) fn new(notes: ChainNotes) -> Self {
-        Self { new_branch: notes.new_branch.clone(), notes, at: None }
+        Self { notes, at: None }
     }
 }
 
@@ -47,32 +44,11 @@ impl Chain {
         // A skip can wait for as long as the block log has the blocks that it stands for.
         let mut unsaved = self.known.skips.iter().filter(|it| !saved.notes.skips.contains(it));
         let has_new_skip = unsaved.any(|it| self.known.stored.before(base).start > it.from + 1);
-        let new_branch = saved.new_branch.clone();
-        let has_changed = new_branch != saved.notes.new_branch;
-        (is_highest_due || has_new_skip || has_changed).then(|| ChainNotes {
+        (is_highest_due || has_new_skip).then(|| ChainNotes {
             skips: self.known.skips.clone(),
             highest,
-            new_branch,
+            ..saved.notes.clone()
         })
-    }
-
-    /// Notes whether the root source has left the base. Call it before the store may go back to a common ancestor.
-    pub(crate) fn review_branch(&mut self) {
-        let head = self.headers().newest().filter(|head| head.is_from_root_source());
-        let Some((base, head)) = self.base().zip(head) else { return };
-        let noted = self.saved_notes.new_branch.as_ref();
-        let is_needed = if self.is_abandoned(base) {
-            base.is_from_root_source()
-        } else {
-            noted.is_some_and(|noted| base.number < noted.number.min(head.number))
-        };
-        let is_replaced = |noted: &&TrustedHeader| {
-            noted.number >= self.headers().oldest_number() && self.is_abandoned(noted)
-        };
-        // The source's JSON would make each floor many times as large.
-        let bare = |it: &TrustedHeader| TrustedHeader::vouched(**it, it.hash());
-        self.saved_notes.new_branch = is_needed
-            .then(|| noted.filter(|it| !is_replaced(it)).map_or_else(|| bare(head), Clone::clone));
     }
 
     /// Notes that a checkpoint with `notes` has begun. If it fails, the store is opened again.

@@ -12,7 +12,7 @@ use std::{env, fs};
 
 use clap::builder::BoolishValueParser;
 use clap::error::ErrorKind;
-use clap::{Arg, ArgAction, ArgMatches, Command, CommandFactory, Error, FromArgMatches};
+use clap::{Arg, ArgAction, Command, CommandFactory, Error, FromArgMatches};
 use toml::{Table, Value};
 
 use crate::Cli;
@@ -44,7 +44,6 @@ pub(crate) fn parse() -> Result<Cli, Error> {
             None => Values::new(),
         };
     let matches = layer(Cli::command(), &flags, &values).try_get_matches()?;
-    refuse_second_root_source(&matches)?;
     Cli::from_arg_matches(&matches)
 }
 
@@ -67,18 +66,6 @@ fn refuse_mistyped_variables(flags: &BTreeMap<String, Arg>) -> Result<(), Error>
         if let Some(meant) = known_variables(flags).find(is_meant) {
             return Err(refusal(format!("{name} is not a setting; did you mean {meant}?")));
         }
-    }
-    Ok(())
-}
-
-/// A repeated flag normally replaces the earlier one. But an operator who names two root sources
-/// expects a fallback or a cross-check, and must learn that there is neither.
-fn refuse_second_root_source(matches: &ArgMatches) -> Result<(), Error> {
-    let sources = matches.subcommand_matches("run").and_then(|run| run.get_raw("root_source"));
-    if sources.is_some_and(|sources| sources.len() > 1) {
-        let message = "--root-source is given more than once, and a node follows only one source; \
-                       to fall back from one to another, name a load balancer";
-        return Err(refusal(message.to_owned()));
     }
     Ok(())
 }

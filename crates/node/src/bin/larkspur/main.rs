@@ -19,6 +19,7 @@ mod db;
 mod display;
 mod export;
 mod extras;
+mod from_source;
 mod go_on;
 mod init;
 mod key;

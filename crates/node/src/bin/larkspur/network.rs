@@ -23,6 +23,8 @@ use crate::store::Source;
 pub(crate) enum Command {
     /// Print the file of a new network. `larkspur init` then adds its genesis
     New(New),
+    /// Print the file of an Ethereum chain, from what one of its nodes says: its id, genesis and forks
+    FromSource(crate::from_source::Args),
     /// Print a synced node's network file, with the current validators and a new trust period
     Current(Current),
     /// Print the file with which a halted network goes on from one node's newest block. No node need run
@@ -62,14 +64,14 @@ pub(crate) struct Restart {
 }
 
 #[derive(clap::Args)]
-struct Output {
+pub(crate) struct Output {
     /// Replace this file in one step, and only on success [default: standard output]
     #[arg(long, value_name = "FILE")]
     to: Option<PathBuf>,
 }
 
 impl Output {
-    fn write(&self, text: &str) -> Result<()> {
+    pub(crate) fn write(&self, text: &str) -> Result<()> {
         let Some(path) = &self.to else { return crate::print(text) };
         // Replace the target of a symbolic link, not the link. Never replace a device.
         let file = path.canonicalize().unwrap_or_else(|_| path.clone());
@@ -130,6 +132,7 @@ pub(crate) struct New {
 pub(crate) fn main(command: Command) -> Result<()> {
     match command {
         Command::New(args) => new(args),
+        Command::FromSource(args) => crate::from_source::main(args),
         Command::Current(args) => current(&args),
         Command::Restart(args) => restart(args),
     }
@@ -146,6 +149,7 @@ fn new(args: New) -> Result<()> {
         bootnodes,
         static_peers: Vec::new(),
         eth: None,
+        forks: Vec::new(),
         genesis: None,
         epoch: None,
         handovers: Vec::new(),

@@ -10,7 +10,7 @@ use larkspur_evm::Failure;
 use super::params::BlockId;
 use crate::backend::unbroken_from;
 use crate::source_client::SourceError;
-use crate::{Reason, SubmitError};
+use crate::{Reason, SubmitError, TagError};
 
 #[derive(Debug, thiserror::Error)]
 pub(in crate::http) enum Error {
@@ -59,6 +59,8 @@ pub(in crate::http) enum Error {
          name the fork with --evm-fork"
     )]
     UnknownFork(u64),
+    #[error(transparent)]
+    NoRules(larkspur_gateway::NoRules),
     #[error("the call needs the hash of block {0}, which is not held")]
     UnknownBlockHash(u64),
     #[error("the call was interrupted")]
@@ -100,7 +102,7 @@ impl Error {
             Self::Call(_) => "call_failed",
             Self::RootSource(SourceError::Objects { .. }) => "refused",
             Self::EvmPanicked(_) | Self::MaybeSent(_) => "failed",
-            Self::UnknownFork(_) => "unsupported",
+            Self::UnknownFork(_) | Self::NoRules(_) => "unsupported",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
@@ -114,6 +116,16 @@ impl From<larkspur_evm::Error<Self>> for Error {
         match error {
             larkspur_evm::Error::State(error) => error,
             larkspur_evm::Error::Call(failure) => Self::Call(failure),
+        }
+    }
+}
+
+impl From<TagError> for Error {
+    fn from(error: TagError) -> Self {
+        match error {
+            TagError::Starting => Self::Syncing(Reason::Starting),
+            TagError::Source(error) => error.into(),
+            TagError::Store(error) => error.into(),
         }
     }
 }
@@ -132,7 +144,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::Protocol(code) => code.code(),
             Error::Params(_) | Error::Call(Failure::Params(_)) => INVALID_PARAMS_CODE,
             Error::NoFilter | Error::Call(_) => -32000,
-            Error::UnknownFork(_) => -32004,
+            Error::UnknownFork(_) | Error::NoRules(_) => -32004,
             Error::NotHeld { .. }
             | Error::NoTransactions(_)
             | Error::NoTag(_)

@@ -110,7 +110,7 @@ const FILTER_METHODS: [Method<Filters>; 3] = [
 ];
 
 /// The methods that need a running node.
-const NODE_METHODS: [Method<Site>; 10] = [
+const NODE_METHODS: [Method<Site>; 11] = [
     ("eth_syncing", Waits::No, node::syncing),
     ("net_listening", Waits::No, |_, _| Ok(json!(true))),
     ("net_peerCount", Waits::No, node::peer_count),
@@ -118,6 +118,7 @@ const NODE_METHODS: [Method<Site>; 10] = [
     ("admin_peers", Waits::No, node::peers),
     ("larkspur_goOn", Waits::ForEngine, admin::go_on),
     ("larkspur_goOnTicket", Waits::No, admin::go_on_ticket),
+    (larkspur_gateway::DESCRIPTION_METHOD, Waits::No, node::describe_chain),
     ("larkspur_handovers", Waits::No, admin::handovers),
     ("larkspur_networkFile", Waits::No, admin::network_file),
     ("larkspur_submitBlock", Waits::ForEngine, admin::submit_block),

@@ -31,6 +31,11 @@ pub(super) fn syncing(site: &Site, _: &mut Params) -> Result<Value, Error> {
     }))
 }
 
+/// What a node whose root source this is needs for its handshake with Ethereum peers. It is null without a root source.
+pub(super) fn describe_chain(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    Ok(json!(*site.node.forks().description.lock()))
+}
+
 pub(super) fn peer_count(site: &Site, _: &mut Params) -> Result<Value, Error> {
     Ok(json!(U64::from(site.node.status().peers.len())))
 }

@@ -22,21 +22,10 @@ fn nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked() 
     for slow_call in ["eth_getBlockByHash", "eth_chainId"] {
         let it = Sourced::start();
         it.reach(0xa2, 0xa1);
-        // Another thread asks for the chain's id too, so only the call for the parent shows that linking has begun.
-        let ((release, released), (on_linking, linking)) =
-            (crossbeam_channel::bounded::<()>(0), crossbeam_channel::unbounded());
-        it.source.set_fault(move |method, _| {
-            if method == "eth_getBlockByHash" {
-                on_linking.send(()).ok();
-            }
-            if method == slow_call {
-                released.recv().ok();
-            }
-            None
-        });
+        let (waiting, release) = it.hold(slow_call);
         let elsewhere = B256::repeat_byte(1);
         it.source.add(&[(0xb2, 0xa1, elsewhere), (0xb3, 0xb2, elsewhere)]);
-        it.node.wait_until("the call", |_| !linking.is_empty());
+        it.node.wait_until("the call", |_| waiting.load(SeqCst) > 0);
         assert_eq!(it.balance_at("0x2")["error"]["code"], -32002, "during {slow_call}");
         assert_eq!(it.node.get("/ready"), 503);
         drop(release);
@@ -92,16 +81,6 @@ fn roots_of_a_source_stay_fresh_for_longer_than_its_timestamps_are_rounded() {
         assert_eq!(node.wait_until("its status", |_| true)["root_max_age_seconds"], seconds);
         node.stop();
     }
-}
-
-#[test]
-fn a_head_from_the_future_does_not_make_all_lower_ones_seem_to_lag() {
-    let it = Sourced::start();
-    let mut stray = block((0xf9, 0xf8, it.root));
-    stray["timestamp"] = json!(U64::from(u32::MAX));
-    *it.source.blocks.lock() = vec![stray];
-    it.node.wait_until("the stray head", |status| status["number"] == 9);
-    it.reach(0xa2, 0xa1);
 }
 
 #[test]
@@ -240,29 +219,6 @@ fn a_parent_that_the_source_fails_to_give_once_is_asked_for_again() {
         it.node.wait_for_block(3);
         assert_eq!(it.balance_at("0x1")["result"], "0x64");
     }
-}
-
-#[test]
-fn reads_do_not_wait_for_the_blocks_of_another_chain() {
-    let it = Sourced::start();
-    let (foreign, (_release, released)) =
-        (block((0xf9, 0xf8, it.root)), crossbeam_channel::bounded::<()>(0));
-    let asked = Arc::<AtomicUsize>::default();
-    let count = asked.clone();
-    it.source.set_fault(move |method, params| {
-        if method == "eth_chainId" {
-            return Some(json!({ "result": "0x8" }));
-        }
-        if method.starts_with("eth_getBlock") && params[0] != "latest" {
-            count.fetch_add(1, SeqCst);
-            released.recv().ok();
-        }
-        Some(json!({ "result": foreign }))
-    });
-    it.node.wait_until("the calls", |_| asked.load(SeqCst) > 0);
-    it.node.wait_for("following");
-    // That is logged once the calls have given up.
-    assert!(!it.node.log().contains("on chain 8"));
 }
 
 #[test]

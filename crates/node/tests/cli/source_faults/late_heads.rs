@@ -70,36 +70,6 @@ fn a_late_answer_from_before_the_start_costs_no_read() {
 }
 
 #[test]
-fn a_shorter_branch_of_the_same_second_is_followed_around_a_restart() {
-    for is_down in [false, true] {
-        let mut it = Sourced::start();
-        let now = Now::unix_ms() / 1_000;
-        (0xa2..=0xa6).for_each(|name| it.reach_block(dated(&it, name, name - 1, now)));
-        let shorter = dated(&it, 0xb3, 0xa2, now);
-        if is_down {
-            it.node.stop();
-            it.source.blocks.lock().push(shorter.clone());
-            it.node = Sourced::run(&it.place, &it.source);
-        } else {
-            it = it.restart();
-        }
-        it.reach_block(shorter);
-        assert!(!it.node.log().contains("fallen behind"));
-    }
-}
-
-#[test]
-fn an_older_branch_is_followed_only_once_the_source_has_left_ours() {
-    let it = Sourced::start();
-    let now = Now::unix_ms() / 1_000;
-    it.reach_block(dated(&it, 0xa2, 0xa1, now + 5));
-    let older = dated(&it, 0xb2, 0xa1, now + 1);
-    it.name_as_latest(&older, 12);
-    assert_eq!(it.latest()["error"]["code"], -32002);
-    it.reach_block(older);
-}
-
-#[test]
 fn held_roots_outlast_a_restart_that_misses_blocks_without_access_lists() {
     let mut it = Sourced::start();
     it.reach(0xa2, 0xa1);
@@ -122,45 +92,6 @@ fn a_head_that_grows_stale_while_a_slow_source_links_the_next_is_put_down_to_the
         .node
         .wait_until("the reason", |it| it["reason_code"] == "root_source" || it["head"] == 3);
     assert!(status["reason"].to_string().contains("slow"), "{status}");
-}
-
-/// A node that has left a higher head of the same second, and that head.
-fn after_a_shorter_branch() -> (Sourced, Value) {
-    let it = Sourced::start();
-    let now = Now::unix_ms() / 1_000;
-    let (a3, b2) = (dated(&it, 0xa3, 0xa2, now), dated(&it, 0xb2, 0xa1, now));
-    it.reach_block(dated(&it, 0xa2, 0xa1, now));
-    it.reach_block(a3.clone());
-    it.reach_block(b2);
-    (it, a3)
-}
-
-#[test]
-fn a_late_backend_does_not_bring_back_an_abandoned_head_that_is_higher_and_of_the_same_second() {
-    let (it, a3) = after_a_shorter_branch();
-    it.name_as_latest(&a3, 4);
-    assert_ne!(it.latest()["result"]["hash"], a3["hash"]);
-}
-
-#[test]
-fn nor_does_it_after_a_restart_or_a_kill() {
-    for is_killed in [false, true] {
-        let (mut it, a3) = after_a_shorter_branch();
-        if is_killed {
-            drop(it.node);
-            it.node = Sourced::run(&it.place, &it.source);
-            it.node.wait_for("following");
-        }
-        let it = it.restart();
-        it.name_as_latest(&a3, 0);
-        it.node.wait_until("the true reason", |status| {
-            assert_ne!(it.latest()["result"]["hash"], a3["hash"]);
-            status["reason_code"] == "root_source"
-        });
-        it.source.set_fault(|_, _| None);
-        it.reach_block(dated(&it, 0xa4, 0xa3, Now::unix_ms() / 1_000 + 1));
-        it.restart().node.wait_for_block(4);
-    }
 }
 
 #[test]
@@ -240,94 +171,6 @@ fn one_failed_check_of_the_stores_own_head_after_a_restart_does_not_stop_reads()
 }
 
 #[test]
-fn an_orphan_that_the_node_never_saw_is_not_followed_while_a_backend_dissents() {
-    // It is of our head's second or later, and the other backend may know it. Either branch may go on.
-    let orphans = [(0, false), (1, true), (1, false)];
-    let cases = [(0xa3, 0xa2), (0xb3, 0xb2)].map(|next| orphans.map(|orphan| (orphan, next)));
-    for ((later, is_known), (next, parent)) in cases.concat() {
-        let it = Sourced::start();
-        let now = Now::unix_ms() / 1_000;
-        it.reach_block(dated(&it, 0xa2, 0xa1, now));
-        let orphan = dated(&it, 0xb2, 0xa1, now + later);
-        if is_known {
-            it.source.blocks.lock().insert(0, orphan.clone());
-        }
-        let name_in_turns = |head: &Value| {
-            let (polls, reply) = (AtomicUsize::new(0), json!({ "result": head }));
-            it.source.set_fault(move |_, params| {
-                (params[0] == "latest" && polls.fetch_add(1, SeqCst) % 2 == 0)
-                    .then(|| reply.clone())
-            });
-        };
-        name_in_turns(&orphan);
-        it.node.wait_until("the true reason", |status| {
-            assert_ne!(it.latest()["result"]["hash"], orphan["hash"]);
-            status["reason_code"] == "root_source"
-        });
-        assert_eq!(it.latest()["error"]["code"], -32002);
-        let next = dated(&it, next, parent, now + 2);
-        it.source.blocks.lock().splice(..0, [orphan, next.clone()]);
-        name_in_turns(&next);
-        it.node.wait_until("the next block", |_| it.latest()["result"]["hash"] == next["hash"]);
-    }
-}
-
-/// A node that has once been named a rival of its head, and that rival.
-pub(super) fn in_a_dispute() -> (Sourced, Value) {
-    let it = Sourced::start();
-    let now = Now::unix_ms() / 1_000;
-    it.reach_block(dated(&it, 0xa2, 0xa1, now));
-    let b2 = dated(&it, 0xb2, 0xa1, now);
-    let (polls, reply) = (AtomicUsize::new(0), json!({ "result": b2 }));
-    it.source.set_fault(move |_, params| {
-        (params[0] == "latest" && polls.fetch_add(1, SeqCst) == 0).then(|| reply.clone())
-    });
-    it.node.wait_for("root_source");
-    (it, b2)
-}
-
-#[test]
-fn a_disputed_head_is_followed_without_a_new_block_once_all_backends_name_it() {
-    let (it, b2) = in_a_dispute();
-    it.reach_block(b2);
-}
-
-#[test]
-fn a_restart_does_not_make_the_old_side_of_a_dispute_readable() {
-    let (mut it, b2) = in_a_dispute();
-    it.node.stop();
-    it.node = Sourced::run(&it.place, &it.source);
-    it.node.wait_until("the true reason", |status| {
-        assert_eq!(it.latest()["error"]["code"], -32002);
-        status["reason_code"] == "root_source"
-    });
-    it.reach_block(b2);
-    it.restart().node.wait_for_block(2);
-}
-
-#[test]
-fn calls_that_fail_are_not_taken_for_agreement_with_an_orphan() {
-    let it = Sourced::start();
-    let now = Now::unix_ms() / 1_000;
-    it.reach_block(dated(&it, 0xa2, 0xa1, now));
-    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
-    let polls = Arc::<AtomicUsize>::default();
-    let (counted, reply) = (polls.clone(), json!({ "result": orphan }));
-    it.source.set_fault(move |_, params| {
-        match (params[0] == "latest").then(|| counted.fetch_add(1, SeqCst))? {
-            0 => Some(reply.clone()),
-            1..=3 => Some(json!({ "status": 502 })),
-            _ => None,
-        }
-    });
-    it.node.wait_until("the polls", |_| {
-        assert_ne!(it.latest()["result"]["hash"], orphan["hash"]);
-        polls.load(SeqCst) > 10
-    });
-    it.reach_block(dated(&it, 0xa3, 0xa2, now + 2));
-}
-
-#[test]
 fn a_stop_during_the_sources_pause_does_not_forget_the_head_that_is_being_linked() {
     assert_outlasts_a_stop(|it, head| {
         it.source.reply_to("eth_getBlockByHash", json!({ "status": 429, "retry-after": 30 }));
@@ -337,7 +180,7 @@ fn a_stop_during_the_sources_pause_does_not_forget_the_head_that_is_being_linked
 }
 
 #[test]
-fn nor_does_a_stop_while_the_source_hangs() {
+fn a_stop_while_the_source_hangs_does_not_forget_the_head_that_is_being_linked() {
     assert_outlasts_a_stop(|it, head| {
         let (on_asked, asked) = std::sync::mpsc::channel();
         it.source.set_fault(move |method, _| {
@@ -369,25 +212,29 @@ fn assert_outlasts_a_stop(begin_to_link: fn(&Sourced, Value)) {
     });
 }
 
+
 #[test]
-fn nor_do_they_end_a_dispute() {
-    let it = Sourced::start();
-    let now = Now::unix_ms() / 1_000;
-    it.reach_block(dated(&it, 0xa2, 0xa1, now));
-    let orphan = dated(&it, 0xb2, 0xa1, now + 1);
-    let (calls, named) = (Arc::<AtomicUsize>::default(), orphan.clone());
-    let counted = calls.clone();
-    // Each poll is followed by three checks.
-    it.source.set_fault(move |_, params| {
-        let call = (params[0] == "latest").then(|| counted.fetch_add(1, SeqCst))?;
-        match (call / 4, call % 4) {
-            (0..3, 1) => None,
-            (0..3, _) | (_, 0) => Some(json!({ "result": named })),
-            _ => Some(json!({ "status": 503 })),
+fn nothing_is_read_while_the_source_names_a_branch_that_is_not_newer_and_its_next_block_is_followed() {
+    // Ours ends at A3. The other is beside it or shorter in the same second, or is longer and dated earlier.
+    for (name, parent, earlier) in [(0xb3, 0xa2, 0), (0xb2, 0xa1, 0), (0xb4, 0xb3, 1)] {
+        for restarts in [false, true] {
+            let mut it = Sourced::start();
+            let now = Now::unix_ms() / 1_000 + 5;
+            it.reach_block(dated(&it, 0xa2, 0xa1, now - 1));
+            it.reach_block(dated(&it, 0xa3, 0xa2, now));
+            let other = dated(&it, name, parent, now - earlier);
+            it.source.blocks.lock().extend([dated(&it, 0xb3, 0xa2, now - earlier), other.clone()]);
+            if restarts {
+                it.node.stop();
+                it.node = Sourced::run(&it.place, &it.source);
+            }
+            it.node.wait_until("the true reason", |status| {
+                assert_ne!(it.latest()["result"]["hash"], other["hash"]);
+                status["reason_code"] == "root_source"
+            });
+            assert_eq!(it.balance_at("0x1")["error"]["code"], -32002);
+            it.reach_block(dated(&it, name + 1, name, now + 1));
+            assert_eq!(it.balance_at(B256::repeat_byte(0xa3))["error"]["code"], -32001);
         }
-    });
-    it.node.wait_until("twenty polls", |status| {
-        assert_ne!(it.latest()["result"]["hash"], orphan["hash"], "{status}");
-        calls.load(SeqCst) > 80
-    });
+    }
 }

@@ -13,6 +13,7 @@ mod memory;
 mod old_hashes;
 mod pinned;
 mod rate_limits;
+mod several;
 mod stalled_disk;
 mod strays;
 mod streams;

@@ -33,8 +33,8 @@ const LONG_CALL: Duration = Duration::from_millis(10);
 /// A block, as a call sees it.
 type Block = Arc<(Header, Rules)>;
 
-/// A block's hash, and the start of the fork that the root source has it in.
-type BlockKey = (B256, Option<u64>);
+/// A block's hash, and the revision of the forks.
+type BlockKey = (B256, usize);
 
 pub(super) struct Evm {
     hot: Arc<Hot>,
@@ -91,7 +91,7 @@ impl Evm {
 
     /// The header and the rules for a call that may override the block's `time`.
     fn block(&self, trusted: &TrustedHeader, time: Option<u64>) -> Result<Block, Error> {
-        let key = (trusted.hash(), self.forks.start_at(trusted.timestamp_ms / 1_000));
+        let key = (trusted.hash(), self.forks.list.lock().revision());
         if let Some((last, block)) = &*self.last_block.lock()
             && *last == key
             && time.is_none()

@@ -3,7 +3,7 @@
 //! All that the source is known to bear is following. So catching up adds nothing to that: each of its calls takes
 //! the place of a poll. It goes faster only if it does not gain on the chain, or has caught up.
 
-use crate::source_client::BLOCKS_AT_ONCE;
+use super::BLOCKS_AT_ONCE;
 
 /// A new head takes a call for the chain's id and one for its forks, beside those for blocks.
 const CALLS_PER_HEAD: u32 = 2;

@@ -1,0 +1,207 @@
+//! Which fork's rules a call runs under.
+//!
+//! The forks come from the network file, or else from a public network's schedule. A source's `eth_config` (EIP-7910)
+//! names no block, so it may be the answer of a backend that has missed a fork or its postponement. Therefore it can only
+//! contradict the list, which is an error. Without a list it counts only where the block's own fields leave no choice.
+
+use std::collections::BTreeMap;
+
+use alloy_consensus::Header;
+use alloy_primitives::{B256, U64};
+use larkspur_chain::EthFork;
+use larkspur_evm::{Fork, ForkConfig, Rules};
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
+use serde_json::Value;
+
+/// No chain has had so many forks while one process ran.
+const MAX_DESCRIBED: usize = 64;
+
+/// Why there are no rules for a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its case means")]
+pub enum NoRules {
+    #[error("the rules of the block's fork are not known")]
+    Unknown,
+    #[error(
+        "the network file does not say which fork block {0} is of, and the block does not show it: \
+         list the chain's forks there (`larkspur network from-source` writes them), or give --evm-fork"
+    )]
+    Unlisted(u64),
+    #[error(
+        "the root source has block {0} in another fork than this node has: upgrade the node, or \
+         correct the forks in the network file (`larkspur network from-source` writes them)"
+    )]
+    Contradicted(u64),
+    #[error("the block override's time is in another fork")]
+    TimeInOtherFork,
+}
+
+/// The forks of a chain.
+#[derive(Clone, Default)]
+pub struct ForkList {
+    listed: Vec<EthFork>,
+    /// Each fork that a source has described, by its time. A late backend's answer takes nothing away.
+    described: BTreeMap<u64, ForkConfig>,
+    /// Whether a source has answered, if only to say that it lacks the method.
+    has_answer: bool,
+}
+
+impl ForkList {
+    /// That of a network file which lists these forks, in order.
+    pub fn new(listed: Vec<EthFork>) -> Self {
+        Self { listed, ..Self::default() }
+    }
+
+    /// Keeps a source's answer to `eth_config`, unless that is of another chain. It is null if the source lacks the method.
+    pub fn describe(&mut self, config: &Value, chain_id: u64) -> bool {
+        if U64::deserialize(&config["current"]["chainId"]).is_ok_and(|id| id != U64::from(chain_id))
+        {
+            return false;
+        }
+        self.has_answer = true;
+        for fork in ["current", "next"].map(|it| ForkConfig::deserialize(&config[it])) {
+            if let Ok(fork) = fork
+                && self.described.len() < MAX_DESCRIBED
+            {
+                self.described.insert(fork.activation_time, fork);
+            }
+        }
+        true
+    }
+
+    /// Adds what sources told the node that this one replaces, unless the operator has corrected the list since.
+    pub fn inherit(&mut self, earlier: &Self) {
+        if self.listed == earlier.listed {
+            self.described.extend(earlier.described.clone());
+            self.has_answer |= earlier.has_answer;
+        }
+    }
+
+    /// Whether a source has said what it knows.
+    pub fn has_answer(&self) -> bool {
+        self.has_answer
+    }
+
+    /// A number that changes whenever a source's answer may change some block's rules.
+    pub fn revision(&self) -> usize {
+        self.described.len() + usize::from(self.has_answer)
+    }
+
+    /// The rules for a call at the block with this `header` and `hash`, which is to see this `time`. The operator may have
+    /// `chosen` the fork. The price of blob gas is then still the list's.
+    pub fn rules(
+        &self,
+        chain_id: u64,
+        (header, hash): (&Header, B256),
+        time: u64,
+        chosen: Option<Fork>,
+    ) -> Result<Rules, NoRules> {
+        let listed_at = |timestamp| self.listed_at(chain_id, header, hash, timestamp);
+        let listed = listed_at(header.timestamp);
+        let mut begun = self.described.range(..=header.timestamp).map(|(_, fork)| fork);
+        let is_described =
+            begun.clone().any(|it| Rules::from_config(chain_id, it, header).is_some());
+        let rules = match (listed, chosen) {
+            (Some(rules), Some(fork)) => Rules::chosen(fork, Some(rules)),
+            (Some(rules), None) => rules,
+            (None, Some(fork)) => fork.into(),
+            (None, None) => {
+                let rules = self.evident(chain_id, header, begun.next_back())?;
+                let start_at = |time| self.described.range(..=time).next_back().map(|it| it.0);
+                let is_same = start_at(time) == start_at(header.timestamp);
+                return if is_same { Ok(rules) } else { Err(NoRules::TimeInOtherFork) };
+            }
+        };
+        // Without excess blob gas, its price is the least under any settings.
+        let is_price_open = header.excess_blob_gas.is_some_and(|excess| excess > 0);
+        let agrees = |config: &ForkConfig| match chosen {
+            Some(_) => !is_price_open || rules.with_blobs_of(config) == rules,
+            None => Rules::from_config(chain_id, config, header) == Some(rules),
+        };
+        let is_contradicted = match listed {
+            // A backend that still describes an earlier fork of the list is only late.
+            Some(_) => begun.any(|it| listed_at(it.activation_time) == listed && !agrees(it)),
+            None if is_price_open && !self.has_answer => {
+                return Err(NoRules::Unlisted(header.number));
+            }
+            None => begun.next_back().is_some_and(|it| !agrees(it)),
+        };
+        if is_contradicted {
+            return Err(NoRules::Contradicted(header.number));
+        }
+        if chosen.is_none() && listed_at(time) != listed {
+            return Err(NoRules::TimeInOtherFork);
+        }
+        // An operator's word does not show that the chain has no precompiles of its own.
+        let is_public = listed.is_some() && self.listed.is_empty();
+        Ok(Rules { is_assumed: !is_public && !is_described, ..rules })
+    }
+
+    /// The listed rules at `timestamp`, if they fit the fields of `header`.
+    fn listed_at(
+        &self,
+        chain_id: u64,
+        header: &Header,
+        hash: B256,
+        timestamp: u64,
+    ) -> Option<Rules> {
+        if self.listed.is_empty() {
+            // A header that does not hash has a field that we do not know.
+            let rules = Rules::from_schedule(chain_id, &Header { timestamp, ..header.clone() });
+            return rules.filter(|_| header.hash_slow() == hash);
+        }
+        let listed = self.listed.iter().rfind(|it| it.time <= timestamp)?;
+        let name = IntoDeserializer::<serde::de::value::Error>::into_deserializer(&*listed.name);
+        let fork = Fork::deserialize(name).ok().filter(|fork| fork.fits(header))?;
+        let usual = Rules::from(fork);
+        Some(Rules { blob_fraction: listed.blob_fraction.unwrap_or(usual.blob_fraction), ..usual })
+    }
+
+    /// The `described` rules, if no fork that the source's backend may have missed or seen put off could change them.
+    fn evident(
+        &self,
+        chain_id: u64,
+        header: &Header,
+        described: Option<&ForkConfig>,
+    ) -> Result<Rules, NoRules> {
+        let unlisted = NoRules::Unlisted(header.number);
+        if !self.listed.is_empty() {
+            return Err(unlisted);
+        }
+        let config = described.ok_or(NoRules::Unknown)?;
+        let rules = Rules::from_config(chain_id, config, header).ok_or(NoRules::Unknown)?;
+        // Prague and Osaka have the same fields. A fork that the chain began with was never put off.
+        let is_fork_open = match rules.fork {
+            Fork::Prague => true,
+            Fork::Osaka => config.activation_time > 0,
+            _ => false,
+        };
+        let is_price_open = header.excess_blob_gas.is_some_and(|excess| excess > 0);
+        if is_fork_open || is_price_open { Err(unlisted) } else { Ok(rules) }
+    }
+}
+
+/// The network file's entries for the forks in a source's answer to `eth_config`, whose `head` this is. A fork that this
+/// release does not know is named "unknown", and no call runs under it.
+pub fn forks_to_list(config: &Value, chain_id: u64, head: &Header) -> Vec<EthFork> {
+    let entry = |json: &Value| {
+        let fork = ForkConfig::deserialize(json).ok()?;
+        // The system contracts of a fork that is still to come show which fields its headers will have.
+        let field = |contract: &str| json["systemContracts"].get(contract).map(|_| B256::ZERO);
+        let header = Header {
+            requests_hash: head.requests_hash.or(field("HISTORY_STORAGE_ADDRESS")),
+            block_access_list_hash: head
+                .block_access_list_hash
+                .or(field("BUILDER_DEPOSIT_CONTRACT_ADDRESS")),
+            ..head.clone()
+        };
+        let rules = Rules::from_config(chain_id, &fork, &header);
+        Some(EthFork {
+            name: rules.map_or("unknown".into(), |it| format!("{:?}", it.fork).to_lowercase()),
+            time: fork.activation_time,
+            blob_fraction: rules.map(|it| it.blob_fraction),
+        })
+    };
+    ["current", "next"].into_iter().filter_map(|it| entry(&config[it])).collect()
+}

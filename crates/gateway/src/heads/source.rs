@@ -1,0 +1,333 @@
+//! Where one source stands, and when it is asked next.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, U64};
+use larkspur_chain::TrustedHeader;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::fetch::{BY_NUMBER, is_newer};
+use super::throttle::Throttle;
+use super::walk::{Run, Walk};
+use super::{Answer, BlockRef, Call, Canonical, FollowerConfig, LATE_POLLS, MIN_POLL_INTERVAL};
+use crate::SourceError;
+
+const CHAIN_ID: &str = "eth_chainId";
+
+/// Reads wait while a source names an older branch. So a balancer is asked again at once, so many times.
+const QUICK_POLLS: u32 = 3;
+
+/// What the calls on their way are for.
+#[derive(Clone, Copy)]
+pub(super) enum Round {
+    Poll,
+    /// What stands behind a URL can change without a failed call. So each head that matters is followed by this.
+    Check,
+    Link,
+}
+
+/// What a source's last head means for reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stance {
+    Unheard,
+    /// It has named our head, and at worst some late blocks since.
+    Agrees,
+    /// It keeps naming a block before our head. Roots up to that number may be read, if the block is known as ours.
+    Behind(Option<u64>),
+    /// It names a head that is not known to be of our branch.
+    Differs,
+}
+
+pub(super) struct Source {
+    pub round: Round,
+    pub asked_at: Duration,
+    /// When its next round is due, unless it is a standby.
+    due_at: Duration,
+    pub throttle: Throttle,
+    pub needs_check: bool,
+    is_genesis_checked: bool,
+    /// Why its last round was of no use.
+    pub failure: Option<SourceError>,
+    pub stance: Stance,
+    /// The stance before the head that is being checked.
+    checked_stance: Stance,
+    /// Why its last head was not taken.
+    pub complaint: Option<SourceError>,
+    /// The last head that it named.
+    pub named: Option<B256>,
+    late_since: Option<Duration>,
+    late_polls: u32,
+    pub walk: Option<Walk>,
+    pub walk_began_at: Duration,
+    /// How far its last walk got.
+    pub run: Option<Run>,
+    /// A head newer than ours that it has named, and that could be neither linked nor refused. It may not go back on that.
+    pub claim: Option<TrustedHeader>,
+    /// Whether its last new head came to nothing. Reads then wait for its next only if no other source is well.
+    pub is_suspect: bool,
+    /// When its last pause ends. Time in which it may not be asked does not count against it.
+    paused_until: Duration,
+}
+
+impl Source {
+    pub(super) fn new(claim: Option<TrustedHeader>) -> Self {
+        let stance = if claim.is_some() { Stance::Differs } else { Stance::Unheard };
+        Self {
+            round: Round::Poll,
+            asked_at: Duration::ZERO,
+            due_at: Duration::ZERO,
+            throttle: Throttle::OPEN,
+            needs_check: false,
+            is_genesis_checked: false,
+            failure: None,
+            stance,
+            checked_stance: stance,
+            complaint: None,
+            named: None,
+            late_since: None,
+            late_polls: 0,
+            walk: None,
+            walk_began_at: Duration::ZERO,
+            run: None,
+            claim,
+            is_suspect: false,
+            paused_until: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn is_well(&self) -> bool {
+        self.failure.is_none() && self.stance == Stance::Agrees
+    }
+
+    pub(super) fn is_on_other_chain(&self) -> bool {
+        matches!(self.failure, Some(SourceError::OtherChain { .. } | SourceError::OtherGenesis))
+    }
+
+    /// The heads that it has named which may mean that the chain has left ours.
+    pub(super) fn claims(&self) -> impl Iterator<Item = &TrustedHeader> {
+        let linking = self.walk.iter().filter(|it| !it.is_child).map(|it| &it.head.header);
+        linking.chain(&self.claim)
+    }
+
+    /// The time until its next round. A standby is polled once in a root interval, which shows if the others lag.
+    pub(super) fn wait(
+        &self,
+        is_standby: bool,
+        config: &FollowerConfig,
+        now: Duration,
+    ) -> Duration {
+        let is_idle = self.walk.is_none() || self.failure.is_some();
+        let rest = if is_standby && is_idle { config.patience() } else { Duration::ZERO };
+        self.due_at.max(self.paused_until).max(self.asked_at + rest).saturating_sub(now)
+    }
+
+    pub(super) fn end_round(&mut self, pause: Duration, config: &FollowerConfig, now: Duration) {
+        self.due_at = now + config.poll_interval();
+        if !pause.is_zero() {
+            self.paused_until = now + pause;
+            self.throttle = Throttle::AFTER_A_PAUSE;
+        }
+    }
+
+    pub(super) fn on_our_head(&mut self, head: &TrustedHeader) {
+        self.agree(head);
+        self.throttle.note_poll(0);
+    }
+
+    /// Its head has become ours, which has moved by so many `blocks`.
+    pub(super) fn on_taken(&mut self, head: &TrustedHeader, blocks: u64, config: &FollowerConfig) {
+        self.agree(head);
+        self.failure = None;
+        self.run = None;
+        let polls = 1 + self.throttle.note_poll(blocks);
+        self.due_at = self.due_at.max(self.asked_at + config.poll_interval() * polls);
+    }
+
+    fn agree(&mut self, head: &TrustedHeader) {
+        self.stance = Stance::Agrees;
+        self.checked_stance = Stance::Agrees;
+        self.named = Some(head.hash());
+        self.complaint = None;
+        self.late_since = None;
+        self.late_polls = 0;
+        self.is_suspect = false;
+    }
+
+    /// Drops what it has named before our new `head`.
+    pub(super) fn forget_up_to(&mut self, head: &TrustedHeader) {
+        self.claim.take_if(|claim| !is_newer(claim, head));
+        let walk = self.walk.take_if(|walk| !is_newer(&walk.head.header, head));
+        if walk.is_some_and(|walk| walk.head.header.hash() == head.hash()) {
+            self.agree(head);
+        }
+    }
+
+    pub(super) fn on_older_head(
+        &mut self,
+        head: &TrustedHeader,
+        ours: &TrustedHeader,
+        canonical: &Canonical,
+        config: &FollowerConfig,
+        now: Duration,
+    ) {
+        let block = BlockRef::of(head);
+        let is_other_branch = head.number >= ours.number
+            || canonical.contradicts(block)
+            || BlockRef::parent_of(head).is_some_and(|it| canonical.contradicts(it));
+        let late_for = now - *self.late_since.get_or_insert(now);
+        let has_lasted = late_for >= config.poll_interval() * LATE_POLLS;
+        let is_new = self.named.replace(head.hash()) != Some(head.hash());
+        self.late_polls += 1;
+        if !is_other_branch && !has_lasted {
+            return;
+        }
+        let stance = if is_other_branch {
+            Stance::Differs
+        } else {
+            Stance::Behind(canonical.has(block).then_some(head.number))
+        };
+        if is_other_branch && self.late_polls <= QUICK_POLLS {
+            self.due_at = now + MIN_POLL_INTERVAL;
+        }
+        if has_lasted {
+            self.needs_check = is_new || self.complaint.is_none();
+            self.complaint = Some(match stance {
+                Stance::Differs => SourceError::OlderBranch { now: head.number, ours: ours.number },
+                _ => SourceError::Behind { now: head.number, before: ours.number },
+            });
+        }
+        self.stance = stance;
+    }
+
+    pub(super) fn begin_walk(&mut self, walk: Walk, now: Duration) {
+        if !walk.is_child {
+            self.stance = Stance::Differs;
+        }
+        if !self.is_suspect {
+            self.complaint = None;
+        }
+        self.named = Some(walk.head.header.hash());
+        self.walk = Some(walk);
+        self.walk_began_at = now;
+        self.needs_check = true;
+        self.due_at = now;
+    }
+
+    pub(super) fn check_calls(&self, config: &FollowerConfig) -> Vec<Call> {
+        let mut calls = vec![(CHAIN_ID, json!([]))];
+        if config.genesis.is_some() && !self.is_genesis_checked {
+            calls.push((BY_NUMBER, json!(["0x0", false])));
+        }
+        calls
+    }
+
+    pub(super) fn on_check(
+        &mut self,
+        answers: Vec<Answer>,
+        config: &FollowerConfig,
+        now: Duration,
+    ) -> Result<(), SourceError> {
+        let checked = ensure_is_our_chain(answers, config);
+        self.is_genesis_checked = checked.is_ok();
+        self.needs_check = checked.is_err();
+        match checked {
+            Ok(()) => {
+                self.checked_stance = self.stance;
+                if let Some(walk) = &mut self.walk {
+                    walk.moved_at = now;
+                    self.go_on(now);
+                }
+            }
+            // Another chain's head says nothing of ours.
+            Err(SourceError::OtherChain { .. } | SourceError::OtherGenesis) => {
+                self.walk = None;
+                self.stance = self.checked_stance;
+                self.complaint = None;
+            }
+            Err(_) => self.drop_walk(),
+        }
+        checked
+    }
+
+    pub(super) fn on_blocks(
+        &mut self,
+        answers: Vec<Answer>,
+        config: &FollowerConfig,
+        now: Duration,
+    ) -> Result<(), SourceError> {
+        self.throttle.note_round((now - self.asked_at).div_duration_f64(config.patience()));
+        if let Some(walk) = &mut self.walk {
+            walk.on_blocks(answers)?;
+        }
+        self.go_on(now);
+        Ok(())
+    }
+
+    /// After a pause, each round of a walk takes the place of a poll.
+    fn go_on(&mut self, now: Duration) {
+        if !self.throttle.is_slowing() {
+            self.due_at = now;
+        }
+    }
+
+    /// Ends a walk that has long failed to get `block`. Returns whether its head is to be taken without that: a gap costs
+    /// every held root, so the source must first have named a head above the same missing block once before.
+    pub(super) fn gives_up_on(
+        &mut self,
+        block: BlockRef,
+        may_leave_gap: bool,
+        config: &FollowerConfig,
+        now: Duration,
+    ) -> bool {
+        let (Some(walk), Some(failure)) = (&self.walk, &self.failure) else { return false };
+        if now < walk.moved_at.max(self.paused_until) + config.patience() {
+            return false;
+        }
+        if may_leave_gap && self.run.is_some_and(|run| run.lower == block) {
+            return true;
+        }
+        self.complaint = Some(failure.clone());
+        self.is_suspect = true;
+        self.run = Some(walk.run());
+        self.drop_walk();
+        false
+    }
+
+    fn drop_walk(&mut self) {
+        if let Some(walk) = self.walk.take().filter(|it| !it.is_child) {
+            self.claim = Some(walk.head.header);
+            self.checked_stance = Stance::Differs;
+        }
+    }
+
+    /// Ends a walk whose head does not descend from the `floor`, and returns that head's hash.
+    pub(super) fn refuse_walk(&mut self, floor: BlockRef) -> Option<B256> {
+        let walk = self.walk.take()?;
+        self.run = Some(walk.run());
+        self.claim = None;
+        self.is_suspect = true;
+        self.stance = Stance::Differs;
+        self.checked_stance = Stance::Differs;
+        self.complaint = Some(SourceError::LeavesFinalized(floor.number, floor.hash));
+        self.due_at = self.due_at.max(self.asked_at + MIN_POLL_INTERVAL);
+        Some(walk.head.header.hash())
+    }
+}
+
+/// A source that has pruned block 0 does not contradict the genesis.
+fn ensure_is_our_chain(answers: Vec<Answer>, config: &FollowerConfig) -> Result<(), SourceError> {
+    let mut answers = answers.into_iter();
+    let id = answers.next().unwrap_or(Ok(Value::Null))?;
+    let theirs = U64::deserialize(id).map_err(|_| SourceError::Malformed(CHAIN_ID))?.to();
+    if theirs != config.chain_id {
+        return Err(SourceError::OtherChain { theirs, ours: config.chain_id });
+    }
+    match answers.next() {
+        Some(Ok(block)) if block["number"] == "0x0" && block["hash"] != json!(config.genesis) => {
+            Err(SourceError::OtherGenesis)
+        }
+        Some(Err(it @ (SourceError::Unreachable(_) | SourceError::TimedOut(_)))) => Err(it),
+        _ => Ok(()),
+    }
+}

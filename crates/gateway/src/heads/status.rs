@@ -1,0 +1,76 @@
+//! What the sources' heads mean together: which roots may be read, and which source is in use.
+
+use std::time::Duration;
+
+use super::Follower;
+use super::source::{Source, Stance};
+use crate::SourceError;
+
+/// A source looks up a header in milliseconds.
+const SLOW_LINK: Duration = Duration::from_secs(2);
+
+/// Where a [`Follower`] stands.
+#[derive(Clone, Debug)]
+pub struct FollowerStatus {
+    /// The highest number that may be read, if any may.
+    pub limit: Option<u64>,
+    /// The place of the source for clients' calls: the first that has our head. It fails if all are on other chains.
+    pub in_use: Result<usize, SourceError>,
+    /// What is wrong with each source, in their order.
+    pub troubles: Vec<Option<SourceError>>,
+    /// How many headers a walk has passed, if it has taken long.
+    pub slow_link: Option<u64>,
+}
+
+impl Follower {
+    /// Where it stands now.
+    pub fn status(&self, now: Duration) -> FollowerStatus {
+        let trouble = |it: &Source| it.failure.clone().or_else(|| it.complaint.clone());
+        let slow = self.sources.iter().filter(|it| now > it.walk_began_at + SLOW_LINK);
+        let passed =
+            slow.flat_map(|it| &it.walk).map(|it| it.head.header.number - it.lowest.number);
+        FollowerStatus {
+            limit: self.limit(now),
+            in_use: self
+                .in_use()
+                .ok_or_else(|| trouble(&self.sources[0]).unwrap_or(SourceError::OtherGenesis)),
+            troubles: self.sources.iter().map(trouble).collect(),
+            slow_link: passed.max(),
+        }
+    }
+
+    fn limit(&self, now: Duration) -> Option<u64> {
+        let is_awaited = |source: &Source| {
+            let is_alive = |moved_at| now < moved_at + self.config.patience();
+            let walk = source.walk.as_ref().filter(|_| !source.is_suspect);
+            walk.is_some_and(|walk| !walk.is_child && is_alive(walk.moved_at))
+        };
+        let has = |stance| self.sources.iter().any(|it| it.stance == stance);
+        if self.sources.iter().any(is_awaited) {
+            return None;
+        }
+        if self.sources.iter().any(Source::is_well) {
+            return Some(u64::MAX);
+        }
+        if has(Stance::Differs) {
+            return None;
+        }
+        // A source that has failed takes nothing back, and a standby that lags must not either.
+        let limits = self.sources.iter().filter_map(|source| match source.stance {
+            Stance::Agrees => Some(Some(u64::MAX)),
+            Stance::Behind(limit) => Some(limit),
+            Stance::Unheard | Stance::Differs => None,
+        });
+        limits.max().unwrap_or(Some(u64::MAX))
+    }
+
+    fn in_use(&self) -> Option<usize> {
+        let ours = self.head.as_ref().map(|head| head.header.hash());
+        let first = |is_fit: &dyn Fn(&Source) -> bool| self.sources.iter().position(is_fit);
+        first(&|it| {
+            it.failure.is_none() && (it.named == ours || it.walk.is_some() && !it.is_suspect)
+        })
+        .or_else(|| first(&Source::is_well))
+        .or_else(|| first(&|it| !it.is_on_other_chain()))
+    }
+}

@@ -1,0 +1,182 @@
+//! Linking a new head: a walk down its parent hashes.
+//!
+//! The walk collects the headers that the node can use, which are those within its window and after a block of its own.
+//! If there is a floor, the walk goes on until it meets the floor's height or a known descendant, however far that is.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+
+use super::canonical::MAX_HASHES;
+use super::fetch::{Head, calls_down_from, headers_in};
+use super::{Answer, BlockRef, Call, Canonical};
+use crate::SourceError;
+
+/// The blocks that the node has.
+pub(super) struct Own {
+    pub canonical: Canonical,
+    /// The headers of the store's roots, oldest first. Some may be of an abandoned branch.
+    pub held: Vec<TrustedHeader>,
+    pub resumes_from: Option<u64>,
+    /// The number from which the node has been given the canonical chain, once it has been given any.
+    pub given_from: Option<u64>,
+    pub window: u64,
+}
+
+impl Own {
+    fn was_given(&self, block: BlockRef) -> bool {
+        self.given_from.is_some_and(|first| first <= block.number) && self.canonical.has(block)
+    }
+
+    /// Whether the parent of `child` may lead to a block that the node has, and can still use under this `head`.
+    fn needs_parent(&self, child: &TrustedHeader, head: &TrustedHeader) -> bool {
+        let usable = head.number.saturating_sub(self.window.saturating_sub(1))..child.number;
+        if usable.is_empty() || BlockRef::parent_of(child).is_none_or(|it| self.was_given(it)) {
+            return false;
+        }
+        let follows_given = match self.given_from.zip(self.canonical.head()) {
+            Some((first, last)) => first < usable.end && usable.start <= last.number,
+            None => self.resumes_from.is_some_and(|number| usable.contains(&number)),
+        };
+        let follows_held = self.held.iter().any(|it| usable.contains(&it.number))
+            && self.held.iter().all(|it| it.hash() != child.hash());
+        follows_given || follows_held
+    }
+
+    /// Moves to the head of `walk`, and returns the headers that the node lacks, oldest first.
+    pub(super) fn take(&mut self, walk: Walk) -> Vec<TrustedHeader> {
+        let mut branch = walk.branch;
+        branch.retain(|header| !self.was_given(BlockRef::of(header)));
+        branch.reverse();
+        let first = branch.first().unwrap_or(&walk.head.header);
+        if !BlockRef::parent_of(first).is_some_and(|parent| self.was_given(parent)) {
+            self.given_from = Some(first.number);
+        }
+        self.canonical.move_head(&walk.head, &walk.hashes);
+        self.canonical.extend_with(&self.held);
+        branch
+    }
+}
+
+/// Two blocks of which parent hashes have shown that the upper descends from the lower.
+#[derive(Clone, Copy)]
+pub(super) struct Run {
+    upper: BlockRef,
+    pub lower: BlockRef,
+}
+
+pub(super) enum Progress {
+    Linked,
+    LeavesFloor(BlockRef),
+    Needs(BlockRef),
+}
+
+pub(super) struct Walk {
+    pub head: Head,
+    /// Whether it is the child of our head, so that reads need not wait.
+    pub is_child: bool,
+    /// The lowest block whose hash is known.
+    pub lowest: BlockRef,
+    /// When it last got further.
+    pub moved_at: Duration,
+    /// The headers for the node, newest first.
+    branch: Vec<TrustedHeader>,
+    is_collecting: bool,
+    /// Those of consecutive blocks, the head's first.
+    hashes: Vec<B256>,
+    fetched: Vec<TrustedHeader>,
+    is_above_floor: bool,
+    /// An ancestor that an earlier walk has reached.
+    shortcut: Option<BlockRef>,
+    revision: u64,
+}
+
+impl Walk {
+    pub(super) fn new(head: Head, is_child: bool, own: &Own, now: Duration) -> Self {
+        Self {
+            is_child,
+            lowest: BlockRef::of(&head.header),
+            moved_at: now,
+            branch: Vec::new(),
+            is_collecting: true,
+            hashes: vec![head.header.hash()],
+            fetched: vec![head.header.clone()],
+            is_above_floor: false,
+            shortcut: None,
+            revision: own.canonical.revision,
+            head,
+        }
+    }
+
+    pub(super) fn run(&self) -> Run {
+        let lower = self.shortcut.map_or(self.lowest, |it| it.min(self.lowest));
+        Run { upper: BlockRef::of(&self.head.header), lower }
+    }
+
+    /// The calls for at most `width` blocks. Below the number of `our` head the walk may end at any block, so there it
+    /// asks for no more than it has passed.
+    pub(super) fn calls(&self, width: usize, ours: Option<u64>) -> Vec<Call> {
+        let ours = ours.unwrap_or(0);
+        let likely = match self.lowest.number.checked_sub(ours) {
+            Some(skipped) if skipped > 0 => skipped,
+            _ => ours.min(self.head.header.number) - self.lowest.number,
+        };
+        calls_down_from(self.lowest, likely.min(width as u64))
+    }
+
+    pub(super) fn on_blocks(&mut self, answers: Vec<Answer>) -> Result<(), SourceError> {
+        let chain_id = self.head.header.network;
+        self.fetched = headers_in(answers, self.lowest, self.head.is_hashed, chain_id)?;
+        Ok(())
+    }
+
+    /// Goes down as far as the headers at hand allow. An `earlier` walk of this source spares what that has passed.
+    pub(super) fn advance(&mut self, own: &Own, earlier: Option<Run>, now: Duration) -> Progress {
+        if self.revision != own.canonical.revision {
+            let mut fetched = std::mem::take(&mut self.branch);
+            fetched.append(&mut self.fetched);
+            let is_child = own.canonical.head() == BlockRef::parent_of(&self.head.header);
+            *self = Self { fetched, ..Self::new(self.head.clone(), is_child, own, now) };
+        }
+        loop {
+            let floor = own.canonical.floor().filter(|_| !self.is_above_floor);
+            if let Some(floor) = floor {
+                if let Some(run) = earlier.filter(|it| it.upper == self.lowest) {
+                    self.shortcut = Some(run.lower).filter(|it| it.number >= floor.number);
+                }
+                let deepest = self.run().lower;
+                if deepest.number <= floor.number && deepest != floor {
+                    return Progress::LeavesFloor(floor);
+                }
+                self.is_above_floor =
+                    deepest == floor || own.canonical.descends_from_floor(self.lowest);
+            }
+            self.is_collecting &=
+                self.branch.last().is_none_or(|child| own.needs_parent(child, &self.head.header));
+            if !self.is_collecting {
+                if floor.is_none() || self.is_above_floor {
+                    return Progress::Linked;
+                }
+                if let Some(shortcut) = self.shortcut.take().filter(|it| *it < self.lowest) {
+                    self.lowest = shortcut;
+                    continue;
+                }
+            }
+            let mut at_hand = self.fetched.iter().chain(&own.held);
+            let Some(header) = at_hand.find(|it| BlockRef::of(it) == self.lowest) else {
+                return Progress::Needs(self.lowest);
+            };
+            if self.is_collecting {
+                self.branch.push(header.clone());
+            }
+            let Some(parent) = BlockRef::parent_of(header) else { return Progress::Linked };
+            let depth = self.head.header.number - parent.number;
+            if depth == self.hashes.len() as u64 && self.hashes.len() < MAX_HASHES {
+                self.hashes.push(parent.hash);
+            }
+            self.lowest = parent;
+            self.moved_at = now;
+        }
+    }
+}

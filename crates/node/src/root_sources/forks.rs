@@ -1,0 +1,27 @@
+//! The chain's forks, as a node's threads share them.
+
+use std::sync::Arc;
+
+use larkspur_chain::EthFork;
+use larkspur_gateway::{Description, ForkList};
+use parking_lot::Mutex;
+
+/// The forks of the chain that a node follows through a root source. Clones share them.
+#[derive(Clone, Default)]
+pub struct Forks {
+    pub(crate) list: Arc<Mutex<ForkList>>,
+    /// What the node tells its Ethereum peers, and the nodes whose source it is.
+    pub(crate) description: Arc<Mutex<Option<Description>>>,
+}
+
+impl Forks {
+    pub(crate) fn new(listed: Vec<EthFork>) -> Self {
+        Self { list: Arc::new(Mutex::new(ForkList::new(listed))), description: Arc::default() }
+    }
+
+    /// Adds what the node that this one replaces was told. A source describes no fork that has ended.
+    pub fn inherit(&self, earlier: &Self) {
+        let earlier = earlier.list.lock().clone();
+        self.list.lock().inherit(&earlier);
+    }
+}
