@@ -108,7 +108,11 @@ func TestCallsEstimatesAndAccessListsAreGeths(tt *testing.T) {
 			chain := t.startGethWith(geth.Options{Size: littleState, Genesis: genesis})
 			token := t.deployToken(chain)
 			earlier := t.mine(chain, 3)
-			node := t.startNode(t.followerOf(chain, chain.URL()))
+			config := t.followerOf(chain, chain.URL())
+			if fork == "prague" { // its headers could be Osaka's
+				config.Network = t.fileFromSource(chain)
+			}
+			node := t.startNode(config)
 			t.await(node, larkspur.SyncedAt(earlier.Root))
 			t.await(node, larkspur.SyncedAt(t.mine(chain, 1).Root))
 			c := callers{t, node.RPC, t.dial(chain.URL()).Client(), earlier.Hash()}

@@ -2,13 +2,18 @@ package interop
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 
 	"larkspur/interop/geth"
 	"larkspur/interop/larkspur"
@@ -145,4 +150,55 @@ func TestWeJoinFromAPeerWhoseHandshakeHasATotalDifficulty(tt *testing.T) {
 	config.Peers = []string{peer.Self().URLv4()}
 	t.sameAnswers(t.startNode(config), chain, head)
 	t.check(<-greeted)
+}
+
+// fileFromSource is the network file that the command writes for chain.
+func (t test) fileFromSource(chain *geth.Chain) string {
+	path := t.newPath("network.toml")
+	_, err := larkspur.Command("network", "from-source", chain.URL(), "--root-interval", "1s", "--to", path)
+	t.check(err)
+	return path
+}
+
+func TestANodeWhoseSourceIsAnotherNodeRunsCallsAndFollowsByAccessLists(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startAmsterdam(littleState, 0)
+	head := t.mineVaried(chain, 1)
+	first := t.startNode(t.followerOf(chain, chain.URL()))
+	config := t.followerOf(chain, first.URL)
+	config.Peers = []string{t.await(first, larkspur.SyncedAt(head.Root)).Enode}
+	second := t.startNode(config)
+	for _, blocks := range []int{1, 1, 1, 4} {
+		t.followsByLists(chain, blocks, first, second)
+	}
+	identity := fields{"to": common.Address{19: 4}, "data": "0x1234"}
+	t.equal("the call's result", t.callOn(second.RPC, "eth_call", identity).Result, "0x1234")
+}
+
+func TestAChainWhoseHeadersLeaveTheForkOpenRunsCallsOnceItsFileListsTheForks(tt *testing.T) {
+	t := begin(tt)
+	amsterdam := uint64(time.Now().Add(time.Hour).Unix())
+	chain := t.startGethWith(geth.Options{Size: littleState, Genesis: func(genesis *core.Genesis) {
+		geth.AmsterdamAt(amsterdam)(genesis)
+		osaka := genesis.Timestamp + 1
+		genesis.Config.OsakaTime = &osaka
+	}})
+	head := t.mine(chain, 1)
+	identity := fields{"to": common.Address{19: 4}, "data": "0x1234"}
+	config := t.followerOf(chain, chain.URL())
+	unlisted := t.startNode(config)
+	t.await(unlisted, larkspur.SyncedAt(head.Root))
+	if answer := t.callOn(unlisted.RPC, "eth_call", identity); !strings.Contains(answer.Message, "network from-source") {
+		t.Error("without a list of forks:", answer)
+	}
+
+	config.Network, config.DataDir = t.fileFromSource(chain), ""
+	listed := t.startNode(config)
+	t.await(listed, larkspur.SyncedAt(head.Root))
+	t.equal("the call's result", t.callOn(listed.RPC, "eth_call", identity).Result, "0x1234")
+	text, err := os.ReadFile(config.Network)
+	t.check(err)
+	if next := fmt.Sprintf("name = \"amsterdam\"\ntime = %d\n", amsterdam); !strings.Contains(string(text), next) {
+		t.Error("the file lacks the next fork:", string(text))
+	}
 }

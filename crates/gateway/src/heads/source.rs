@@ -230,7 +230,7 @@ impl Source {
     ) -> Result<(), SourceError> {
         let checked = ensure_is_our_chain(answers, config);
         self.is_genesis_checked = checked.is_ok();
-        self.needs_check = checked.is_err();
+        self.needs_check = false;
         match checked {
             Ok(()) => {
                 self.checked_stance = self.stance;
@@ -241,6 +241,7 @@ impl Source {
             }
             // Another chain's head says nothing of ours.
             Err(SourceError::OtherChain { .. } | SourceError::OtherGenesis) => {
+                self.needs_check = true;
                 self.walk = None;
                 self.stance = self.checked_stance;
                 self.complaint = None;

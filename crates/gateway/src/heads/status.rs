@@ -6,9 +6,6 @@ use super::Follower;
 use super::source::{Source, Stance};
 use crate::SourceError;
 
-/// A source looks up a header in milliseconds.
-const SLOW_LINK: Duration = Duration::from_secs(2);
-
 /// Where a [`Follower`] stands.
 #[derive(Clone, Debug)]
 pub struct FollowerStatus {
@@ -18,24 +15,25 @@ pub struct FollowerStatus {
     pub in_use: Result<usize, SourceError>,
     /// What is wrong with each source, in their order.
     pub troubles: Vec<Option<SourceError>>,
-    /// How many headers a walk has passed, if it has taken long.
-    pub slow_link: Option<u64>,
+    /// When the longest walk that is under way began, and how many headers it has passed.
+    pub walk: Option<(Duration, u64)>,
 }
 
 impl Follower {
     /// Where it stands now.
     pub fn status(&self, now: Duration) -> FollowerStatus {
         let trouble = |it: &Source| it.failure.clone().or_else(|| it.complaint.clone());
-        let slow = self.sources.iter().filter(|it| now > it.walk_began_at + SLOW_LINK);
-        let passed =
-            slow.flat_map(|it| &it.walk).map(|it| it.head.header.number - it.lowest.number);
+        let walks = self.sources.iter().filter_map(|source| {
+            let walk = source.walk.as_ref()?;
+            Some((source.walk_began_at, walk.head.header.number - walk.lowest.number))
+        });
         FollowerStatus {
             limit: self.limit(now),
             in_use: self
                 .in_use()
                 .ok_or_else(|| trouble(&self.sources[0]).unwrap_or(SourceError::OtherGenesis)),
             troubles: self.sources.iter().map(trouble).collect(),
-            slow_link: passed.max(),
+            walk: walks.min(),
         }
     }
 

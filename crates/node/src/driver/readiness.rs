@@ -82,7 +82,7 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
     if !shared.trusts_anyone {
         return Some(Reason::NoValidators);
     }
-    if let Some(reason) = shared.source_state.lock().reason() {
+    if let Some(reason) = shared.source_state.lock().reason(shared.uptime()) {
         return Some(reason);
     }
     Some(match shared.chain.distrust(Now::unix_ms())? {

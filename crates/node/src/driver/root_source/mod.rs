@@ -27,6 +27,9 @@ use crate::{Reason, RootSources, Settings};
 /// How often the start looks whether the store is open.
 const STORE_POLL: Duration = Duration::from_millis(20);
 
+/// A root source looks up a header in milliseconds.
+const SLOW_LINK: Duration = Duration::from_secs(2);
+
 /// What the root sources' heads mean for the rest of the node.
 pub(super) struct SourceState {
     /// The highest number that may be read, if any may.
@@ -35,20 +38,20 @@ pub(super) struct SourceState {
     pub awaited: Option<B256>,
     /// Why no source can be used, if none can.
     pub trouble: Option<String>,
-    /// How many headers have been passed, if linking a new head takes long.
-    pub slow_link: Option<u64>,
+    /// See [`FollowerStatus::walk`].
+    pub walk: Option<(Duration, u64)>,
 }
 
 impl Default for SourceState {
     fn default() -> Self {
-        Self { limit: Some(u64::MAX), awaited: None, trouble: None, slow_link: None }
+        Self { limit: Some(u64::MAX), awaited: None, trouble: None, walk: None }
     }
 }
 
 impl SourceState {
     /// Why the sources keep the node from being synced, unless that is only for a moment.
-    pub(super) fn reason(&self) -> Option<Reason> {
-        let slow = self.slow_link.filter(|_| self.limit.is_none()).map(|passed| {
+    pub(super) fn reason(&self, uptime: Duration) -> Option<Reason> {
+        let slow = self.walk.filter(|(began, _)| self.limit.is_none() && uptime > *began + SLOW_LINK).map(|(_, passed)| {
             format!(
                 "it is slow to link its new head to ours, and has given {passed} headers so far"
             )
@@ -175,7 +178,7 @@ impl Shell {
         let engines_head = self.shared.chain.head_hash();
         let mut state = self.shared.source_state.lock();
         state.limit = status.limit;
-        state.slow_link = status.slow_link;
+        state.walk = status.walk;
         state.trouble = trouble(&status);
         let Some(branch) = branch else { return };
         let Some(head) = branch.last() else { return };

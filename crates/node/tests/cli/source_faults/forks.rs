@@ -24,7 +24,8 @@ fn node_with(forks: &[(u64, u64)], config_reply: Value) -> Sourced {
     let entry = |(time, fraction): &(u64, u64)| {
         format!("[[forks]]\nname = 'cancun'\ntime = {time}\nblob_fraction = {fraction}\n")
     };
-    it.place.write("network.toml", &format!("{NETWORK}{}", String::from_iter(forks.iter().map(entry))));
+    it.place
+        .write("network.toml", &format!("{NETWORK}{}", String::from_iter(forks.iter().map(entry))));
     it.source.reply_to("eth_config", config_reply);
     let flags = format!("--root-source {} --fresh-intervals 1000 --evm-fork osaka", it.source.url);
     it.node = it.place.start(&format!("{RUN} {flags}"));
@@ -97,7 +98,6 @@ fn price(wei: u64) -> Value {
 fn cheaper_blobs() -> (u64, u64) {
     (Now::unix_ms() / 1_000 + 399, 3 * FRACTION)
 }
-
 
 /// Reaches block `name`, and waits until the node has taken in this answer to `eth_config`.
 fn reach_with_backend(it: &Sourced, name: u8, config: Value) {

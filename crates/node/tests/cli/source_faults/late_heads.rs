@@ -212,9 +212,9 @@ fn assert_outlasts_a_stop(begin_to_link: fn(&Sourced, Value)) {
     });
 }
 
-
 #[test]
-fn nothing_is_read_while_the_source_names_a_branch_that_is_not_newer_and_its_next_block_is_followed() {
+fn nothing_is_read_while_the_source_names_a_branch_that_is_not_newer_and_its_next_block_is_followed()
+ {
     // Ours ends at A3. The other is beside it or shorter in the same second, or is longer and dated earlier.
     for (name, parent, earlier) in [(0xb3, 0xa2, 0), (0xb2, 0xa1, 0), (0xb4, 0xb3, 1)] {
         for restarts in [false, true] {

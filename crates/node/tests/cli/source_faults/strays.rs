@@ -15,7 +15,9 @@ use crate::source::Source;
 fn assert_is_refused(it: &Sourced, late: &Value) {
     it.node.wait_until("the true reason", |status| {
         assert_ne!(it.latest()["result"]["hash"], late["hash"]);
-        ["has fallen behind", "an older branch"].iter().any(|it| status["reason"].to_string().contains(it))
+        ["has fallen behind", "an older branch"]
+            .iter()
+            .any(|it| status["reason"].to_string().contains(it))
     });
 }
 
@@ -50,9 +52,14 @@ fn a_node_that_knows_only_blocks_from_the_future_follows_no_late_backend() {
 
 #[test]
 fn restarts_do_not_forget_a_reorganisation_of_blocks_that_the_store_has_not_reached() {
-    for (b2_later, b3_later, restarts, is_at_once) in
-        [(0, 0, 2, true), (1, 1, 2, true), (0, 0, 2, false), (1, 1, 2, false), (0, 1, 1, false), (0, 1, 2, false)]
-    {
+    for (b2_later, b3_later, restarts, is_at_once) in [
+        (0, 0, 2, true),
+        (1, 1, 2, true),
+        (0, 0, 2, false),
+        (1, 1, 2, false),
+        (0, 1, 1, false),
+        (0, 1, 2, false),
+    ] {
         let mut it = Sourced::start();
         let now = Now::unix_ms() / 1_000;
         let unreachable = |name, parent, second| {
@@ -152,7 +159,7 @@ fn a_head_of_another_chain_neither_stops_reads_nor_outlasts_a_stop() {
     let it = Sourced::start();
     let foreign = dated(&it, 0xf9, 0xf8, Now::unix_ms() / 1_000 + 500);
     it.source.set_fault(move |method, _| {
-        Some(json!({ "result": if method == "eth_chainId" { &json!("0x8") } else { &foreign } }))
+        Some(json!({ "result": if method == "eth_chainId" { json!("0x8") } else { foreign.clone() } }))
     });
     it.node.wait_for_log("on chain 8");
     assert_eq!(it.balance_at("latest")["result"], "0x64");

@@ -69,7 +69,8 @@ fn a_late_backend_does_not_put_safe_below_a_finalized_block_that_was_given() {
 }
 
 #[test]
-fn a_chain_without_the_finalized_block_stops_reads_until_the_source_is_back_or_the_operator_forgets_it() {
+fn a_chain_without_the_finalized_block_stops_reads_until_the_source_is_back_or_the_operator_forgets_it()
+ {
     let mut it = at_a5();
     assert_eq!(tags_after(&it, 0xa4, 0xa3), ["0x4", "0x4"]);
     let ours = it.source.blocks.lock().clone();
@@ -88,8 +89,8 @@ fn a_chain_without_the_finalized_block_stops_reads_until_the_source_is_back_or_t
     it.reach(0xa6, 0xa5);
 
     drop(it.node);
-    leave(&it);
     it.node = Sourced::run(&it.place, &it.source);
+    leave(&it);
     assert_is_stopped(&it);
     it.node.stop();
     let flags = format!("--root-source {} --fresh-intervals 1000 {step}", it.source.url);
