@@ -64,7 +64,7 @@ pub(super) struct Source {
     pub run: Option<Run>,
     /// A head newer than ours that it has named, and that could be neither linked nor refused. It may not go back on that.
     pub claim: Option<TrustedHeader>,
-    /// Whether its last new head came to nothing. Reads then wait for its next only if no other source is well.
+    /// Whether a head of its has ever come to nothing. Reads then wait for its heads only if no other source is well.
     pub is_suspect: bool,
     /// When its last pause ends. Time in which it may not be asked does not count against it.
     paused_until: Duration,
@@ -139,7 +139,6 @@ impl Source {
     pub(super) fn on_taken(&mut self, head: &TrustedHeader, blocks: u64, config: &FollowerConfig) {
         self.agree(head);
         self.failure = None;
-        self.run = None;
         let polls = 1 + self.throttle.note_poll(blocks);
         self.due_at = self.due_at.max(self.asked_at + config.poll_interval() * polls);
     }
@@ -151,7 +150,6 @@ impl Source {
         self.complaint = None;
         self.late_since = None;
         self.late_polls = 0;
-        self.is_suspect = false;
     }
 
     /// Drops what it has named before our new `head`.

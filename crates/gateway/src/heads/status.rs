@@ -66,7 +66,8 @@ impl Follower {
         let ours = self.head.as_ref().map(|head| head.header.hash());
         let first = |is_fit: &dyn Fn(&Source) -> bool| self.sources.iter().position(is_fit);
         first(&|it| {
-            it.failure.is_none() && (it.named == ours || it.walk.is_some() && !it.is_suspect)
+            it.failure.is_none()
+                && (it.named == ours || it.walk.as_ref().is_some_and(|walk| walk.is_child))
         })
         .or_else(|| first(&Source::is_well))
         .or_else(|| first(&|it| !it.is_on_other_chain()))

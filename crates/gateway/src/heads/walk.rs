@@ -133,7 +133,10 @@ impl Walk {
 
     /// Goes down as far as the headers at hand allow. An `earlier` walk of this source spares what that has passed.
     pub(super) fn advance(&mut self, own: &Own, earlier: Option<Run>, now: Duration) -> Progress {
-        if self.revision != own.canonical.revision {
+        // Another source may have moved our head meanwhile, so that there is now more to collect.
+        let lacks_headers = !self.is_collecting
+            && self.branch.last().is_some_and(|child| own.needs_parent(child, &self.head.header));
+        if lacks_headers || self.revision != own.canonical.revision {
             let mut fetched = std::mem::take(&mut self.branch);
             fetched.append(&mut self.fetched);
             let is_child = own.canonical.head() == BlockRef::parent_of(&self.head.header);

@@ -129,7 +129,11 @@ impl Backend for Node {
             if self.shared.store.synced(Now::unix_ms()).is_none() {
                 return self.why_not_synced();
             }
-            self.shared.source_state.lock().reason(self.shared.uptime()).unwrap_or(Reason::CatchingUp)
+            self.shared
+                .source_state
+                .lock()
+                .reason(self.shared.uptime())
+                .unwrap_or(Reason::CatchingUp)
         })
     }
 

@@ -51,11 +51,14 @@ impl Default for SourceState {
 impl SourceState {
     /// Why the sources keep the node from being synced, unless that is only for a moment.
     pub(super) fn reason(&self, uptime: Duration) -> Option<Reason> {
-        let slow = self.walk.filter(|(began, _)| self.limit.is_none() && uptime > *began + SLOW_LINK).map(|(_, passed)| {
-            format!(
-                "it is slow to link its new head to ours, and has given {passed} headers so far"
-            )
-        });
+        let slow = self
+            .walk
+            .filter(|(began, _)| self.limit.is_none() && uptime > *began + SLOW_LINK)
+            .map(|(_, passed)| {
+                format!(
+                    "it is slow to link its new head to ours, and has given {passed} headers so far"
+                )
+            });
         self.trouble.clone().or(slow).map(Reason::RootSource)
     }
 }
