@@ -202,9 +202,7 @@ impl Source {
         if !walk.is_child {
             self.stance = Stance::Differs;
         }
-        if !self.is_suspect {
-            self.complaint = None;
-        }
+        self.complaint.take_if(|it| !matches!(it, SourceError::LeavesFinalized(..)));
         self.named = Some(walk.head.header.hash());
         self.walk = Some(walk);
         self.walk_began_at = now;
@@ -258,6 +256,9 @@ impl Source {
         self.throttle.note_round((now - self.asked_at).div_duration_f64(config.patience()));
         if let Some(walk) = &mut self.walk {
             walk.on_blocks(answers)?;
+            if !walk.is_collecting {
+                self.throttle.note_deep_round();
+            }
         }
         self.go_on(now);
         Ok(())

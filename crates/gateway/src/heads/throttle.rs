@@ -40,6 +40,12 @@ impl Throttle {
         }
     }
 
+    /// Notes a round of a walk to the floor that the source has answered. After a long absence that has no bound, and
+    /// at the pace of polls a week of mainnet would take 16 hours. So it goes faster until the next pause.
+    pub(super) fn note_deep_round(&mut self) {
+        self.width = BLOCKS_AT_ONCE.min(self.width + 1);
+    }
+
     /// Notes a poll that has moved the head by so many `blocks`. Returns how many polls to leave out.
     pub(super) fn note_poll(&mut self, blocks: u64) -> u32 {
         let skipped = blocks.saturating_sub(1);

@@ -82,7 +82,8 @@ pub(super) struct Walk {
     pub moved_at: Duration,
     /// The headers for the node, newest first.
     branch: Vec<TrustedHeader>,
-    is_collecting: bool,
+    /// Whether the node can use the next header too. If not, only the floor keeps the walk going.
+    pub is_collecting: bool,
     /// Those of consecutive blocks, the head's first.
     hashes: Vec<B256>,
     fetched: Vec<TrustedHeader>,
