@@ -92,7 +92,7 @@ func (a *attacker) handshakes() {
 			continue
 		}
 		if rand.N(2) == 0 {
-			shake(conn, key, a.id, mutate(hello(key)))
+			shake(conn, key, a.id, mutate(hello(key, 1)))
 		} else {
 			conn.Write(pick(noise(rand.N(70_000)), []byte{0, 0}, []byte{0, 1, 4}, envelope(a.id, good)[:rand.N(300)],
 				envelope(a.id, mutate(good)), envelope(a.id, noise(rand.N(60_000))),

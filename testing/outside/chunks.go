@@ -203,7 +203,7 @@ func relayAmongForgers() {
 	for _, n := range nodes[1:3] {
 		n.begin("liars")
 		go repeatUntil(done, 200, func() {
-			forger.join(source, n, source.greetLark2(newIP(), newKey()), n.greetLark2(newIP(), newKey()))
+			forger.join(source, n, source.greetLark(newIP(), newKey(), 2), n.greetLark(newIP(), newKey(), 2))
 		})
 	}
 	for round := range 2 * epochSize {

@@ -28,7 +28,7 @@ const (
 
 // lets makes a relay's move on one message, and tells whether that goes on.
 func (l *link) lets(r *relay, from *peer, id byte, message []byte, isJoiners bool) bool {
-	isRequest, isNews := isJoiners && id >= getBlocks && id%2 == 1, !isJoiners && (id == headers || id == holding)
+	isRequest, isNews := isJoiners && isRequest(id), !isJoiners && (id == headers || id == holding)
 	if isJoiners && id == pong && len(r.pongs) == 0 {
 		r.pongs <- struct{}{}
 	}
@@ -62,6 +62,8 @@ func refusalOf(id byte, request []byte) []byte {
 		return encode(number, uint(0), none, "", pick([]byte{}, []byte{1}), "", none) // its bits may say that there are no accounts
 	case getPackedCode:
 		return encode(number, uint(0), "")
+	case getAncestors:
+		return encode(number, "")
 	case getAccountRange, getSlots:
 		return encode(number, none, none)
 	}

@@ -383,7 +383,7 @@ func (n *node) greet(from string) (*peer, error) {
 		return nil, err
 	}
 	key := newKey()
-	p, err := shake(conn, key, n.id, hello(key))
+	p, err := shake(conn, key, n.id, hello(key, 1))
 	if err != nil {
 		conn.Close()
 	}

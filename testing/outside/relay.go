@@ -96,12 +96,13 @@ func (l *link) add(server *node, r *relay) *relay {
 		if r.isDown.Load() {
 			return
 		}
-		up, err := server.greet(ip)
-		if err != nil {
+		version := larkBetween(l.joiner, server, 1)
+		up := server.greetLark(ip, newKey(), version)
+		if up == nil {
 			return
 		}
 		defer up.Close()
-		if down, err := shake(conn, key, nil, hello(key)); err == nil {
+		if down := shakeLark(conn, key, nil, version); down != nil {
 			shared := &connection{pings: make(chan *atomic.Int64, 1000)}
 			go l.pass(down, up, r, true, shared)
 			l.pass(up, down, r, false, shared)
@@ -128,7 +129,10 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 		if id == records {
 			continue // each side would learn the other's address, and go round the relay
 		}
-		asks := id >= getBlocks && id%2 == 1
+		if id >= busy && id < getAncestors {
+			continue // without lark/2's announcements a node asks for no pieces or chunks, which are for taps to count
+		}
+		asks := isRequest(id)
 		for l.cut.Load() || r.isHeld.Load() {
 			sleep(10)
 		}
@@ -168,7 +172,7 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 		case id == getBlocks && (l.isWithheld() || l.barred[id].Load()) && decode[[]uint64](message)[3] == 0:
 			// A peer without blocks still answers a request for a header alone. It is asked for one that it cannot have.
 			message = encode(decode[[]uint64](message)[0], uint64(math.MaxInt64), uint64(1), uint64(0))
-		case asks && id != getHandovers && l.isWithheld(), l.barred[id].Load():
+		case asks && id != getHandovers && id != getAncestors && l.isWithheld(), l.barred[id].Load():
 			continue
 		case asks && lies:
 			message = l.atAnotherRoot(message)
@@ -346,7 +350,7 @@ func (l *link) removedSince(ms int64) (bytes int64) {
 func (l *link) count(id byte, message []byte, codes *sync.Map) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if id > getBlocks && id%2 == 0 {
+	if isAnswer(id) {
 		l.answers[id-1].Add(int64(len(message)))
 	}
 	see := func(name string, bytes int) {

@@ -69,8 +69,9 @@ func (t *tap) between(caller, called *node) {
 		if t.isDown.Load() {
 			return
 		}
-		if up := called.greetLark2(ip, key); up != nil {
-			t.join(caller, called, shakeLark2(conn, key, nil), up)
+		version := larkBetween(caller, called, 2)
+		if up := called.greetLark(ip, key, version); up != nil {
+			t.join(caller, called, shakeLark(conn, key, nil, version), up)
 		}
 	}
 	go func() {
@@ -124,17 +125,17 @@ func (t *tap) carry(from, to *node, in, out *peer, own, others *sync.Map) {
 	}
 }
 
-func (n *node) greetLark2(from string, key *ecdsa.PrivateKey) *peer {
+func (n *node) greetLark(from string, key *ecdsa.PrivateKey, version uint) *peer {
 	conn, err := n.socket(from)
 	if err != nil {
 		return nil
 	}
-	return shakeLark2(conn, key, n.id)
+	return shakeLark(conn, key, n.id, version)
 }
 
 // dialLark2 connects as a joiner that has nothing yet. It returns nil if the node cannot be reached.
 func (n *node) dialLark2(from string) *peer {
-	p := n.greetLark2(from, newKey())
+	p := n.greetLark(from, newKey(), 2)
 	if p != nil {
 		p.send(larkStatus, encode(uint(networkID)))
 		p.send(have, encode(true, []any{}, []any{}, "", []any{}))

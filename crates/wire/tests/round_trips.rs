@@ -1,7 +1,7 @@
 //! Every message decodes to what was encoded, in both encodings.
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
-use larkspur_chain::{ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
+use larkspur_chain::{BlockRef, ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeName, Path, Span, Tree};
 use larkspur_wire::{
     Cells, ChunkSet, Chunks, Class, Encoding, Gossip, Have, Inline, Part, Request, Response,
@@ -98,6 +98,9 @@ fn requests() -> impl Strategy<Value = Request> {
                 });
                 Request::GetNodes { nodes: nodes.collect(), keys: hashes, bytes }
             }
+            5 if bytes % 2 == 0 => {
+                Request::GetAncestors { block: BlockRef { number: !bytes, hash: root }, bytes }
+            }
             5 => Request::GetHandovers { first: !bytes, bytes },
             _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
         },
@@ -128,6 +131,15 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
     let (codes, nodes) =
         (blobs().prop_map(Response::ByteCodes), blobs().prop_map(Response::TrieNodes));
     let handovers = vec(headers(), 0..4).prop_map(Response::Handovers);
+    let ancestors = vec((headers(), any::<bool>()), 0..6).prop_map(|drawn| {
+        let mut run: Vec<larkspur_chain::Header> = Vec::new();
+        for (signed, is_child) in drawn {
+            let child =
+                run.last().filter(|_| is_child).map(|it| it.child(1, signed.header.root, &[]));
+            run.push(child.unwrap_or(signed.header));
+        }
+        Response::Ancestors(run)
+    });
     let list = (vec(keys(), 0..4), headers())
         .prop_map(|(hashes, signed)| ChunkList { hashes, signatures: signed.signatures });
     let chunks = (any::<u64>(), blobs(), option::of(list)).prop_map(|(number, chunks, list)| {
@@ -141,6 +153,7 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
         codes,
         nodes,
         blobs().prop_map(Response::TrieDiffs),
+        ancestors,
         blocks,
         handovers
     ]

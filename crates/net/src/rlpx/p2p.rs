@@ -301,6 +301,15 @@ mod tests {
     }
 
     #[test]
+    fn a_message_of_lark_3_is_not_sent_to_a_peer_that_has_only_lark_2() {
+        let request = Raw { protocol: Protocol::Lark, code: 40, payload: Default::default() };
+        assert_eq!(with(&[("lark", 2), ("snap", 1)]).id(&request), None);
+        let newest = with(&[("lark", 2), ("lark", 3), ("snap", 1)]);
+        assert_eq!(newest.id(&request), Some(0x38));
+        assert_eq!(first_id(&newest, Protocol::Snap), Some(0x50));
+    }
+
+    #[test]
     fn a_message_that_lark_1_lacks_is_not_sent_to_a_peer_that_has_only_that() {
         let later = Raw { protocol: Protocol::Lark, code: 15, payload: Default::default() };
         assert_eq!(with(&[("lark", 1), ("snap", 1)]).id(&later), None);

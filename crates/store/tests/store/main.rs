@@ -14,6 +14,7 @@ mod foreign_files;
 mod forgeries;
 mod fuzz;
 mod harms;
+mod header_log;
 mod heal_bytes;
 mod held_roots;
 mod large_heals;

@@ -11,7 +11,7 @@ use larkspur_wire::{Class, Encoding, Gossip, Protocol, Raw, Request, Response};
 libfuzzer_sys::fuzz_target!(|payload: Item| {
     let payload = alloy_primitives::Bytes::from(payload.encode());
     for protocol in [Protocol::Snap, Protocol::Lark, Protocol::Eth] {
-        for code in 0..Protocol::Eth.ids(u64::MAX) {
+        for code in 0..protocol.ids(u64::MAX) {
             check(&Raw { protocol, code, payload: payload.clone() });
         }
     }
