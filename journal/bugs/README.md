@@ -10,7 +10,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
-| [After a heal, a confirmed block is not confirmed again](blocks/heal-unconfirms-a-block.md) | `known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_headers_that_no_peer_shows` |
 | [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md) | `known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block`, `known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete` |
 | [A failed round can need a person's word](blocks/last-number-signed-again.md#one-rule-instead) | `known_issue_a_failed_round_is_replaced_without_a_person`, `known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_person` |
 | [A slow witness is taken for a cut](../asking-before-voting.md#before-the-write-and-not-beside-it) | `known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer` |

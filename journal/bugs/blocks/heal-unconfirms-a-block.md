@@ -1,6 +1,6 @@
 # After a heal, a node no longer confirms a block that it had confirmed
 
-Fixed, while a peer has the headers. A tester of the clients' record found it.
+Fixed. The fix below is replaced by [the header log](../../header-log.md), which needs no peer and has no limit of age. A tester of the clients' record found it.
 
 ## How it showed
 
