@@ -7,7 +7,7 @@
 //! So a torn or damaged page, or one of a chain that was given up, costs only headers, which peers have too. No
 //! failure here is an error of the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ const HEADING_BYTES: usize = 8 + 2;
 pub(crate) struct HeaderLog {
     folder: Folder,
     /// The files that have been written since they were last synced. Writers take turns by this lock.
-    unsynced: Mutex<BTreeMap<u64, Arc<dyn File>>>,
+    unsynced: Mutex<BTreeSet<u64>>,
 }
 
 /// Reads the header log, and keeps the last page that it has read.
@@ -79,8 +79,10 @@ impl HeaderLog {
     /// Makes what has been written durable, as far as the disk allows.
     pub(crate) fn sync(&self) {
         let files = std::mem::take(&mut *self.unsynced.lock());
-        for file in files.values() {
-            file.sync().ok();
+        for number in &files {
+            if let Ok(Some(file)) = self.folder.open(Name::Headers(*number)) {
+                file.sync().ok();
+            }
         }
         if !files.is_empty() {
             self.folder.sync().ok();
@@ -105,19 +107,19 @@ impl HeaderLog {
 
     /// Gives the store in `clone` a copy of every page that can be read. A link would share later writes.
     pub(crate) fn clone_to(&self, clone: &Folder) -> Result<()> {
-        let copy = Self::new(clone);
         for number in self.files()? {
             let first = number * FILE_PAGES;
             let Some(file) = self.folder.open(Name::Headers(number))? else { continue };
+            let copy = clone.create(Name::Headers(number))?;
             for page in first..first + FILE_PAGES.min(file.size()?.div_ceil(SECTOR_BYTES as u64)) {
                 let headers = read_page(&*file, page).unwrap_or_default();
                 if !headers.is_empty() {
-                    copy.add_to_page(&headers)?;
+                    write_page(&*copy, page, &headers)?;
                 }
             }
-            copy.sync();
+            copy.sync()?;
         }
-        Ok(())
+        clone.sync()
     }
 
     fn files(&self) -> Result<Vec<u64>> {
@@ -144,7 +146,6 @@ impl HeaderLog {
             return Ok(());
         }
         let by_number = BTreeMap::from_iter(old.iter().chain(headers).map(|it| (it.number, *it)));
-        let bytes = encode_page(&Vec::from_iter(by_number.into_values()));
 
         let name = Name::Headers(page / FILE_PAGES);
         let file = match self.folder.open_to_overwrite(name)? {
@@ -153,11 +154,8 @@ impl HeaderLog {
             Some(file) => file,
             None => self.folder.create(name)?,
         };
-        for (sector, offset) in bytes.chunks(SECTOR_BYTES).zip(offsets(page)) {
-            file.write_at(sector, offset)?;
-        }
-        unsynced.insert(page / FILE_PAGES, file);
-        Ok(())
+        unsynced.insert(page / FILE_PAGES);
+        write_page(&*file, page, &Vec::from_iter(by_number.into_values()))
     }
 
     fn unshare(&self, name: Name, shared: &dyn File) -> Result<Arc<dyn File>> {
@@ -177,17 +175,20 @@ fn offsets(page: u64) -> [u64; 2] {
     [first, first + FILE_PAGES].map(|sector| sector * SECTOR_BYTES as u64)
 }
 
-/// The one or two sectors of a page. If even two have no room for all `headers`, the oldest are left out.
-fn encode_page(headers: &[Header]) -> Vec<u8> {
+/// Writes the one or two sectors of `page`. If even two have no room for all `headers`, the oldest are left out.
+fn write_page(file: &dyn File, page: u64, headers: &[Header]) -> Result<()> {
     let mut packed = Vec::new();
     pack_headers(headers, &mut packed);
     if HEADING_BYTES + packed.len() > 2 * SECTOR_BYTES {
-        return encode_page(&headers[1..]);
+        return write_page(file, page, &headers[1..]);
     }
     let checksum = XxHash3_64::oneshot(&packed).to_le_bytes();
     let mut bytes = [&checksum[..], &(packed.len() as u16).to_le_bytes(), &packed].concat();
     bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES), 0);
-    bytes
+    for (sector, offset) in bytes.chunks(SECTOR_BYTES).zip(offsets(page)) {
+        file.write_at(sector, offset)?;
+    }
+    Ok(())
 }
 
 /// The headers of `page`, ascending. One that is missing, torn or garbled has none.

@@ -118,8 +118,9 @@ fn a_bad_sector_or_a_flipped_bit_costs_only_the_fifty_headers_of_its_page() {
 fn a_moment_of_failed_reads_does_not_make_a_write_drop_the_rest_of_its_page() {
     let chain = chain(20);
     let (disk, store) = with_saved(&chain[..20]);
-    disk.fail_reads(0..2);
+    disk.fail_reads(0..u64::MAX);
     store.reader().save_headers(&chain[20..]);
+    disk.fail_reads(0..0);
     assert_eq!(read(&store, &chain[19]), chain[..20]);
 }
 

@@ -1,5 +1,6 @@
 //! The headers between a node's block and a later one: how they are fetched, kept and served, and what bad peers cost.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
@@ -127,7 +128,7 @@ fn a_header_that_does_not_hash_is_a_lie_and_a_short_or_empty_answer_is_not() {
     joiner.finish_with(&chain, |_| true);
     assert_eq!(asked[..4], [0, 1, 2, 3]);
     let liars = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
-    assert_eq!(Vec::from_iter(liars.map(|(peer, _)| *peer)), [2]);
+    assert_eq!(BTreeSet::from_iter(liars.map(|(peer, _)| *peer)), [2].into());
 }
 
 /// The virtual time that is bounded here is the promise that bad peers only slow a node by a bounded amount.

@@ -143,6 +143,13 @@ impl Chain {
             let is_passed_over = left.is_some() && block.number < first_with_block;
             is_passed_over && known.relate(block, base.block_ref()) == Relation::Ancestor
         });
+        // The store has written the base's header, and has not synced it. After a heal the block log lacks it too.
+        if base.is_signed()
+            && left.as_ref().is_none_or(|left| left.number + 1 < base.number)
+            && first_with_block == base.number
+        {
+            self.links.logging.save([*base].into_iter());
+        }
         let Some(left) = left else { return };
         let unlogged_from = match self.relate(left.block_ref(), base.block_ref()) {
             Relation::Ancestor | Relation::Same | Relation::Descendant => None,
@@ -207,17 +214,23 @@ impl Chain {
         let Some((newest, run)) = self.links.asks.on_reply(peer, id, raw, now)? else {
             return Ok(());
         };
-        if self.take_run(&run, newest)
-            && let Some(base) = self.base().map(TrustedHeader::block_ref)
-        {
-            // Up to the base the log is of the node's own chain, and a rival must not displace that.
-            let highest_below = run.iter().rfind(|header| header.number <= base.number);
-            let is_own = highest_below.is_some_and(|header| {
-                matches!(self.relate(header.block_ref(), base), Relation::Ancestor | Relation::Same)
-            });
-            self.links.logging.save(run.into_iter().filter(|it| is_own || it.number > base.number));
+        let to_keep = self.worth_keeping(&run);
+        if self.take_run(&run, newest) {
+            self.links.logging.save(to_keep.into_iter());
         }
         Ok(())
+    }
+
+    /// The headers of `run` that belong in the log. Up to the base those are the base's ancestors, which no rival may
+    /// displace. The node may yet move over any header above the base.
+    fn worth_keeping(&self, run: &[Header]) -> Vec<Header> {
+        let Some(base) = self.base().map(TrustedHeader::block_ref) else { return Vec::new() };
+        let (below, above) = run.split_at(run.partition_point(|it| it.number <= base.number));
+        let is_own = |header: &Header| {
+            matches!(self.relate(header.block_ref(), base), Relation::Ancestor | Relation::Same)
+        };
+        let own = below.iter().rposition(is_own).map_or(0, |highest| highest + 1);
+        [&below[..own], above].concat()
     }
 
     /// Takes in a `run` that ends at `newest`. Returns whether it leads further down than was known.
