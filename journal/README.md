@@ -89,7 +89,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 - [Catching up before voting](catching-up-before-voting.md)
 - [Asking before voting](asking-before-voting.md)
-- [A root source is many machines](many-backends.md)
+- [A root source is many machines](many-backends.md) (partly replaced)
+- [Following heads by three rules](following-heads.md)
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Where a store stands](where-a-store-stands.md) (partly replaced)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md) (partly replaced)

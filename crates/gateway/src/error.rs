@@ -54,7 +54,9 @@ pub enum SourceError {
     AlteredHeader(u64),
     #[error("names block {0}, which is too far from our head to be linked")]
     TooFarToLink(u64),
-    #[error("has another block 0 than the `genesis` of the network file")]
+    #[error(
+        "has another block 0 than the chain of the network file: `larkspur network from-source` writes the file of its own"
+    )]
     OtherGenesis,
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },

@@ -3,8 +3,9 @@
 //! No client's answer depends on this, and a wrong value only costs peers. So what the network file leaves out is taken
 //! from the source, and is asked for again in case another chain's backend gave it.
 
+use alloy_consensus::constants::{HOODI_GENESIS_HASH, MAINNET_GENESIS_HASH, SEPOLIA_GENESIS_HASH};
 use alloy_primitives::{B256, FixedBytes, U64};
-use larkspur_chain::EthChain;
+use larkspur_chain::{EthChain, Network};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -26,6 +27,20 @@ pub struct Description {
 }
 
 impl Description {
+    /// What the operator's file says, or else what is known of a public network. No source can change that.
+    pub fn of(network: &Network) -> Self {
+        let public = match network.id {
+            1 => Some(MAINNET_GENESIS_HASH),
+            560_048 => Some(HOODI_GENESIS_HASH),
+            11_155_111 => Some(SEPOLIA_GENESIS_HASH),
+            _ => None,
+        };
+        let genesis = network.eth.map(|it| it.genesis).or(public);
+        let usual_id = (public.is_some() && genesis == public).then_some(network.id);
+        let network_id = network.eth.and_then(|it| it.network_id).or(usual_id);
+        Self { config: Value::Null, genesis, network_id }
+    }
+
     /// Asks for the forks. A Larkspur node has no `eth_config`, and gives its whole description instead.
     pub fn ask_forks(upstream: &dyn Upstream) -> Result<Self, SourceError> {
         match upstream.call("eth_config", json!([])) {
@@ -56,18 +71,13 @@ impl Description {
         Ok(())
     }
 
-    /// The time of the fork that it announces.
-    pub fn next_fork(&self) -> Option<u64> {
-        self.config["next"]["activationTime"].as_u64()
-    }
-
     /// The handshake's values, if it has them all.
     pub fn chain(&self) -> Option<EthChain> {
         Some(EthChain {
             network_id: self.network_id,
             genesis: self.genesis?,
             fork_hash: FixedBytes::deserialize(&self.config["current"]["forkId"]).ok()?,
-            fork_next: self.next_fork().unwrap_or(0),
+            fork_next: self.config["next"]["activationTime"].as_u64().unwrap_or(0),
             latest: None,
         })
     }

@@ -1,5 +1,7 @@
 # A backend that had missed a fork gave calls the old rules
 
+Overturned: [forks now come from the network file](../../following-heads.md#forks), which closes the rest.
+
 Fixed in part. A tester of the clients and connectors found it, against go-ethereum.
 
 **How it showed.** One of two backends was not given the time of Osaka, and stopped there. At the first Osaka block `P256VERIFY` called a valid signature invalid, with no error: 3 of 3 runs.

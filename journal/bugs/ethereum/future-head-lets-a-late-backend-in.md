@@ -1,5 +1,7 @@
 # A head that was ahead of the clock let a late backend take the node back
 
+Overturned: [a head is now left only for a newer one](../../following-heads.md), which closes the rest.
+
 Fixed, unless the node starts with only such blocks. Found by a tester of clients and connectors.
 
 **How it showed.** A burst of blocks ran ahead of the clock. One poll then reached a late backend, and the node went from block 50 back to an abandoned block 4, below `finalized`: 148 of 153 reads.

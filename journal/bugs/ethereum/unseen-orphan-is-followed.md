@@ -1,5 +1,7 @@
 # A late backend led a node to an orphan that it had never seen
 
+Overturned: [other backends are no longer asked](../../following-heads.md), so any orphan that is newer than the head is followed.
+
 Fixed if another backend gets one of three calls, and otherwise open. It was what the fix of [an abandoned head](abandoned-head-followed-again.md), which a tester of root sources had found, left open.
 
 ## How it showed

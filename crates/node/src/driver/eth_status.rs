@@ -38,8 +38,8 @@ pub(super) fn keep_current(
 ) -> io::Result<Sender<()>> {
     let (sender, new_heads) = bounded(1);
     let (from_file, chain_id) = (network.eth, network.id);
-    let mut told =
-        Told { sources, forks, from_file, chain_id, description: Description::default() };
+    let fixed = Description::of(network);
+    let mut told = Told { sources, forks, from_file, chain_id, description: fixed.clone(), fixed };
     let run = move || {
         let mut failures = 0;
         while new_heads.recv().is_ok() {
@@ -72,6 +72,8 @@ struct Told {
     forks: Forks,
     from_file: Option<EthChain>,
     chain_id: u64,
+    /// What no source can change.
+    fixed: Description,
     description: Description,
 }
 
@@ -94,10 +96,8 @@ impl Told {
                 next.network_id = new.network_id.or(known.network_id.filter(|_| is_kept));
             }
         }
-        if let Some(file) = self.from_file {
-            next.genesis = Some(file.genesis);
-            next.network_id = file.network_id.or(next.network_id);
-        }
+        next.genesis = self.fixed.genesis.or(next.genesis);
+        next.network_id = self.fixed.network_id.or(next.network_id);
         let completed = next.complete(source);
         next.genesis = next.genesis.or(known.genesis);
         next.network_id = next.network_id.or(known.network_id);

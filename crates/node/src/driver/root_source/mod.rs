@@ -13,7 +13,7 @@ use std::{io, thread};
 use alloy_primitives::B256;
 use crossbeam_channel::{Sender, bounded};
 use larkspur_chain::{Network, TrustedHeader};
-use larkspur_gateway::{Due, Follower, FollowerConfig, FollowerStatus, Upstream};
+use larkspur_gateway::{Description, Due, Follower, FollowerConfig, FollowerStatus, Upstream};
 use larkspur_net::NetworkHandle as Net;
 use larkspur_sync::Event;
 use parking_lot::Mutex;
@@ -85,7 +85,7 @@ pub(super) fn start(
 ) -> io::Result<()> {
     let config = FollowerConfig {
         chain_id: network.id,
-        genesis: network.eth.map(|chain| chain.genesis),
+        genesis: Description::of(network).genesis,
         root_interval: network.root_interval,
         window: network.retained_roots.into(),
         sources: sources.count(),

@@ -126,7 +126,7 @@ fn a_head_of_another_chain_is_not_followed_though_other_backends_give_our_chain_
     assert_eq!(it.balance_at("0x1")["result"], "0x64");
 }
 
-/// A single machine says just the same at a real reorganisation.
+/// The source says just the same at a real reorganisation.
 #[test]
 fn known_issue_an_orphan_that_the_source_names_as_latest_is_followed_until_the_next_block() {
     let it = Sourced::start();
