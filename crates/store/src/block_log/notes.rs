@@ -98,3 +98,23 @@ impl Highest {
         }
     }
 }
+
+#[test]
+fn source_notes_of_format_12_are_read() {
+    #[derive(RlpEncodable)]
+    #[rlp(trailing)]
+    struct Released {
+        abandoned: Vec<Abandoned>,
+        safe: Option<Tagged>,
+        finalized: Option<Tagged>,
+        unchecked: Option<TrustedHeader>,
+    }
+    let hash = B256::repeat_byte(1);
+    let abandoned = vec![Abandoned { hash, timestamp_ms: 5 }];
+    let finalized = Some(Tagged { number: 3, hash });
+    let newest = Some(TrustedHeader::vouched(Header::default(), hash));
+    let released =
+        Released { abandoned: abandoned.clone(), safe: None, finalized, unchecked: newest.clone() };
+    let read: SourceNotes = alloy_rlp::decode_exact(alloy_rlp::encode(released)).unwrap();
+    assert_eq!(read, SourceNotes { abandoned, safe: None, finalized, newest, descendant: None });
+}
