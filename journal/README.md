@@ -89,6 +89,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 - [Catching up before voting](catching-up-before-voting.md)
 - [Asking before voting](asking-before-voting.md)
+- [No answer, no vote](no-answer-no-vote.md)
+- [No record, no signature](no-record-no-signature.md)
 - [A root source is many machines](many-backends.md) (partly replaced)
 - [Following heads by three rules](following-heads.md)
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)

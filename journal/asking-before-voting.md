@@ -1,5 +1,7 @@
 # Asking before voting
 
+Overturned in part by [no answer, no vote](no-answer-no-vote.md): a node with no witness confirms nothing, and `--go-on-from` is gone.
+
 ## The problem
 
 [The verdict "caught up"](catching-up-before-voting.md) was about the past. It stood for the 10 to 30 s in which a cut link looks alive, and the node confirmed blocks meanwhile.

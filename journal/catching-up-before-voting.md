@@ -1,5 +1,7 @@
 # Catching up before voting
 
+Overturned in what follows the last witness and in `--go-on-from` by [no answer, no vote](no-answer-no-vote.md), and in the key's record by [no record, no signature](no-record-no-signature.md).
+
 Extended by [asking before voting](asking-before-voting.md). Overturned in one point: the record beside a key now [refuses the same height too](bugs/blocks/last-number-signed-again.md#one-rule-instead).
 
 ## The problem

@@ -1,6 +1,8 @@
 # Any peer's word counted as having heard from the network, and for ever
 
-Fixed. A tester of the clients' record found it.
+Fixed. [No answer, no vote](../../no-answer-no-vote.md) has since replaced the goodbyes, the cases for released peers and `--go-on-from`.
+
+A tester of the clients' record found it.
 
 ## How it showed
 

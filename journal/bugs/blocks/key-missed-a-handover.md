@@ -1,6 +1,6 @@
 # A key that missed a handover signs a number below its highest
 
-Open. A tester of the tools found it.
+Fixed by [one highest number for each genesis](../../no-record-no-signature.md). A tester of the tools found it.
 
 ## How it showed
 
@@ -18,4 +18,4 @@ A key that had signed in a rehearsed restart would then refuse the real chain, w
 
 ## Test
 
-`known_issue_a_key_that_missed_a_handover_signs_no_number_from_before_that` in `crates/node/tests/cli/key_records.rs`.
+`a_key_that_missed_a_handover_signs_no_number_from_before_that` in `crates/node/tests/cli/key_records.rs`.

@@ -29,4 +29,4 @@ The tester of this fix showed that a stop neither waits nor warns for a follower
 ## Test
 
 `a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_that` in `crates/node/tests/cli/validating.rs`.
-`known_issue_a_follower_takes_over_from_a_node_that_stopped_before_it_sent_its_block` in `crates/sync/tests/traps/votes/` shows a follower that was too slow.
+`a_follower_that_has_only_the_last_header_takes_over_with_that_block_and_the_operators_word` in `crates/sync/tests/traps/votes/` shows a follower that was too slow.
