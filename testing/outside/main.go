@@ -241,6 +241,7 @@ func (n *node) getsPast(client *http.Client, c *chain, b block) bool {
 }
 
 func (n *node) offerWith(client *http.Client, c *chain, b block) (r reply) {
+	n.goOnPastDeafPeers()
 	sent := now()
 	params := []any{hexutil.Bytes(encode(c.sign(b.header)...)), hexutil.Bytes(b.body)}
 	if c.signsChunks != nil && c.signsChunks(b.Number) {

@@ -32,6 +32,7 @@ type node struct {
 	flags              []string
 	savedPeers         []string // what `peers.txt` has at each start, if any
 	isSourced          bool
+	oneWayRelays       sync.Map // its keys lead to peers that hear nothing of this node's blocks
 	id                 []byte
 	process            atomic.Pointer[os.Process] // nil while it is meant to be down
 	ended              chan struct{}
@@ -48,6 +49,7 @@ type node struct {
 
 type status struct {
 	State, Reason, Phase string
+	Voting               string `json:",omitempty"`
 	Code                 string `json:"reason_code"`
 	Number, Head         *uint64
 	Unbroken             *uint64 `json:"unbroken_from"`

@@ -70,7 +70,11 @@ type relay struct {
 }
 
 // oneWay adds an honest peer that does not learn from the joiner.
-func (l *link) oneWay(server *node) *relay { return l.add(server, &relay{isOneWay: true}) }
+func (l *link) oneWay(server *node) *relay {
+	r := &relay{isOneWay: true}
+	l.joiner.oneWayRelays.Store(r, nil)
+	return l.add(server, r)
+}
 
 // relay adds a peer that alters one message in `lieEvery`, or none for 0.
 func (l *link) relay(server *node, lieEvery int) *relay {

@@ -118,14 +118,31 @@ func (n *node) goOnFrom(number uint64, end func()) {
 	n.goOn(number)
 }
 
-// goOn gives the running node its operator's word, with the ticket that the command first prints.
+// goOn gives the running node its operator's word.
 func (n *node) goOn(number uint64) {
-	n.until("votes", "it takes its operator's word", func(status) bool {
-		args := []string{"go-on", "--from", fmt.Sprint(number)}
-		asked, _ := n.command(args...).CombinedOutput()
-		_, ticket, found := strings.Cut(string(asked), "--ticket ")
-		return found && n.command(append(args, "--ticket", strings.TrimSpace(ticket))...).Run() == nil
-	})
+	n.until("votes", "it takes its operator's word", func(status) bool { return n.takesWord(number) })
+}
+
+// takesWord runs `go-on` with the ticket that the command first prints.
+func (n *node) takesWord(number uint64) bool {
+	args := []string{"go-on", "--from", fmt.Sprint(number)}
+	asked, _ := n.command(args...).CombinedOutput()
+	_, ticket, found := strings.Cut(string(asked), "--ticket ")
+	return found && n.command(append(args, "--ticket", strings.TrimSpace(ticket))...).Run() == nil
+}
+
+// goOnPastDeafPeers gives the operator's word to a node that hears a peer which never gets its blocks. Such a peer
+// cannot answer for a block whose parent it lacks. A node that hears no peer gets no word, and must still refuse.
+func (n *node) goOnPastDeafPeers() {
+	for r := range n.oneWayRelays.Range {
+		if r.(*relay).isDown.Load() {
+			continue
+		}
+		if s, ok := n.status(); ok && s.Voting == "with_witness" && s.Number != nil {
+			n.takesWord(*s.Number)
+		}
+		return
+	}
 }
 
 // confirmsHead waits until the node confirms the block that it has refused.
@@ -386,6 +403,7 @@ func spreadAfterRestarts() {
 	other.reaches(c, "spreads", "its peer confirmed a block")
 	for _, end := range []func(){n.kill, n.losePower, n.terminate} {
 		r.isDown.Store(true)
+		n.goOn(c.head().Number)
 		n.hand(c, c.extend(4).Number-3)
 		end()
 		r.isDown.Store(false)

@@ -226,7 +226,7 @@ impl Chain {
             0 => LISTENING,
             _ => REPLY_TIMEOUT,
         };
-        self.witnesses.review(listening);
+        self.witnesses.review(listening, self.base().is_some_and(|base| base.number == 0));
     }
 
     /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.

@@ -42,7 +42,7 @@ pub(crate) struct Question {
     /// The number of the header that is wanted.
     pub number: u64,
     /// The hash of the block that the peer must hold for its answer to allow a vote.
-    pub parent: Option<B256>,
+    pub parent: B256,
     /// How many submissions came before it.
     pub serial: u64,
 }
@@ -94,7 +94,7 @@ impl Chain {
     /// The parent that a witness must show, unless it has said that it has `reached` that block.
     fn parent_to_show(&self, question: Question, reached: u64) -> Option<B256> {
         let is_unsaid = reached < question.number.saturating_sub(1);
-        question.parent.filter(|_| is_unsaid && self.witnesses.are_needed())
+        (is_unsaid && self.witnesses.are_needed()).then_some(question.parent)
     }
 
     /// Whether `peer` has answered `question`, and holds the parent.
@@ -155,7 +155,7 @@ impl Chain {
             asked.owes[1] = false;
             asked.parent = hash;
         }
-        if question.parent.is_some() && self.has_an_answer(question) {
+        if self.has_an_answer(question) {
             self.witnesses.end_operators_word();
         }
         Ok(())

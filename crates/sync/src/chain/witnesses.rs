@@ -33,12 +33,15 @@ pub(crate) struct Witnesses {
     word: Word,
     /// Whether the operator has said that the chain ends at this node, and no peer has spoken since.
     has_operators_word: bool,
+    is_at_genesis: bool,
     now: Duration,
 }
 
 #[derive(Debug, Default)]
 struct Source {
     is_named: bool,
+    /// Whether it has said that it is joining, which takes an open store.
+    is_joining: bool,
     /// Its last `Holding`.
     offer: Option<Offer>,
     /// The number of the last signed header that it showed from our future.
@@ -50,6 +53,12 @@ struct Source {
 impl Source {
     fn has_root(&self) -> bool {
         self.offer.as_ref().is_some_and(|it| it.roots.is_some() || it.state_bytes.is_some())
+    }
+
+    /// Whether it is named, and has a root. Block 0 is not signed, so no joiner can fetch that root. A node that
+    /// `is_at_genesis` therefore takes a joiner's network file, which names block 0, in the root's place.
+    fn is_named_holder(&self, is_at_genesis: bool) -> bool {
+        self.is_named && (self.has_root() || (is_at_genesis && self.is_joining))
     }
 
     /// The least that its newest root or block can be numbered, if it has any. Peers say so only now and then.
@@ -64,7 +73,14 @@ impl Witnesses {
     pub(super) fn new(named_peers: usize, remembers_peers: bool) -> Self {
         let word = if named_peers == 0 && !remembers_peers { Word::Current } else { Word::Awaited };
         let peers = BTreeMap::new();
-        Self { named_peers, peers, word, has_operators_word: false, now: Duration::ZERO }
+        Self {
+            named_peers,
+            peers,
+            word,
+            has_operators_word: false,
+            is_at_genesis: false,
+            now: Duration::ZERO,
+        }
     }
 
     pub(super) fn word(&self) -> Word {
@@ -83,7 +99,10 @@ impl Witnesses {
     /// Each witness that holds a root or a block, with the number that it is known to have reached.
     pub(super) fn holders(&self) -> impl Iterator<Item = (PeerId, u64)> {
         let witnesses = self.peers.iter().filter(|(_, peer)| peer.witness_since.is_some());
-        witnesses.filter_map(|(id, peer)| Some((*id, peer.reached()?)))
+        witnesses.filter_map(|(id, peer)| {
+            let genesis = peer.is_named_holder(self.is_at_genesis).then_some(0);
+            Some((*id, peer.reached().or(genesis)?))
+        })
     }
 
     pub(super) fn has_operators_word(&self) -> bool {
@@ -130,6 +149,10 @@ impl Witnesses {
         }
     }
 
+    pub(crate) fn on_joining(&mut self, peer: PeerId) {
+        self.peers.entry(peer).or_default().is_joining = true;
+    }
+
     pub(super) fn is_named(&self, peer: PeerId) -> bool {
         self.peers.get(&peer).is_some_and(|peer| peer.is_named)
     }
@@ -156,7 +179,8 @@ impl Witnesses {
     }
 
     /// Gives the word for this step. A witness counts once it has been listened to for `listening`.
-    pub(super) fn review(&mut self, listening: Duration) {
+    pub(super) fn review(&mut self, listening: Duration, is_at_genesis: bool) {
+        self.is_at_genesis = is_at_genesis;
         if !self.are_needed() {
             let has_heard = listening.is_zero() && self.first_witness_since().is_some();
             if has_heard || self.now >= LISTENING {
@@ -170,11 +194,11 @@ impl Witnesses {
         {
             self.word = Word::Lapsed;
         }
-        let complete = self.peers.values().filter(|peer| peer.is_named && peer.has_root());
-        let has_heard_all = complete.count() >= self.named_peers;
-        for peer in self.peers.values_mut().filter(|peer| peer.has_root()) {
+        let named = self.peers.values().filter(|peer| peer.is_named_holder(is_at_genesis));
+        let has_heard_all = named.count() >= self.named_peers;
+        for peer in self.peers.values_mut() {
             // Its root may be a copy of ours. That will do if ours is current, or if nobody is left to know better.
-            if self.word == Word::Current || (peer.is_named && has_heard_all) {
+            if (self.word == Word::Current && peer.has_root()) || (has_heard_all && peer.is_named) {
                 peer.witness_since.get_or_insert(self.now);
             }
         }

@@ -86,7 +86,12 @@ impl Engine {
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
                 Ok(Gossip::HaveChunks(chunks)) => self.on_have_chunks(from, chunks),
-                Ok(Gossip::Have(have)) => self.on_have(from, have),
+                Ok(Gossip::Have(have)) => {
+                    if have.is_joining {
+                        self.chain.witnesses_mut().on_joining(from);
+                    }
+                    self.on_have(from, have);
+                }
                 Ok(Gossip::Status { .. } | Gossip::Clock { .. }) => {}
                 Err(_) => self.on_lie(from, &"malformed gossip"),
             },

@@ -146,11 +146,7 @@ impl Submission {
     }
 
     fn question(&self) -> Question {
-        Question {
-            number: self.header.number,
-            parent: Some(self.header.parent),
-            serial: self.serial,
-        }
+        Question { number: self.header.number, parent: self.header.parent, serial: self.serial }
     }
 
     /// Has the headers fetched that link its block to the base, if the store has once applied a block of this number.

@@ -44,6 +44,27 @@ fn a_released_peer_that_connects_before_its_store_is_open_counts_afterwards() {
 }
 
 #[test]
+fn a_new_network_begins_among_empty_peers_once_all_named_ones_have_said_that_they_are_joining() {
+    let (mut joiner, chain) = left_behind();
+    joiner.config.named_peers = 2;
+    come_back(&mut joiner, &chain);
+    let first = signed_again(&joiner, &chain, 1);
+    for peer in [4, 5, 6] {
+        joiner.connect_quietly(peer);
+        if peer != 4 {
+            joiner.handle(Event::Named(peer));
+        }
+        joiner.gossip(peer, &EMPTY);
+        let answer = submit_beside_a_follower(&mut joiner, &chain, &first);
+        assert_eq!(answer, Err(Rejection::NotHeard(0)));
+        joiner.gossip(peer, &Gossip::Have(Have { is_joining: true, ..Have::default() }));
+    }
+    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &first), Ok(()));
+    let next = chain.sign(Header { parent: first.hash(), ..*signed_again(&joiner, &chain, 2) });
+    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &next), Err(Rejection::NotHeard(1)));
+}
+
+#[test]
 fn a_node_says_nothing_of_what_it_holds_until_its_store_has_been_open() {
     let (mut joiner, chain) = left_behind();
     joiner.turn(&chain, |_| false);
