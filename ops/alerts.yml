@@ -66,7 +66,7 @@ groups:
           summary: "{{ $labels.instance }} has fewer than three peers that are of any use."
 
       - alert: LarkspurShortWindow
-        expr: larkspur_roots_given_up > 0
+        expr: larkspur_roots_given_up > 0 unless larkspur_roots_given_up == larkspur_roots_skipped_after_absence
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -62,6 +62,7 @@ type status struct {
 	Lies, Equivocations  int
 	Pivots               int
 	GivenUp              int `json:"roots_given_up"`
+	Skipped              int `json:"roots_skipped_after_absence,omitempty"`
 	Epoch                uint64
 	KeptRoot             *uint64 `json:"kept_root_number,omitempty"`
 	Peers                []struct{}

@@ -83,7 +83,7 @@ func holdLargeRoots() {
 	beginFor([]*node{n, control}, "disk_stalled")
 	together(func() { n.hand(c, 1) }, func() { control.hand(c, 1) })
 	s, _ := n.status()
-	n.expect("shares", s.GivenUp > 0, "it has given up roots")
+	n.expect("shares", s.GivenUp > s.Skipped, "it has given up roots")
 	n.atMost("shares", "taken by held roots, MiB", n.peakMiB()-control.peakMiB(), memoryMiB/3)
 	stop(n)
 	stop(control)

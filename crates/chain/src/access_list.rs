@@ -123,4 +123,8 @@ impl BlockChanges for AccessList {
     fn codes(&self) -> &[Bytes] {
         &self.codes
     }
+
+    fn check(&self) -> Result<(), BadBlock> {
+        Ok(())
+    }
 }

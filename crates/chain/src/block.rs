@@ -6,10 +6,11 @@ use std::borrow::Cow;
 
 use alloy_primitives::{B256, Bytes, U256};
 use alloy_rlp::{Decodable, Encodable, Header};
-use larkspur_trie::{EMPTY_CODE, Kind, Leaves, Malformed};
+use larkspur_trie::{EMPTY_CODE, Leaves, Malformed};
 
+use crate::changes::check_slots;
 use crate::rlp::put_list;
-use crate::{AccountEdit, AccountState, BlockChanges};
+use crate::{AccountEdit, AccountState, BadBlock, BlockChanges};
 
 /// The largest encoded block on any network, and so the largest code too. With its header it fits
 /// one devp2p message of 10 MiB. It holds about 100,000 changes, or 340 of Ethereum's largest codes.
@@ -21,7 +22,8 @@ const MAX_CODES: usize = 1 << 17;
 
 const CHECKED: &str = "each change has been decoded once";
 
-/// What turns the state at one root into the state at the next.
+/// What turns the state at one root into the state at the next. The store refuses one that fails its
+/// [check](BlockChanges::check).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
     /// The accounts that change, or whose storage does, by ascending key.
@@ -39,7 +41,7 @@ pub struct AccountChange {
     pub wipe: bool,
     /// What it becomes. `None` deletes it with its storage, and then `slots` is empty.
     pub state: Option<AccountState>,
-    /// The slots that change, by ascending key. An empty value deletes.
+    /// The slots that change, by ascending key. A value has no leading zeros, and an empty one deletes.
     pub slots: Leaves,
 }
 
@@ -144,6 +146,10 @@ impl BlockChanges for EncodedBlock {
     fn codes(&self) -> &[Bytes] {
         &self.codes
     }
+
+    fn check(&self) -> Result<(), BadBlock> {
+        Ok(())
+    }
 }
 
 impl AccountChange {
@@ -175,11 +181,9 @@ impl AccountChange {
         while !fields.is_empty() {
             let key = B256::decode(&mut fields)?;
             let value = Header::decode_bytes(&mut fields, false)?;
-            require(value.is_empty() || Kind::Slot.admits(value))?;
             slots.push(key, value);
         }
-        require(slots.keys().is_sorted_by(|a, b| a < b))?;
-        require(state.is_some() || slots.is_empty())?;
+        require(check_slots(&slots, state.is_none()).is_ok())?;
         Ok(Self { key, wipe, state, slots })
     }
 }

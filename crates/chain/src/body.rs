@@ -48,4 +48,8 @@ impl BlockChanges for BlockBody {
     fn codes(&self) -> &[Bytes] {
         self.changes().codes()
     }
+
+    fn check(&self) -> Result<(), BadBlock> {
+        self.changes().check()
+    }
 }

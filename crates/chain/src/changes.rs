@@ -5,7 +5,9 @@
 use std::borrow::Cow;
 
 use alloy_primitives::{B256, Bytes, U256};
-use larkspur_trie::{EMPTY_CODE, Leaves};
+use larkspur_trie::{EMPTY_CODE, Kind, Leaves};
+
+use crate::access_list::{BadBlock, malformed};
 
 /// A block in any form, for whoever applies it.
 pub trait BlockChanges: Sync {
@@ -20,6 +22,37 @@ pub trait BlockChanges: Sync {
 
     /// See [`Block::codes`](crate::Block::codes).
     fn codes(&self) -> &[Bytes];
+
+    /// Checks the order of its keys and the form of its values. The store does so before it takes a block. Only a
+    /// type that cannot be made without that check may leave it out.
+    fn check(&self) -> Result<(), BadBlock> {
+        for at in 0..self.account_count() {
+            let key = self.key(at);
+            if at > 0 && self.key(at - 1) >= key {
+                return Err(malformed(format!(
+                    "its accounts must ascend by key, and {key} does not"
+                )));
+            }
+            let AccountEdit { update, slots, .. } = self.account(at);
+            check_slots(&slots, update == AccountUpdate::Delete)
+                .map_err(|rule| malformed(format!("in account {key}, {rule}")))?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the rule that the changes to one account's slots break, if any.
+pub(crate) fn check_slots(slots: &Leaves, is_deleted: bool) -> Result<(), &'static str> {
+    if !slots.keys().is_sorted_by(|a, b| a < b) {
+        return Err("the slots must ascend by key");
+    }
+    if !slots.iter().all(|(_, value)| value.is_empty() || Kind::Slot.admits(value)) {
+        return Err("a slot's value must have at most 32 bytes, and no leading zero");
+    }
+    if is_deleted && !slots.is_empty() {
+        return Err("no slot may be written, since the account is deleted");
+    }
+    Ok(())
 }
 
 /// What happens to one account and its storage.

@@ -201,7 +201,8 @@ impl Network {
         self.epoch.unwrap_or(Epoch { timestamp_ms, ..Epoch::default() })
     }
 
-    fn check(&self) -> Result<(), NetworkError> {
+    /// Checks the rules of a network file, for a network that a program has made or changed.
+    pub fn check(&self) -> Result<(), NetworkError> {
         let rule = |holds: bool, key, must| {
             if holds { Ok(()) } else { Err(NetworkError::Value { key, must }) }
         };

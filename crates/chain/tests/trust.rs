@@ -49,6 +49,17 @@ fn a_network_without_validators_trusts_no_header() {
 }
 
 #[test]
+fn a_validator_whom_a_program_has_named_twice_counts_once() {
+    let mut network = network(1);
+    network.validators.push(network.validators[0]);
+    assert!(network.check().is_err());
+    let signed = SignedHeader::sign(HEADER, &keys(1));
+    assert!(
+        network.trust(SignedHeader { signatures: signed.signatures.repeat(2), ..signed }).is_err()
+    );
+}
+
+#[test]
 fn a_validator_counts_once_however_its_signature_is_spelled() {
     const ORDER: U256 =
         uint!(0xfffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141_U256);

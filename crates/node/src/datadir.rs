@@ -3,7 +3,7 @@
 //! The key is written whole or not at all, is readable by its owner only, and is never replaced.
 //! The folder may have an operator's files in it too, and none of those is removed or written to.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -108,10 +108,24 @@ impl DataDir {
     }
 
     /// Makes the folder if it is missing, and keeps every other node and every command that writes
-    /// out of it. Fails if it has something else under a name that a node would write to.
+    /// out of it, on any machine. Fails if it has something else under a name that a node would write to.
     pub fn lock(&self) -> Result<Lock, DataDirError> {
+        if self.has_locked_address() {
+            return Err(DataDirError::Locked(self.0.clone()));
+        }
         self.make()?;
         self.take_lock(false)
+    }
+
+    /// Whether a node holds the file that names its address. That shows a node on another machine even if it is of an
+    /// earlier release, or the lock's own file has been deleted. A copy by hard links shares the file, and shows nothing.
+    fn has_locked_address(&self) -> bool {
+        let is_locked = |file: File| {
+            file.metadata().is_ok_and(|file| file.nlink() == 1)
+                && matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
+        };
+        let names = names_in(&self.0).into_iter().filter(|name| name.starts_with(ADDRESS_PREFIX));
+        names.filter_map(|name| File::open(self.0.join(name)).ok()).any(is_locked)
     }
 
     /// Keeps nodes out of the folder, and shares it with others who do the same.
@@ -125,7 +139,11 @@ impl DataDir {
             Ok(None) => Err(DataDirError::Locked(self.0.clone())),
             // Some network file systems cannot lock a folder. No store opens there, but a backup
             // can be kept there.
-            Err(_) if File::open(&self.0).is_ok() => Ok(Box::new(())),
+            Err(error)
+                if error.kind() != ErrorKind::PermissionDenied && File::open(&self.0).is_ok() =>
+            {
+                Ok(Box::new(()))
+            }
             Err(error) => Err(DataDirError::Io(self.0.clone(), error)),
         }
     }

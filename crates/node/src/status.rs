@@ -37,6 +37,9 @@ pub struct Status {
     /// How many more roots it would hold with more `--memory`, if the store were not near its
     /// size limit, or if it had not applied blocks together to catch up.
     pub roots_given_up: u64,
+    /// How many of those it has skipped to catch up after a join or an absence.
+    #[serde(default)]
+    pub roots_skipped_after_absence: u64,
     /// Which root source is in use, by its place in the list from 1 on.
     pub root_source: Option<u64>,
     /// The number of the newest trusted header that it has heard of.

@@ -2,7 +2,7 @@
 //!
 //! A store's folder stays within [`Options::slack_bytes`] plus 1.5 times the largest flat size of
 //! its last 1,000 roots. Files that a clone shares count in full. Only a heal that keeps the last complete
-//! root may take more, and it gives that back when it ends.
+//! root, and a store that damage has set back, may take more. Both give that room back.
 
 use crate::Options;
 
@@ -13,9 +13,12 @@ pub struct DiskUse {
     pub bytes: u64,
     /// The size that it keeps them under.
     pub limit_bytes: u64,
-    /// The number of the last complete root, while it stays on the disk beside a heal, or in case the records
-    /// that it lacks come back. Only for that may the files pass the limit.
+    /// The number of the last complete root, while it stays on the disk beside a heal. The files may pass the
+    /// limit for that.
     pub kept_root: Option<u64>,
+    /// The number of a root that damage has cost, while its files stay in case they can be read again. The files may
+    /// pass the limit for that too.
+    pub lost_root: Option<u64>,
 }
 
 impl Options {

@@ -1,116 +1,187 @@
-//! What a store remembers of the records that it has dropped, for as long as it lacks them.
+//! What a store remembers of the records that it has dropped, until it is back at its floor.
 //!
-//! Only time tells a bad sector from a part of the device that is away. So the store leaves its log as it was, and
-//! the scrub goes on trying those places. Whenever one more can be read, a repair tries the state before the drop.
+//! Only time tells a bad sector from a part of the device that is away. So a store that damage has set back keeps
+//! every file from before the damage, and each opening and each pass of the scrub reads the failed files again.
+//! Whenever more of one can be read, a repair tries the log as it was before the drop.
 
 use std::collections::BTreeSet;
 
-use alloy_rlp::{RlpDecodable, RlpEncodable};
+use alloy_rlp::{Decodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 
 use crate::Result;
 use crate::block_log::BlockLog;
-use crate::error::unless_damaged;
-use crate::files::{Log, LogPosition, Name};
-
-/// So many places are tried. Each commit has them, and a bad sector can hold the device up for seconds.
-const MAX_PLACES: usize = 16;
+use crate::files::{Found, HEADER_BYTES, Location, Log, LogPosition, Name, Scanner};
 
 /// See the [module](self).
-#[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
+#[derive(Clone, Debug, RlpEncodable)]
 pub(crate) struct Dropped {
-    /// Where the log ended before the first was dropped.
+    /// Where the log ended before the first record was dropped.
     end: u64,
-    places: Vec<Unreadable>,
+    /// The number of the highest block that the store had reached by then.
+    pub reached: u64,
+    /// How many files the log had up to that end. One that was missing may be put back.
+    log_files: usize,
+    files: Vec<FailedFile>,
 }
 
-/// A place in the log that could not be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, RlpEncodable, RlpDecodable)]
-#[rlp(trailing)]
-pub(crate) struct Unreadable {
-    start: u64,
-    /// The length of the read that the device has failed. Without one, this is the record that starts there.
-    len: Option<usize>,
-    /// Set if that read was of the block log.
-    is_of_blocks: Option<bool>,
+/// A file that has failed a read or a checksum.
+#[derive(Clone, Copy, Debug, RlpEncodable, RlpDecodable)]
+pub(crate) struct FailedFile {
+    is_of_blocks: bool,
+    number: u32,
+    /// What is appended after this offset does not count.
+    end: u32,
+    /// How much of the file could be read when it failed.
+    readable_bytes: u64,
 }
 
 impl Dropped {
-    /// That of a store which has `declared` this header, and is about to drop records for the first time since.
+    /// That of a store which has `reached` this header, and is about to drop records for the first time since.
     /// Under a root source no store goes back.
-    pub(crate) fn new(log: &Log, declared: &TrustedHeader) -> Option<Self> {
-        declared.is_signed().then(|| Self { end: log.end().to_word(), places: Vec::new() })
+    pub(crate) fn new(log: &Log, reached: &TrustedHeader) -> Option<Self> {
+        let (end, log_files) = (log.end().to_word(), log.files().len());
+        reached.is_signed().then(|| Self {
+            end,
+            reached: reached.number,
+            log_files,
+            files: Vec::new(),
+        })
     }
 
-    /// With the `unreadable` places too. Nothing, if there is no place to try.
-    pub(crate) fn with(self, unreadable: &BTreeSet<Unreadable>) -> Option<Self> {
-        self.with_only(&self.places.iter().chain(unreadable).copied().collect())
-    }
-
-    /// The same, without the places that it had.
-    pub(crate) fn with_only(&self, unreadable: &BTreeSet<Unreadable>) -> Option<Self> {
-        let mut places = Vec::from_iter(unreadable.iter().copied());
-        // Neighbours are likely to come back together, so long runs are thinned out and lone places stay.
-        let mut shift = 0;
-        while places.len() > MAX_PLACES {
-            places.dedup_by_key(|place| place.start >> shift);
-            shift += 1;
+    /// With the `failed` files too.
+    pub(crate) fn with(mut self, failed: &[FailedFile]) -> Self {
+        let last_file = self.end().file;
+        for file in failed.iter().filter(|it| it.is_of_blocks || it.number <= last_file) {
+            match self.files.iter_mut().find(|it| it.name() == file.name() && it.end == file.end) {
+                Some(known) => known.readable_bytes = known.readable_bytes.min(file.readable_bytes),
+                None => self.files.push(*file),
+            }
         }
-        (!places.is_empty()).then_some(Self { end: self.end, places })
+        self
+    }
+
+    /// With only the `failed` files, and those that `log` lacks now.
+    pub(crate) fn with_only(self, log: &Log, failed: &[FailedFile]) -> Result<Self> {
+        Ok(Self { log_files: self.count_files(log)?, files: Vec::new(), ..self }.with(failed))
+    }
+
+    fn count_files(&self, log: &Log) -> Result<usize> {
+        Ok(log.folder().log_numbers()?.partition_point(|number| *number <= self.end().file))
     }
 
     pub(crate) fn end(&self) -> LogPosition {
         LogPosition::from_word(self.end)
     }
 
-    /// Whether any of its places can be read again.
+    /// Whether a person has since lowered the floor of a store with this `base`. The store then waits for nothing.
+    pub(crate) fn is_given_up(&self, blocks: &BlockLog, base: Option<&TrustedHeader>) -> bool {
+        blocks.unread_sectors().is_empty()
+            && highest(blocks, base).is_some_and(|header| header.number < self.reached)
+    }
+
+    /// Whether a file of the block log has failed. Only that file may have known of a confirmed block.
+    pub(crate) fn has_failed_block_log(&self) -> bool {
+        self.files.iter().any(|file| file.is_of_blocks)
+    }
+
+    /// Whether more of any failed file can be read now, or a missing one is there.
     pub(crate) fn is_any_back(&self, log: &Log) -> Result<bool> {
-        for place in &self.places {
-            if place.is_back(log)? {
+        for file in &self.files {
+            if file.read(log, &BTreeSet::new())? > file.readable_bytes {
                 return Ok(true);
             }
         }
-        Ok(false)
+        Ok(self.count_files(log)? > self.log_files)
     }
 }
 
-impl Unreadable {
-    pub(crate) fn record(start: LogPosition) -> Self {
-        Self { start: start.to_word(), len: None, is_of_blocks: None }
+/// The floor of a store, or the header that its log has `declared` if that is no lower.
+pub(crate) fn highest(
+    blocks: &BlockLog,
+    declared: Option<&TrustedHeader>,
+) -> Option<TrustedHeader> {
+    [blocks.floor().declared, declared.cloned()].into_iter().flatten().max_by_key(|it| it.number)
+}
+
+impl Decodable for Dropped {
+    /// Format 12 has a list of places after the end. It is read as a log that had no files, which asks for one try.
+    fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Self> {
+        let fields = &mut alloy_rlp::Header::decode_bytes(input, true)?;
+        let end = u64::decode(fields)?;
+        if fields.first().is_some_and(|byte| *byte >= alloy_rlp::EMPTY_LIST_CODE) {
+            return Ok(Self { end, reached: 0, log_files: 0, files: Vec::new() });
+        }
+        let reached = u64::decode(fields)?;
+        Ok(Self { end, reached, log_files: usize::decode(fields)?, files: Vec::decode(fields)? })
+    }
+}
+
+impl FailedFile {
+    /// The files of `log` with these `numbers`. The `failed` records count as unreadable, even if they are back by now.
+    pub(crate) fn of_log(
+        log: &Log,
+        numbers: BTreeSet<u32>,
+        failed: &BTreeSet<Location>,
+    ) -> Result<Vec<Self>> {
+        let mut files = Vec::new();
+        for number in numbers {
+            let end = if number == log.end().file { log.end().offset } else { u32::MAX };
+            let file = Self { is_of_blocks: false, number, end, readable_bytes: 0 };
+            files.push(Self { readable_bytes: file.read(log, failed)?, ..file });
+        }
+        Ok(files)
     }
 
-    /// The sectors of `log` that the device has failed in this reading. Nothing says where records start in a run
-    /// of those, and its first record may be the one that stays bad.
-    pub(crate) fn sectors(log: &Log) -> BTreeSet<Self> {
-        let mut sectors = BTreeSet::new();
-        for (number, file) in log.files() {
-            for (offset, len) in log.folder().failed_sectors(&file) {
-                let start = LogPosition { file: number, offset: 0 }.after(offset);
-                sectors.insert(Self { start: start.to_word(), len: Some(len), is_of_blocks: None });
+    /// The files of the block log that failed a read when it was loaded. Their blocks may make up for what stays bad.
+    pub(crate) fn of_blocks(log: &Log, blocks: &BlockLog) -> Result<Vec<Self>> {
+        let sectors = blocks.unread_sectors();
+        let mut files = Vec::new();
+        for number in BTreeSet::from_iter(sectors.iter().map(|(start, _)| start.file)) {
+            let Some(file) = log.folder().open(Name::BlockLog(number))? else { continue };
+            let end = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+            // At least one byte has failed, even if the whole file is back by now.
+            let readable_bytes =
+                log.folder().readable_bytes(&file, end.into())?.min(end.saturating_sub(1).into());
+            files.push(Self { is_of_blocks: true, number, end, readable_bytes });
+        }
+        Ok(files)
+    }
+
+    fn name(&self) -> Name {
+        if self.is_of_blocks { Name::BlockLog(self.number) } else { Name::Log(self.number) }
+    }
+
+    /// How much can be read now: of the block log in sectors, and of the log in sound records other than the `failed`.
+    fn read(&self, log: &Log, failed: &BTreeSet<Location>) -> Result<u64> {
+        let folder = log.folder();
+        let Some(file) = folder.open(self.name())? else { return Ok(0) };
+        let end = file.size()?.min(self.end.into());
+        if self.is_of_blocks {
+            return folder.readable_bytes(&file, end);
+        }
+        let start = LogPosition { file: self.number, offset: HEADER_BYTES };
+        let mut scanner = Scanner::new(folder, &file, log.salt(), start, end);
+        let mut bytes = 0;
+        while let Some(found) = scanner.next()? {
+            if let Found::Record(record, ..) = found
+                && !failed.contains(&record)
+            {
+                bytes += record.bytes();
             }
         }
-        sectors
+        Ok(bytes)
     }
+}
 
-    /// The same of the block log, whose blocks may make up for what stays bad.
-    pub(crate) fn of_blocks(blocks: &BlockLog) -> Vec<Self> {
-        let place = |(start, len): (LogPosition, usize)| Self {
-            start: start.to_word(),
-            len: Some(len),
-            is_of_blocks: Some(true),
-        };
-        blocks.unread_sectors().into_iter().map(place).collect()
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    fn is_back(&self, log: &Log) -> Result<bool> {
-        let start = LogPosition::from_word(self.start);
-        let Some(len) = self.len else { return log.has_record_at(start) };
-        let file = match self.is_of_blocks {
-            Some(true) => log.folder().open(Name::BlockLog(start.file))?,
-            _ => log.file(start.file),
-        };
-        let Some(file) = file else { return Ok(false) };
-        let read = log.folder().read(&file, &mut vec![0; len], start.offset.into());
-        Ok(unless_damaged(read)?.is_some())
+    #[test]
+    fn the_places_of_format_12_are_read_as_an_end_without_files() {
+        let end_and_one_place = [0xc5, 9, 0xc3, 0xc2, 7, 100];
+        let dropped: Dropped = alloy_rlp::decode_exact(end_and_one_place).unwrap();
+        assert!(dropped.end == 9 && dropped.log_files == 0);
     }
 }

@@ -58,6 +58,9 @@ pub enum Error {
     /// and [`Store::apply`](crate::Store::apply) can write them in pieces.
     #[error("the blocks change too much for one write")]
     TooLarge,
+    /// The caller has broken a rule of the call. The store is sound and unchanged, and need not be opened again.
+    #[error("the store refuses the call: {0}")]
+    Invalid(String),
     /// Any other failure of the disk.
     #[error("{0}")]
     Io(String),
@@ -93,6 +96,11 @@ impl From<std::io::Error> for Error {
             _ => Self::Io(error.to_string()),
         }
     }
+}
+
+/// Fails with [`Error::Invalid`] unless a `rule` of a call `holds`.
+pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(Error::Invalid(rule.into())) }
 }
 
 /// Turns damage into `None`, and passes any other failure on.

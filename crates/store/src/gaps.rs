@@ -40,6 +40,9 @@ impl Gaps {
 
     /// Takes out the keys of `span`.
     pub fn remove(&mut self, span: Span) {
+        if span.first > span.last {
+            return;
+        }
         let from = self.0.partition_point(|gap| gap.last < span.first);
         let to = self.0.partition_point(|gap| gap.first <= span.last);
         if from < to {
@@ -50,6 +53,9 @@ impl Gaps {
 
     /// Adds the keys of `span`.
     pub fn insert(&mut self, mut span: Span) {
+        if span.first > span.last {
+            return;
+        }
         let next_key = |key: &B256| Span::ALL.after(key).map_or(*key, |rest| rest.first);
         let from = self.0.partition_point(|gap| next_key(&gap.last) < span.first);
         let to = self.0.partition_point(|gap| gap.first <= next_key(&span.last));

@@ -6,9 +6,10 @@ use alloy_primitives::{B256, Bytes, U256};
 use larkspur_chain::AccountState;
 use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT, Kind, Tree};
 
+use crate::error::require;
 use crate::maintenance::Maintenance;
 use crate::write::{Batch, Durability, StorageRoots, Writer, plan};
-use crate::{Error, Gaps, Reader, Result};
+use crate::{Gaps, Reader, Result};
 
 /// How much is gathered before it is hashed and written.
 const BATCH_BYTES: usize = 4 << 20;
@@ -19,6 +20,9 @@ const ACCOUNT_BYTES: usize = 56;
 /// Written in place of an account whose slots span several batches, until the account itself comes.
 const PLACEHOLDER: AccountState =
     AccountState { nonce: 0, balance: U256::ZERO, code_hash: EMPTY_CODE };
+
+const ORDER: &str =
+    "leaves must be loaded in ascending order, each account after its slots, none zero";
 
 /// A bulk load into an empty store. Accounts come in ascending order, each after its slots.
 pub struct Import<'a> {
@@ -59,7 +63,7 @@ impl<'a> Import<'a> {
             Some((owner, last)) => owner == account && last < key,
             None => self.last_account < Some(account),
         };
-        require(ascends && Kind::Slot.admits(value))?;
+        require(ascends && Kind::Slot.admits(value), ORDER)?;
         self.last_slot = Some((account, key));
         self.batch.push(Tree::Storage(account), key, value);
         self.added(key.len() + value.len())
@@ -68,7 +72,7 @@ impl<'a> Import<'a> {
     /// Adds an account, whose storage is the slots added since the account before it.
     pub fn account(&mut self, key: B256, nonce: u64, balance: U256, code_hash: B256) -> Result<()> {
         let owns_slots = self.last_slot.is_none_or(|(owner, _)| owner == key);
-        require(self.last_account < Some(key) && owns_slots)?;
+        require(self.last_account < Some(key) && owns_slots, ORDER)?;
         self.last_account = Some(key);
         self.last_slot = None;
         self.batch.push_account(key, AccountState { nonce, balance, code_hash });
@@ -83,7 +87,7 @@ impl<'a> Import<'a> {
 
     /// Makes it all durable, and returns the root.
     pub fn finish(mut self) -> Result<B256> {
-        require(self.last_slot.is_none())?;
+        require(self.last_slot.is_none(), ORDER)?;
         self.write(Gaps::default())?;
         self.maintenance.settle(self.writer)?;
         Ok(self.writer.meta().root)
@@ -102,9 +106,7 @@ impl<'a> Import<'a> {
     }
 
     fn write(&mut self, gaps: Gaps) -> Result<()> {
-        if !self.was_empty {
-            return Err(Error::Io("only an empty store can be loaded".into()));
-        }
+        require(self.was_empty, "only an empty store can be loaded")?;
         let mut batch = mem::take(&mut self.batch);
         if let Some((owner, _)) = self.last_slot {
             batch.push_account(owner, PLACEHOLDER);
@@ -122,10 +124,4 @@ impl<'a> Import<'a> {
         self.writer.expire();
         Ok(())
     }
-}
-
-fn require(holds: bool) -> Result<()> {
-    let message =
-        "leaves must be loaded in ascending order, each account after its slots, none zero";
-    if holds { Ok(()) } else { Err(Error::Io(message.into())) }
 }

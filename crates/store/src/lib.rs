@@ -61,8 +61,8 @@ pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
 pub use files::mapped_buffer_bytes;
 pub use files::{
-    Cache, FORMAT, File, FileSystem, Lock, OsFileSystem, Part, is_store_file, is_store_folder,
-    read_either_way,
+    Cache, FORMAT, File, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
+    is_store_folder, read_either_way,
 };
 pub use gaps::Gaps;
 pub use header_log::HEADER_FILE_NUMBERS;

@@ -42,7 +42,7 @@ pub(crate) struct Meta {
     /// In format 10 this takes all the rest of the commit record.
     pub position: Position,
     pub facts: Option<Facts>,
-    /// Only while it has lost records, or a repair has yet to find out whether it has.
+    /// Only while damage has set it back, or a repair has yet to find out whether it has.
     pub dropped: Option<Dropped>,
 }
 
@@ -111,7 +111,8 @@ impl Meta {
         }
         let position = self.position.after(step);
         if !position.has_lost_records() && !self.repairing {
-            self.dropped = None;
+            let number = position.base().map(|base| base.number);
+            self.dropped.take_if(|dropped| number >= Some(dropped.reached));
         }
         Self { position, ..self }
     }

@@ -2,6 +2,9 @@
 
 use alloy_primitives::B256;
 
+use crate::Result;
+use crate::error::require;
+
 /// How a store behaves. None of it is fixed by what is on disk, except the network and its genesis.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -59,6 +62,12 @@ impl Default for Options {
 impl Options {
     /// The memory that each block in the block log takes, whatever its size.
     pub const SAVED_BLOCK_MEMORY_BYTES: u64 = 448;
+
+    /// A page is read whole, and offsets in a file have 32 bits.
+    pub(crate) fn check(&self) -> Result<()> {
+        require((1..=1 << 28).contains(&self.page_bytes), "page_bytes must be from 1 to 256 MiB")?;
+        require((1..=1 << 31).contains(&self.file_bytes), "file_bytes must be from 1 to 2 GiB")
+    }
 
     /// The size above which a page at `depth` is split.
     ///

@@ -16,7 +16,8 @@ fn peak_bytes() -> usize {
 
 fn header(store: &Store, root: B256) -> TrustedHeader {
     let number = store.base().map_or(0, |base| base.number + 1);
-    let header = Header { number, root, ..Header::default() };
+    let parent = store.base().map(|base| base.hash()).unwrap_or_default();
+    let header = Header { number, parent, root, ..Header::default() };
     TrustedHeader::vouched(header, header.hash())
 }
 

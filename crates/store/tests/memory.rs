@@ -15,7 +15,7 @@ fn resident_bytes() -> usize {
 
 fn header(number: u64, root: B256) -> TrustedHeader {
     let header = Header { number, root, ..Header::default() };
-    TrustedHeader::vouched(header, header.hash())
+    TrustedHeader::vouched(header, B256::ZERO)
 }
 
 /// Gives all `slots` of one account the value `number`, in the block of that number.

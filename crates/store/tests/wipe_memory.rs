@@ -27,8 +27,7 @@ fn change(contract: u8, wipe: bool, slots: std::ops::Range<u32>) -> AccountChang
 
 fn commit(store: &mut Store, change: AccountChange) {
     let prepared = store.prepare(&[Block { accounts: vec![change], codes: Vec::new() }]).unwrap();
-    let number = store.base().unwrap().number + 1;
-    let header = Header { number, root: prepared.root(), ..Header::default() };
+    let header = store.base().unwrap().child(0, prepared.root(), &[]);
     store.commit(prepared, TrustedHeader::vouched(header, header.hash())).unwrap();
 }
 

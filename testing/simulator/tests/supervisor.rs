@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use alloy_primitives::{B256, U256, keccak256};
-use larkspur::supervisor::{Access, Folder, Supervisor, Trust};
+use larkspur::supervisor::{Access, DamageReports, Folder, Supervisor, Trust};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_state::{Validators, spec};
@@ -353,6 +353,35 @@ fn reported_damage_to_a_live_record_after_the_snapshot_is_mended() {
     let (_supervisor, access) = start(&disk);
     let log = Path::new("/state/00000001.log");
     disk.flip_bit(log, disk.read(log).windows(code.len()).position(|it| it == code).unwrap());
-    access.find_reported_damage(|| true);
+    reports(&disk).leave().unwrap();
+    access.find_reported_damage(&reports(&disk), || true);
     assert!(matches!(access.failure(), Some(Error::Damaged(_))));
+    assert!(reports(&disk).is_any_left());
+}
+
+fn reports(disk: &SimFs) -> DamageReports {
+    DamageReports { fs: Arc::new(disk.clone()), path: SimFs::STORE.into() }
+}
+
+#[test]
+fn a_report_outlasts_a_power_cut_and_a_stop_and_keeps_the_store_closed_until_all_is_read() {
+    let (disk, code) = (SimFs::default(), vec![7; 1000]);
+    let mut store = disk.open_store(Options::default()).unwrap();
+    store.write(&Proven::from_codes(vec![code.clone().into()])).unwrap();
+    drop(store);
+    // An opening does not read what the snapshot of a repair covers.
+    disk.repair_store(Options::default()).unwrap();
+    let log = Path::new("/state/00000001.log");
+    disk.flip_bit(log, disk.read(log).windows(code.len()).position(|it| it == code).unwrap());
+    reports(&disk).leave().unwrap();
+
+    disk.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
+    let (fs, path) = (Arc::new(disk.clone()), SimFs::STORE.into());
+    let folder = Folder { fs, path, options: Options::default(), room_bytes: 0 };
+    let mut supervisor = Supervisor::start(folder, Arc::new(Access::new(drop))).unwrap();
+    for go_on in [false, true] {
+        assert!(supervisor.open(|| go_on).is_none() && reports(&disk).is_any_left());
+    }
+    assert!(supervisor.open(|| true).is_some() && !reports(&disk).is_any_left());
+    assert_eq!(supervisor.take_repair().unwrap().lost_codes, [keccak256(code)]);
 }

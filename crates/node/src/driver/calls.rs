@@ -82,6 +82,9 @@ impl Backend for Node {
             oldest: ancestors.first().or(held.last()).map(|header| header.number),
             oldest_served: held.first().map(|header| header.number),
             roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
+            roots_skipped_after_absence: self
+                .reader()
+                .map_or(0, |it| it.roots_skipped_after_absence() as u64),
             unbroken_from: held.last().map(|head| unbroken_from(head, &ancestors)),
             head,
             voting: report.voting,

@@ -62,6 +62,9 @@ pub enum StartError {
     /// The data folder cannot be used.
     #[error(transparent)]
     DataDir(#[from] DataDirError),
+    /// A program has made a network that no file could have.
+    #[error(transparent)]
+    BadNetwork(#[from] larkspur_chain::NetworkError),
     /// The store is locked, or not this network's or this version's.
     #[error("cannot use {0}: {1}")]
     Store(std::path::PathBuf, Error),
@@ -94,7 +97,7 @@ impl StartError {
     pub fn is_of_network_file(&self) -> bool {
         use larkspur_net::Error::{Listen, System};
         match self {
-            Self::NoGenesis | Self::FileFromFuture(_) => true,
+            Self::BadNetwork(_) | Self::NoGenesis | Self::FileFromFuture(_) => true,
             Self::Store(_, error) => {
                 matches!(error, Error::OtherNetwork { .. } | Error::OtherGenesis)
             }
@@ -120,6 +123,7 @@ pub struct Node {
 impl Node {
     /// Finds what in a network file alone would keep a node from starting now.
     pub fn check_network(network: &Network, settings: &Settings) -> Result<(), StartError> {
+        network.check()?;
         let has_validators = !network.validators.is_empty() && settings.root_source.is_empty();
         if has_validators && network.genesis.is_none() {
             return Err(StartError::NoGenesis);

@@ -87,7 +87,16 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
         ("root_number", "The newest block whose state is complete.", status.number.and_then(count)),
-        ("roots_given_up", "Recent roots dropped to save space.", count(status.roots_given_up)),
+        (
+            "roots_given_up",
+            "Recent roots dropped to save space or time.",
+            count(status.roots_given_up),
+        ),
+        (
+            "roots_skipped_after_absence",
+            "Those of them that were skipped to catch up after an absence.",
+            count(status.roots_skipped_after_absence),
+        ),
         ("root_age_seconds", "The age of the newest complete root.", status.root_age_seconds),
         (
             "root_max_age_seconds",
@@ -125,6 +134,11 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
             "kept_root_number",
             "The block whose state stays on the disk beside a heal.",
             report.kept_root_number.and_then(count),
+        ),
+        (
+            "lost_root_number",
+            "The block that damage has cost, while its files are kept.",
+            report.lost_root_number.and_then(count),
         ),
     ]
     .map(|(name, help, value)| (named(name, help), value))

@@ -29,6 +29,17 @@ impl Disk {
         free_bytes.checked_signed_diff(needed_bytes)
     }
 
+    /// What a person can do for a store that damage has set back.
+    pub(super) fn damage_warning(&self) -> Option<String> {
+        let number = self.store?.lost_root?;
+        Some(format!(
+            "Damage has cost this node the state of block {number}. It answers no reads, keeps all its \
+             files even past their size limit, and reads the failed ones again. If a disk or a file \
+             of the store was away, bring it back and restart the node. Otherwise give the node a peer \
+             that has block {number} or a later one, or restore a backup into another folder."
+        ))
+    }
+
     pub(super) fn warning(&self, progress: &Progress) -> Option<String> {
         let free_bytes = self.free_bytes?;
         let join_bytes = (to_come_bytes(progress) as f64 * JOINED_PER_BYTE) as u64;
@@ -49,7 +60,9 @@ impl Disk {
                 units::size(free_bytes),
             ));
         }
-        let store = self.store.filter(|store| store.bytes > store.limit_bytes)?;
+        let store = self
+            .store
+            .filter(|store| store.bytes > store.limit_bytes && store.lost_root.is_none())?;
         if let Some(number) = store.kept_root {
             return Some(format!(
                 "The store takes {}, and its size limit is {}. It keeps block {number} whole until \
@@ -81,7 +94,7 @@ mod tests {
         let limit_bytes = Options::default().disk_limit_bytes(progress.stored_bytes.unwrap_or(0));
         Disk {
             free_bytes: Some(free_bytes),
-            store: Some(DiskUse { bytes, limit_bytes, kept_root: None }),
+            store: Some(DiskUse { bytes, limit_bytes, ..DiskUse::default() }),
         }
     }
 
@@ -99,7 +112,8 @@ mod tests {
     #[test]
     fn a_store_that_passes_its_limit_to_keep_a_root_says_which() {
         let progress = Progress { phase: Phase::Heal, ..Progress::default() };
-        let store = Some(DiskUse { bytes: 2 * GB, limit_bytes: GB, kept_root: Some(7) });
+        let store =
+            Some(DiskUse { bytes: 2 * GB, limit_bytes: GB, kept_root: Some(7), lost_root: None });
         let warning = Disk { free_bytes: Some(GB), store }.warning(&progress);
         assert!(warning.unwrap().contains("keeps block 7 whole"));
     }

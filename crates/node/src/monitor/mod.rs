@@ -96,6 +96,7 @@ impl Monitor {
             store_bytes: watch.disk.store.map(|store| store.bytes),
             store_limit_bytes: watch.disk.store.map(|store| store.limit_bytes),
             kept_root_number: watch.disk.store.and_then(|store| store.kept_root),
+            lost_root_number: watch.disk.store.and_then(|store| store.lost_root),
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             status,
         }
@@ -191,8 +192,9 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
                 .into(),
         );
     }
+    warnings.extend(disk.damage_warning());
     warnings.extend(disk.warning(&status.progress));
-    if status.roots_given_up > 0 {
+    if status.roots_given_up > status.roots_skipped_after_absence {
         warnings.push(
             "Recent blocks are so large that this node holds fewer roots than --retained-roots, and \
              refuses reads and requests at the others. Raise --memory. That will not help if the \

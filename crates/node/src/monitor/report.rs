@@ -54,6 +54,8 @@ pub struct Report {
     pub store_limit_bytes: Option<u64>,
     /// The block whose state stays on the disk beside a heal. The files may pass their limit meanwhile.
     pub kept_root_number: Option<u64>,
+    /// The block that damage has cost, while its files stay in case they can be read again. The same holds for those.
+    pub lost_root_number: Option<u64>,
     /// The age of this process.
     pub uptime_seconds: f64,
     /// The facts that all this rests on.

@@ -14,6 +14,8 @@ use larkspur_wire::{Answer, Encoding, Request, Response};
 use parking_lot::RwLock;
 use tracing::{info, warn};
 
+use super::DamageReports;
+
 /// A handle to the store for jobs, reads and peers' requests, on any thread.
 pub struct Access {
     state: RwLock<State>,
@@ -214,13 +216,12 @@ impl Access {
         });
     }
 
-    /// The same for damage that a command has met, which has begun with an opening.
-    pub fn find_reported_damage(&self, go_on: impl Fn() -> bool) {
-        warn!("a command has met damage in the store; its files are being read to find that");
+    /// The same for damage that a command has met, and clears the `reports` once all is read and sound.
+    pub fn find_reported_damage(&self, reports: &DamageReports, go_on: impl Fn() -> bool) {
         self.run(|reader| {
-            rehearse_opening(reader, &go_on)?;
-            // What that has found may be a live record.
-            reader.scrub(&go_on)?;
+            if read_for_reported_damage(reader, go_on)? {
+                reports.clear();
+            }
             Ok(None)
         });
     }
@@ -276,6 +277,14 @@ impl Access {
     pub(super) fn set_failure(&self, failure: Error) {
         self.state.write().failure = Some(failure);
     }
+}
+
+/// Reads all that a command does, which begins with an opening. Returns false if `go_on` has ended that.
+pub(super) fn read_for_reported_damage(reader: &Reader, go_on: impl Fn() -> bool) -> Result<bool> {
+    warn!("a command has met damage in the store; its files are being read to find that");
+    rehearse_opening(reader, &go_on)?;
+    // What that has found may be a live record.
+    reader.scrub(&go_on)
 }
 
 /// Reads what only an opening needs.

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use larkspur_store::{Error, FileSystem, Options, Repair, Result, Store};
+use larkspur_store::{Error, FileSystem, LOCK_FILE, Options, Repair, Result, Store};
 use tracing::{info, warn};
 
 /// A file that is in the store's folder from before its first write until it has been closed
@@ -17,8 +17,8 @@ const PROBE: &str = "PROBE";
 /// An empty file that [a command leaves](super::DamageReports) for the node.
 pub(super) const DAMAGED: &str = "DAMAGED";
 
-/// The files that a node adds to its store's own.
-pub(crate) const MARKERS: [&str; 3] = [RUNNING, PROBE, DAMAGED];
+/// The files beside a store's own that hold none of its data.
+pub(crate) const MARKERS: [&str; 4] = [RUNNING, PROBE, DAMAGED, LOCK_FILE];
 
 /// Where a store is, and how it is opened.
 pub struct Folder {

@@ -31,7 +31,7 @@ use larkspur_sync::{Event, Ready, Resume, Write};
 use tracing::warn;
 
 pub use self::access::Access;
-use self::access::Files;
+use self::access::{Files, read_for_reported_damage};
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::reports::DamageReports;
@@ -67,6 +67,8 @@ struct Remedy {
     /// The store that met damage, and whether its files had been checked by then.
     mend: Option<(Store, bool)>,
     repair: bool,
+    /// Whether a command met damage before this start.
+    is_reported: bool,
 }
 
 /// One opening of the store.
@@ -91,6 +93,7 @@ impl Supervisor {
             has_met_damage: false,
             base_at_check: None,
         };
+        supervisor.remedy.is_reported = supervisor.damage_reports().is_any_left();
         match supervisor.folder.open() {
             Ok(store) => supervisor.store = Some(store),
             Err(error @ (Error::Damaged(_) | Error::Full)) => supervisor.on_failure(error),
@@ -183,12 +186,15 @@ impl Supervisor {
         } else if let Some(mended) = self.mend()? {
             mended
         } else if self.make_room(&go_on)? {
-            let is_repaired = self.repair(go_on)?;
+            let is_repaired = self.repair(&go_on)?;
             (self.folder.open()?, is_repaired)
         } else {
             return Ok(None);
         };
         store.ensure_recovered()?;
+        if self.remedy.is_reported && !self.check_reported(&store, is_checked, go_on)? {
+            return Ok(None);
+        }
         let resume = Resume::of(&store)?;
         let was_clean = self.folder.mark_running()?;
         let files = if was_clean || is_checked {
@@ -204,6 +210,26 @@ impl Supervisor {
         let ready = self.access.open(store.reader(), files);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))
+    }
+
+    /// Looks for the damage that a command has reported, before anything is answered or confirmed. Returns false if
+    /// `go_on` has ended that.
+    fn check_reported(
+        &mut self,
+        store: &Store,
+        is_repaired: bool,
+        go_on: impl Fn() -> bool,
+    ) -> Result<bool> {
+        self.access
+            .set_failure(Error::Damaged("a command has said so, and it is being checked".into()));
+        // Only hashes show a page that was wrong when it was written.
+        let is_done = read_for_reported_damage(&store.reader(), &go_on)?
+            && (is_repaired || store.check_hashes(&go_on)?);
+        if is_done {
+            self.damage_reports().clear();
+            self.remedy.is_reported = false;
+        }
+        Ok(is_done)
     }
 
     /// After the disk was full, compacts the store now and then. Returns whether there is room to go on.

@@ -1,14 +1,15 @@
-//! How a command tells a running node that it has met damage.
+//! How a command tells a node that it has met damage, whether or not the node is running.
 //!
-//! Commands open the store themselves, and read files that the node's scrub may not reach for days.
+//! Commands open the store themselves, and read files that the node's scrub may not reach for days. The report is an
+//! empty file. It stays until the node has read its whole store, so no stop or crash loses it.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use larkspur_store::FileSystem;
+use larkspur_store::{Error, FileSystem, Result, Store};
 
-use super::folder::{DAMAGED, RUNNING};
+use super::folder::DAMAGED;
 
 /// The reports of damage in one store's folder.
 pub struct DamageReports {
@@ -19,28 +20,32 @@ pub struct DamageReports {
 }
 
 impl DamageReports {
-    /// Leaves one, if a node has the store open. Returns whether one is there now.
-    pub fn leave(&self) -> bool {
-        // A node that has been killed leaves that file, but not its lock.
-        if !self.has_file(RUNNING) || !matches!(self.fs.lock(&self.path, true), Ok(None)) {
-            return false;
+    /// Durably leaves a report. A disk that is too full even for an empty file gives up the store's reserve for it.
+    pub fn leave(&self) -> Result<()> {
+        match self.create() {
+            Err(Error::Full) => {
+                Store::release_reserve(self.fs.clone(), &self.path)?;
+                self.create()
+            }
+            created => created,
         }
+    }
+
+    fn create(&self) -> Result<()> {
         match self.fs.create(&self.path.join(DAMAGED)) {
-            Ok(_) => true,
-            Err(error) => error.kind() == ErrorKind::AlreadyExists,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            created => created?.sync()?,
         }
+        Ok(self.fs.sync_dir(&self.path)?)
     }
 
-    pub(crate) fn is_any_left(&self) -> bool {
-        self.has_file(DAMAGED)
+    /// Whether a command has met damage that the node has yet to deal with.
+    pub fn is_any_left(&self) -> bool {
+        self.fs.open(&self.path.join(DAMAGED)).is_ok()
     }
 
-    /// Removes them, and returns whether there were any.
-    pub(crate) fn take(&self) -> bool {
-        self.is_any_left() && self.fs.remove(&self.path.join(DAMAGED)).is_ok()
-    }
-
-    fn has_file(&self, name: &str) -> bool {
-        self.fs.open(&self.path.join(name)).is_ok()
+    /// Removes the report. If that fails, the store is only read once more.
+    pub(crate) fn clear(&self) {
+        self.fs.remove(&self.path.join(DAMAGED)).ok();
     }
 }

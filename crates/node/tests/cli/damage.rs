@@ -217,11 +217,67 @@ fn so_does_export() {
 }
 
 #[test]
-fn a_node_that_has_been_killed_is_told_nothing() {
+fn damage_that_verify_meets_on_a_stopped_node_bars_blocks_and_is_mended_before_the_next_answer() {
+    let (place, _peer, line) = with_peer();
+    let node = place.start(&line);
+    node.wait_for("following");
+    node.stop();
+    rot_unseen(&place);
+    place.refuses("verify --datadir data", 1, &["damaged", "the node has been told"]);
+    place.write("changes.json", "[]");
+    place.refuses("block changes.json --datadir data", 1, &["has found the store in data damaged"]);
+
+    let node = place.start(&line);
+    assert_recovers(&node);
+    node.stop();
+    assert!(!place.path("data/state/DAMAGED").exists());
+    place.output("verify --datadir data");
+}
+
+#[test]
+fn every_command_that_meets_damage_on_a_stopped_node_leaves_a_report() {
+    let root = common::genesis(&Place::new().path("state")).root();
+    let pin = format!("pin data --root {root} --http 127.0.0.1:0");
+    for line in ["export --datadir data", "backup --datadir data --to copy", &pin] {
+        let place = Place::new();
+        common::genesis(&place.path("data/state"));
+        rot_unseen(&place);
+        place.refuses(line, 1, &["damaged", "the node has been told"]);
+        assert!(place.path("data/state/DAMAGED").exists(), "{line}");
+    }
+}
+
+#[test]
+fn a_node_on_another_machine_keeps_others_out_even_without_the_file_of_the_lock() {
     let place = Place::new();
     common::genesis(&place.path("data/state"));
-    rot_unseen(&place);
-    place.write("data/state/RUNNING", "");
-    place.refuses("verify --datadir data", 1, &["damaged"]);
-    assert!(!place.path("data/state/DAMAGED").exists());
+    // A share passes on the locks of files, and not those of folders.
+    for name in ["folder.larkspur-lock", "state/folder.larkspur-lock", "http@127.0.0.1:1"] {
+        let path = place.path("data").join(name);
+        let file = fs::File::create(&path).unwrap();
+        file.lock().unwrap();
+        let before = crate::harness::files(&place.path("data/state"));
+        place.refuses(RUN, 1, &["locked"]);
+        assert!(crate::harness::files(&place.path("data/state")) == before, "{name}");
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[test]
+fn a_node_whose_only_copy_of_a_file_is_gone_says_what_to_do_and_takes_the_file_back() {
+    let (place, node) = crate::validating::network();
+    crate::handovers::extend(&place, "data", "ab", None);
+    let number = node.status()["number"].as_u64().unwrap();
+    node.stop();
+    let (file, aside) = (place.path("data/state/00000001.log"), place.path("aside"));
+    fs::rename(&file, &aside).unwrap();
+
+    let node = place.start(RUN);
+    let status =
+        node.wait_until("it names the loss", |status| status["lost_root_number"] == number);
+    assert!(status["state"] == "syncing" && status["kept_root_number"].is_null());
+    assert!(status["warnings"].to_string().contains("bring it back"), "{status}");
+    node.stop();
+    fs::rename(&aside, &file).unwrap();
+    place.start(RUN).wait_until("its root is back", |status| status["number"] == number);
 }

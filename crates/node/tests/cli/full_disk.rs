@@ -20,7 +20,7 @@ struct SmallDisk {
 impl SmallDisk {
     /// `None` if this process may not make namespaces.
     fn mount(place: &Place) -> Option<Self> {
-        let script = "mount -t tmpfs -o size=32m none /mnt && echo && exec cat";
+        let script = "mount -t tmpfs -o size=32m,nr_inodes=200 none /mnt && echo && exec cat";
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--mount", "sh", "-c", script]);
         let mut disk =
@@ -154,4 +154,34 @@ fn a_write_past_the_limit_on_file_size_is_an_error_and_no_signal() {
     let output = limited.arg(place.path("new.key")).output().unwrap();
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("File too large"), "{output:?}");
+}
+
+/// A store in `disk/data` that has a reserve, and a damaged page.
+fn damaged_store(place: &Place) {
+    common::genesis(&place.path("disk/data/state"));
+    place.write("disk/data/state/reserve", "");
+    place.flip_a_bit("disk/data");
+}
+
+#[test]
+fn a_command_reports_damage_on_a_disk_that_has_no_room_even_for_an_empty_file() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    damaged_store(&place);
+    fill_disk(&place);
+    (0..).find(|it| File::create(place.path(&format!("disk/{it}"))).is_err());
+    place.refuses("verify --datadir disk/data", 1, &["damaged", "the node has been told"]);
+    assert!(place.path("disk/data/state/DAMAGED").exists());
+}
+
+#[test]
+fn a_command_that_cannot_report_damage_in_a_read_only_folder_says_so() {
+    let place = Place::new();
+    let Some(disk) = SmallDisk::mount(&place) else { return skip() };
+    damaged_store(&place);
+    let mut remount = Command::new("nsenter");
+    remount.args(["--preserve-credentials", "-U", "-m", "-t", &disk.holder.id().to_string()]);
+    assert!(remount.args(["mount", "-o", "remount,bind,ro", "/mnt"]).status().unwrap().success());
+    let words = ["damaged", "could not be told", "Read-only", "writable"];
+    place.refuses("verify --datadir disk/data", 1, &words);
 }

@@ -132,9 +132,10 @@ impl BlockLog {
         self.state.lock().contents.ending.floor.clone()
     }
 
-    /// Whether the node has confirmed a block to a validator, and so may have the only copy of it.
+    /// Whether the node has confirmed a block to a validator, and so may have the only copy of it. It has, if
+    /// a sector that might say so cannot be read.
     pub(crate) fn has_confirmed(&self) -> bool {
-        self.floor().confirmed.is_some()
+        self.floor().confirmed.is_some() || !self.unread_sectors().is_empty()
     }
 
     pub(crate) fn notes(&self) -> ChainNotes {
@@ -518,7 +519,8 @@ impl State {
     fn drop_history(&mut self) -> Result<()> {
         let needed = self.contents.needed_files();
         let files = self.files.sizes().map(|(number, _)| number);
-        self.remove(files.filter(|number| !needed.contains(number)).collect())
+        let is_history = |it: &u32| !needed.contains(it) && !self.files.may_have_more(*it);
+        self.remove(files.filter(is_history).collect())
     }
 
     /// Removes these files, but for the one that has the floor.

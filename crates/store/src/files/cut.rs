@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use super::folder::{Folder, Name};
+use super::header::Header;
 use super::log::Log;
-use super::record::LogPosition;
 use super::system::File;
 use crate::{Error, Result};
 
@@ -50,14 +50,24 @@ impl Log {
         let Some(last) = self.files().remove(&end.file).filter(|_| is_in_last_file) else {
             return Ok(());
         };
-        self.replace_file(end.file, folder.shorten(&last, end)?);
+        self.replace_file(end.file, folder.shorten(&last, self.header(end))?);
         Ok(())
     }
 }
 
 impl Folder {
-    /// Has the log's `file` end at `end`. A backup may share it, so it is replaced by a copy, which is returned.
-    pub(super) fn shorten(&self, file: &Arc<dyn File>, end: LogPosition) -> Result<Arc<dyn File>> {
+    /// Has the log's `file` end at the position of `header`. A backup may share it, so it is replaced by a copy, which
+    /// is returned. A copy would lose the sectors that are away, so a file with any stays, and the next names its end.
+    pub(super) fn shorten(&self, file: &Arc<dyn File>, header: Header) -> Result<Arc<dyn File>> {
+        let end = header.position;
+        let len = file.size()?.min(end.offset.into());
+        if self.read_until_sure(|| self.readable_bytes(file, len))? < len {
+            let next = self.create(Name::Log(end.file + 1))?;
+            header.write(&*next)?;
+            next.sync()?;
+            self.sync()?;
+            return Ok(file.clone());
+        }
         let draft = self.create(Name::LogDraft)?;
         if let Err(error) = self.copy(file, end.offset.into(), &*draft) {
             self.remove(Name::LogDraft)?;

@@ -20,7 +20,6 @@ use super::record::{self, Location, LogPosition, RecordKind};
 use super::records::Records;
 use super::scan::{Found, Scanner};
 use super::system::{Cache, File, Lock};
-use crate::error::unless_damaged;
 use crate::{Error, Result};
 
 /// Asking whether a record is cached costs about as much as prefetching it, so only some are asked.
@@ -370,19 +369,6 @@ impl Log {
             suspects.insert(location.start);
         }
         Err(error)
-    }
-
-    /// Whether a sound record starts at `place`. If none does, that makes no suspect.
-    pub(crate) fn has_record_at(&self, place: LogPosition) -> Result<bool> {
-        let Some(file) = self.file(place.file) else { return Ok(false) };
-        let read = |len| {
-            let mut bytes = vec![0; len];
-            unless_damaged(self.folder.read(&file, &mut bytes, place.offset.into()).map(|()| bytes))
-        };
-        let Some(frame) = read(record::FRAME_BYTES)? else { return Ok(false) };
-        let Some(len) = record::framed_length(self.salt, place, &frame) else { return Ok(false) };
-        Ok(read(len as usize)?
-            .is_some_and(|bytes| record::open(self.salt, place, &bytes).is_some()))
     }
 
     /// Shows `visit` each record that can be read in the file with this `number`. If the device fails for a moment,

@@ -1,6 +1,6 @@
 //! The operating system's file system.
 
-use std::fs::{self, TryLockError};
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -12,6 +12,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::direct::DirectAppends;
+use super::lock::FolderLock;
 use super::records::Part;
 use super::system::{Cache, File, FileSystem, Lock};
 
@@ -33,12 +34,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>> {
-        let dir = fs::File::open(dir)?;
-        match if shared { dir.try_lock_shared() } else { dir.try_lock() } {
-            Ok(()) => Ok(Some(Box::new(Locked(dir)))),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
-        }
+        Ok(FolderLock::take(dir, shared)?.map(|lock| Box::new(lock) as Lock))
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -72,15 +68,6 @@ impl FileSystem for OsFileSystem {
 
     fn random(&self) -> u64 {
         RandomState::new().hash_one(0)
-    }
-}
-
-struct Locked(fs::File);
-
-impl Drop for Locked {
-    /// Closing is not enough: a child process that is just being started shares the descriptor.
-    fn drop(&mut self) {
-        self.0.unlock().ok();
     }
 }
 

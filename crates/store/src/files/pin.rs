@@ -101,7 +101,7 @@ impl Folder {
         if let Some(last) = self.open(Name::Log(end.file))?
             && last.size()? > end.offset.into()
         {
-            self.shorten(&last, end)?;
+            self.shorten(&last, mark.header)?;
         }
         match self.open(Name::BaseSnapshot)? {
             Some(snapshot) if snapshot.size()? == 0 => self.remove(Name::Snapshot)?,

@@ -35,6 +35,7 @@ impl Maintenance {
             bytes: log_bytes + index_bytes + other_bytes,
             limit_bytes: writer.options().disk_limit_bytes(self.recent_flat.peak_bytes()),
             kept_root: None,
+            lost_root: None,
         }
     }
 

@@ -109,7 +109,7 @@ impl Maintenance {
         self.release_reserve(writer)?;
         writer.allow_undo_log(0);
         // Old blocks may be all that can bring lost records back.
-        if !writer.meta().position.has_lost_records() {
+        if !writer.is_set_back() {
             writer.shared().blocks.drop_history()?;
         }
         if writer.meta().position.is_provisional() {

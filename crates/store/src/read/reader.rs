@@ -37,8 +37,9 @@ pub struct Reader {
 pub(super) struct Published {
     /// Roots that are complete and durable, oldest first.
     pub(super) held: VecDeque<(TrustedHeader, View)>,
-    /// The numbers of the roots that were given up for memory or time, and would otherwise still be held.
-    given_up: VecDeque<u64>,
+    /// The numbers of the roots that were given up for memory or time, and would otherwise still be held. With each is
+    /// whether it was skipped after an absence.
+    given_up: BTreeMap<u64, bool>,
     /// See [`Reader::note_merged`].
     merged: BTreeMap<u64, B256>,
     /// The local tree as it is, complete or not.
@@ -76,7 +77,7 @@ impl Reader {
     pub(crate) fn new(shared: Arc<Shared>, working: View, options: Options) -> Self {
         let published = Published {
             held: VecDeque::new(),
-            given_up: VecDeque::new(),
+            given_up: BTreeMap::new(),
             merged: BTreeMap::new(),
             sharing: Sharing::default(),
             disk_use: None,
@@ -104,7 +105,7 @@ impl Reader {
         let is_replaced = |old: &TrustedHeader| !header.is_final() && old.contradicts(&header);
         let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
         held.retain(|(old, _)| (oldest..header.number).contains(&old.number) && !is_replaced(old));
-        given_up.retain(|number| (oldest..header.number).contains(number));
+        given_up.retain(|number, _| (oldest..header.number).contains(number));
         merged.retain(|number, _| *number >= oldest);
         sharing.expire(oldest);
         held.push_back((header, working.clone()));
@@ -117,15 +118,15 @@ impl Reader {
         while held.len() > 1
             && let Some((header, _)) = held.pop_front_if(|(_, view)| view.version() < version)
         {
-            given_up.push_back(header.number);
+            given_up.insert(header.number, false);
         }
     }
 
     /// Counts the roots with these `numbers` as given up, since their blocks are applied together to save time.
-    pub fn give_up_roots(&self, numbers: Range<u64>) {
-        let given_up = &mut self.published.write().given_up;
-        given_up.retain(|number| !numbers.contains(number));
-        given_up.extend(numbers);
+    pub fn give_up_roots(&self, numbers: Range<u64>, is_after_absence: bool) {
+        let oldest = numbers.end.saturating_sub(self.options.retained_roots.into());
+        let in_window = numbers.start.max(oldest)..numbers.end;
+        self.published.write().given_up.extend(in_window.map(|number| (number, is_after_absence)));
     }
 
     /// Notes that the blocks of these `headers` are applied in one write with a later one.
@@ -141,6 +142,16 @@ impl Reader {
     /// How many more roots it would hold if it had the time, the memory, and the room under its bound.
     pub fn roots_given_up(&self) -> usize {
         self.published.read().given_up.len()
+    }
+
+    /// How many of those it has skipped to catch up after an absence, which is no sign of too little of anything.
+    pub fn roots_skipped_after_absence(&self) -> usize {
+        self.published
+            .read()
+            .given_up
+            .values()
+            .filter(|is_after_absence| **is_after_absence)
+            .count()
     }
 
     pub(crate) fn drop_held_roots(&self) {

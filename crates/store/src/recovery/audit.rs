@@ -12,6 +12,7 @@ use crate::codec::require;
 use crate::debts::Debts;
 use crate::index::{IndexedPage, Walk, hashes_match};
 use crate::pages::{Page, RawPage, Section, hash_leaves, page_hashes};
+use crate::shared::Shared;
 use crate::write::Writer;
 use crate::{Error, Result};
 
@@ -131,4 +132,13 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
             format!("the slots of account {of} under {path:?} do not match their hash")
         }
     }))
+}
+
+/// Rehashes every page of a store that need not be complete. Returns false if `go_on` has ended that.
+pub(crate) fn check_pages(shared: &Shared, go_on: &dyn Fn() -> bool) -> Result<bool> {
+    let mut walk = Walk::all();
+    while !walk.is_done() && go_on() {
+        shared.map_pages(&mut walk, |page, raw| check_page(page, raw?).map(drop))?;
+    }
+    Ok(walk.is_done())
 }

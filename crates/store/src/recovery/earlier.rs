@@ -50,9 +50,12 @@ impl Reach {
         let starts = line.iter().map(|it| it.signed.header.parent).chain([goal.hash()]).collect();
         let mut under_heal = None;
         // Only a block log that has the base's block shows that none has led on from there. A backup has no blocks.
+        // A block that was confirmed and found no room there looks the same, and only the later writes have it.
         if line.is_empty()
             && let Some(base) = meta.position.base().filter(|base| base.number < goal.number)
             && !shared.blocks.blocks_up_to(base, 1)?.is_empty()
+            && shared.blocks.floor().confirmed.is_none_or(|it| it.number <= base.number)
+            && shared.blocks.unread_sectors().is_empty()
         {
             under_heal = Some(base.hash());
         }

@@ -20,7 +20,7 @@ mod unfinished;
 mod unnamed;
 
 pub use self::audit::Audit;
-pub(crate) use self::audit::audit;
+pub(crate) use self::audit::{audit, check_pages};
 pub(crate) use self::debts::{check_debts, list_unlisted_debts};
 pub(crate) use self::earlier::Reach;
 pub(crate) use self::open::{Opened, open};

@@ -16,9 +16,9 @@ use super::replay::{Replayed, Source, Until, replay};
 use super::unfinished::OnDamage;
 use super::unnamed::drop_unnamed;
 use crate::debts::Debts;
-use crate::dropped::{Dropped, Unreadable};
+use crate::dropped::{Dropped, FailedFile, highest};
 use crate::error::unless_damaged;
-use crate::files::{BaseMark, Folder, HEADER_BYTES, Location, LogPosition};
+use crate::files::{BaseMark, Folder, Location};
 use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
@@ -50,8 +50,8 @@ pub struct Repair {
     pub lost_bytes: u64,
     /// The size of the leaves and code that are left, if all were read.
     pub(crate) kept_bytes: u64,
-    /// The places that fail a read or their checksum.
-    pub(crate) unreadable_places: BTreeSet<Unreadable>,
+    /// The files that have failed a read or a checksum.
+    pub(crate) failed_files: Vec<FailedFile>,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
     pub log_damage: Vec<String>,
     /// How much of that log cannot be read. Nothing says which pages and code were there.
@@ -117,6 +117,8 @@ pub(super) fn keep_what_is_left(
     let may_differ = replayed.has_other_codes || replayed.doubtful_before.is_some();
     // Older debts are only in the snapshot, so without it any may seem new.
     let lacks_only_snapshot = replayed.snapshot.bytes == 0 && replayed.damaged_places.is_empty();
+    // A heal that is pinned over an earlier state counts as unfinished, and is fetched again.
+    let dropped = way_back(&replayed, repair).filter(|_| pinned.is_none());
     let Replayed { shared, meta, last_commit, debts, snapshot, noted_base, .. } = replayed;
     let mut lone = prune(&mut shared.index.write());
     // Those pages lead to a root, so with them no branch is left with one.
@@ -124,11 +126,7 @@ pub(super) fn keep_what_is_left(
         lone.clear();
     }
 
-    let whole_base = meta.position.base().filter(|base| base.root == meta.root);
-    let had_root = whole_base.is_some();
-    let first_drop = || Dropped::new(&shared.log, noted_base.as_ref().or(whole_base)?);
-    let dropped = meta.dropped.clone().or_else(first_drop);
-    let dropped = dropped.and_then(|it| it.with(&repair.unreadable_places));
+    let had_root = meta.position.base().is_some_and(|base| base.root == meta.root);
 
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
@@ -174,6 +172,21 @@ pub(super) fn keep_what_is_left(
         meta = meta.after(Step::PinEarlier(base, header.position));
     }
     maintenance.snapshot_as(&mut writer, &meta, &debts)
+}
+
+/// What the store has to remember if it drops the damage of this `repair`, and that leaves it below its floor.
+pub(super) fn way_back(replayed: &Replayed, repair: &Repair) -> Option<Dropped> {
+    let Replayed { shared, meta, noted_base, .. } = replayed;
+    let reached = highest(&shared.blocks, replayed.declared());
+    let number = reached.as_ref().map(|header| header.number);
+    // A store whose floor has risen since an earlier drop had got over that drop.
+    let earlier = meta.dropped.clone().filter(|it| it.reached >= number.unwrap_or(0));
+    let base = meta.position.base();
+    let was_whole = noted_base.is_some()
+        || base.is_some_and(|base| base.root == meta.root)
+        || number > base.map(|base| base.number);
+    let first_drop = || Dropped::new(&shared.log, &reached.filter(|_| was_whole)?);
+    earlier.or_else(first_drop).map(|it| it.with(&repair.failed_files))
 }
 
 /// The root, the orphaned trees and the debts of the pages that a repair has kept.
@@ -238,7 +251,7 @@ pub(super) fn drop_damage(
         }
     }
     let files = shared.log.files();
-    for record in lost {
+    for record in &lost {
         repair.lost_bytes += record.bytes();
         damaged_places.insert(record.start);
         let size = files.get(&record.start.file).map_or(Ok(0), |file| file.size())?;
@@ -248,14 +261,10 @@ pub(super) fn drop_damage(
     }
     // These have failed a read, whatever another would give by now.
     let suspects = shared.log.take_suspects();
-    // A record that a lost one had replaced may be in a file that has been compacted away.
-    let can_return = |it: &&LogPosition| it.offset >= HEADER_BYTES && files.contains_key(&it.file);
-    repair.unreadable_places = Unreadable::sectors(&shared.log);
-    for place in damaged_places.iter().filter(can_return) {
-        if suspects.contains(place) || !shared.log.has_record_at(*place)? {
-            repair.unreadable_places.insert(Unreadable::record(*place));
-        }
-    }
+    let failed = lost.into_iter().filter(|record| suspects.contains(&record.start)).collect();
+    let numbers = damaged_places.iter().map(|place| place.file);
+    let numbers = numbers.filter(|number| files.contains_key(number)).collect();
+    repair.failed_files = FailedFile::of_log(&shared.log, numbers, &failed)?;
     Ok((replayed, repair))
 }
 

@@ -17,19 +17,20 @@ use super::debts::list_debts;
 use super::earlier::Reach;
 use super::open::renew_mark;
 use super::repair::{
-    Repair, drop_damage, keep_what_is_left, list_what_is_left, refuse_to_drop_much,
+    Repair, drop_damage, keep_what_is_left, list_what_is_left, refuse_to_drop_much, way_back,
 };
 use super::replay::{Replayed, Source};
 use super::saved::blocks_that_restore;
 use super::splits::fill_holes;
 use super::unfinished::OnDamage;
-use crate::dropped::Unreadable;
+use crate::dropped::{Dropped, FailedFile, highest};
 use crate::error::unless_damaged;
-use crate::files::{BaseMark, Folder, Name};
+use crate::files::{BaseMark, Folder, LogPosition, Name};
 use crate::index::{prune, rehash};
 use crate::maintenance::write_base_snapshot;
 use crate::meta::Meta;
 use crate::position::Step;
+use crate::shared::Shared;
 use crate::write::{Draft, UndoLog, root_of_pages_after};
 use crate::{Error, Options, Result};
 
@@ -44,7 +45,12 @@ pub(crate) fn repair(
     let mut pinned = None;
     let mut found = Vec::new();
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
-        let ways = ways_to_try(&replayed, &reach)?;
+        let mut ways = ways_to_try(&replayed, &reach)?;
+        if let Some(kept) = way_back(&replayed, &repair).filter(|it| it.reached > reach.goal.number)
+        {
+            // None of these ways leads to the floor, so none may cut off what was there before the damage.
+            ways.retain(|way| !way.removes_writes_before(kept.end()));
+        }
         if !ways.is_empty() && !steps.leads_to_a_root(&replayed, &reach)? {
             // Once the base has moved back, only the floor knows how far the store had got.
             if !replayed.has_floor && ways.iter().any(|way| way.earlier_block().is_some()) {
@@ -79,6 +85,13 @@ enum Way {
 }
 
 impl Way {
+    fn removes_writes_before(&self, end: LogPosition) -> bool {
+        match self {
+            Self::GoBack(mark, _) | Self::Pin(mark, _) => mark.header.position < end,
+            Self::Stay(_, file) => file.is_some(),
+        }
+    }
+
     fn earlier_block(&self) -> Option<u64> {
         let (Self::GoBack(mark, _) | Self::Pin(mark, _)) = self else { return None };
         mark.note.base.as_ref().map(|base| base.number)
@@ -116,6 +129,25 @@ fn ways_to_try(replayed: &Replayed, reach: &Reach) -> Result<Vec<Way>> {
     Ok(ways)
 }
 
+/// The end of the log, the mark and the block log each say how far the store had got. While none of them can be read,
+/// a repair would take an earlier state for the newest, and write that over the mark and the floor.
+fn refuse_to_guess_the_floor(Replayed { shared, has_unknown_end, .. }: &Replayed) -> Result<()> {
+    if !has_unknown_end {
+        return Ok(());
+    }
+    let folder = shared.log.folder();
+    let Some(name) = folder.block_log_numbers()?.pop().map(Name::BlockLog) else { return Ok(()) };
+    let Some(file) = folder.open(name)? else { return Ok(()) };
+    if folder.readable_bytes(&file, file.size()?)? == file.size()? {
+        return Ok(());
+    }
+    Err(Error::Io(format!(
+        "the end of the store's log, its file `mark` and {name} all cannot be read, so nothing says which \
+         block it had reached; nothing has been dropped. Check the disk, or delete {name} to go on from \
+         an earlier state"
+    )))
+}
+
 struct Steps<'a> {
     folder: &'a Folder,
     options: &'a Options,
@@ -139,13 +171,14 @@ impl Steps<'_> {
             return Ok((replayed, of_base.after(repair)));
         }
         refuse_to_drop_much(&replayed)?;
+        refuse_to_guess_the_floor(&replayed)?;
         let log = &replayed.shared.log;
         replayed.unfinished.roll_back_if_unwanted(log, OnDamage::GoOn)?;
         // The pages that only earlier roots read have not been checked.
         UndoLog::remove_from(folder)?;
         renew_mark(log, options)?;
         replayed.has_floor = replayed.shared.blocks.load(log, replayed.declared())?;
-        repair.unreadable_places.extend(Unreadable::of_blocks(&replayed.shared.blocks));
+        repair.failed_files.extend(FailedFile::of_blocks(log, &replayed.shared.blocks)?);
         // The note is about to be written over, and may be all that knows of the last header.
         if !replayed.has_floor && replayed.noted_base.is_some() {
             return Err(Error::Full);
@@ -157,16 +190,23 @@ impl Steps<'_> {
     fn take_back_dropped(&self) -> Result<(Replayed, Repair)> {
         let (replayed, repair) = self.roll_back()?;
         let Replayed { shared, meta, has_floor, .. } = &replayed;
-        let dropped = match &meta.dropped {
-            Some(dropped) if dropped.is_any_back(&shared.log)? => dropped.clone(),
-            _ => return Ok((replayed, repair)),
+        let declared = replayed.declared();
+        let is_awaited = |it: &Dropped| !it.is_given_up(&shared.blocks, declared);
+        let Some(mut dropped) = meta.dropped.clone().filter(is_awaited) else {
+            return Ok((replayed, repair));
         };
+        if !dropped.is_any_back(&shared.log)? {
+            return Ok((replayed, repair));
+        }
         // If the last commits were among those records, only the floor still has their header.
-        let declared = replayed.declared().cloned();
-        let number = declared.as_ref().map(|header| header.number);
-        let lost = shared.blocks.floor().declared.filter(|it| Some(it.number) > number);
-        let goals = [lost, declared].into_iter().flatten();
-        let ends = Vec::from_iter(goals.map(|it| shared.log.base_mark(dropped.end(), Some(it))));
+        let mut goals = Vec::from_iter(highest(&shared.blocks, declared));
+        dropped.reached = goals.first().map_or(dropped.reached, |floor| floor.number);
+        if meta.position.has_lost_records() || meta.repairing {
+            goals.extend(declared.cloned());
+            goals.dedup();
+        }
+        let ends = goals.into_iter().map(|it| shared.log.base_mark(dropped.end(), Some(it)));
+        let ends = Vec::from_iter(ends);
         let has_floor = *has_floor;
         drop(replayed);
 
@@ -183,7 +223,8 @@ impl Steps<'_> {
         replayed.shared.log.unpin_snapshot()?;
         if tried.went_back_to.is_none() {
             // So the next try waits for what has made this one fail.
-            replayed.meta.dropped = dropped.with_only(&tried.unreadable_places);
+            replayed.meta.dropped =
+                Some(dropped.with_only(&replayed.shared.log, &tried.failed_files)?);
         }
         Ok((replayed, Repair { went_back_to: tried.went_back_to, ..repair }))
     }
@@ -294,8 +335,9 @@ impl Steps<'_> {
         let options = Options { read_only: true, ..self.options.clone() };
         let (replayed, mut repair) =
             view.read_until_sure(|| drop_damage(view, &options, source, self.go_on))?;
-        replayed.shared.blocks.load(&replayed.shared.log, None)?;
-        repair.unreadable_places.extend(Unreadable::of_blocks(&replayed.shared.blocks));
+        let Shared { log, blocks, .. } = &replayed.shared;
+        blocks.load(log, None)?;
+        repair.failed_files.extend(FailedFile::of_blocks(log, blocks)?);
         Ok((replayed, repair))
     }
 

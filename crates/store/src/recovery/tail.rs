@@ -71,7 +71,13 @@ impl LogFiles {
             None => MarkCopies::default(),
         };
         let snapshot = header(folder.open(Name::Snapshot)?)?;
-        let identity = headers.values().next_back().copied().or(snapshot).or(mark.newest());
+        let mut identity = headers.values().next_back().copied().or(snapshot).or(mark.newest());
+        // Under a new salt, files that are only away could never be read again.
+        if identity.is_none() && !files.is_empty() {
+            for number in folder.block_log_numbers()? {
+                identity = header(folder.open(Name::BlockLog(number))?)?.or(identity);
+            }
+        }
         let is_ours =
             |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
         headers.retain(|_, header| is_ours(header));
@@ -217,6 +223,11 @@ impl LogFiles {
                 Found::Garbage(_) if self.mark == Mark::Intact => break,
                 _ => {}
             }
+        }
+        // Without the mark, sectors that are away may have synced commits, and must stay part of the log.
+        let is_later = |(offset, len): &(u64, usize)| offset + *len as u64 > end.into();
+        if self.mark != Mark::Intact && self.folder.failed_sectors(file).iter().any(is_later) {
+            return Ok(size.max(end));
         }
         Ok(end)
     }

@@ -13,12 +13,15 @@ use larkspur_chain::{BlockBody, BlockChanges, TrustedHeader};
 
 use super::pieces::Goal;
 use super::{Store, Written};
+use crate::error::require;
 use crate::position::{NextBlock, Step};
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
 use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
 /// The lists of a plan take about this many times the size of its blocks, however short their deltas are.
 const LEAST_BLOCK_COST: usize = 12;
+
+pub(super) const DOES_NOT_FOLLOW: &str = "the header does not follow the store's head";
 
 /// The size of some blocks, and of the records and reverts of their plan. Blocks that are too large double the ratio.
 #[derive(Clone, Copy, Default)]
@@ -64,7 +67,12 @@ impl Store {
     /// Applies consecutive encoded blocks, each with its header, as one step. The first must follow the
     /// [tip](Self::tip) or the base. A validator's must follow the base while the store has that.
     pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
-        if self.head().is_some() {
+        require(!blocks.is_empty(), "there is no block to apply")?;
+        let are_consecutive =
+            blocks.is_sorted_by(|a, b| b.0.number.checked_sub(a.0.number) == Some(1));
+        require(are_consecutive, "the blocks must be consecutive")?;
+        if let Some(head) = self.head() {
+            require(blocks[blocks.len() - 1].0.number > head.number, DOES_NOT_FOLLOW)?;
             let waiting =
                 if sender == Sender::Peer { self.waiting_before(&blocks[0].0) } else { &[] };
             self.apply_to_base(&[waiting, blocks].concat(), sender)
@@ -108,6 +116,7 @@ impl Store {
     /// The root that consecutive blocks would give, if the store would be complete at it. This writes
     /// nothing, and holds a few pages at a time however many the blocks change.
     pub fn root_after(&self, blocks: &[impl BlockChanges]) -> Result<Option<B256>> {
+        check_form(blocks)?;
         root_after(&self.writer, blocks)
     }
 
@@ -127,7 +136,7 @@ impl Store {
         } else {
             self.last_blocks.bytes /= 2;
         }
-        match prepared.and_then(|prepared| self.commit(prepared, header.clone())) {
+        match prepared.and_then(|prepared| self.replace_head(prepared, header.clone())) {
             Ok(()) => return Ok(Applied::Checked),
             Err(Error::Incomplete(_)) => return Ok(Applied::WrongRoot),
             Err(Error::TooLarge) => {}
@@ -205,6 +214,7 @@ impl Store {
         blocks: &[impl BlockChanges],
         next_block: NextBlock,
     ) -> Result<Written> {
+        check_form(blocks)?;
         let accounts: usize = blocks.iter().map(BlockChanges::account_count).sum();
         self.cache_credit_bytes += (2 * accounts * self.writer.options().page_bytes) as i64;
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
@@ -217,6 +227,7 @@ impl Store {
         blocks: &[impl BlockChanges],
         next_block: NextBlock,
     ) -> Result<Written> {
+        check_form(blocks)?;
         self.write_blocks(blocks, StorageRoots::Computed, Goal::Before(next_block))
     }
 
@@ -256,6 +267,8 @@ impl Store {
     /// Has the next opening roll back all provisional writes, and any that follow, unless a header is
     /// declared first. The store must [have its base](Self::has_base), or have such writes.
     pub fn roll_back(&mut self) -> Result<()> {
+        let has_way_back = self.has_base() || self.position().is_tentative();
+        require(has_way_back, "without its base it has nothing to roll back to")?;
         self.forget_unchecked()?;
         self.begin_file_with(Step::RollBack)
     }
@@ -273,6 +286,12 @@ impl Store {
     pub fn must_reopen(&self) -> bool {
         self.position().is_returning()
     }
+}
+
+/// Refuses a malformed block, which would give a wrong root or pass for damage. It costs nothing for a decoded block.
+pub(super) fn check_form(blocks: &[impl BlockChanges]) -> Result<()> {
+    let refuse = |why| Error::Invalid(format!("a block cannot be taken, as {why}"));
+    blocks.iter().try_for_each(|block| block.check().map_err(refuse))
 }
 
 /// The blocks of `run`, and the header of the last. A signed block that does not decode is left out, which

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use alloy_primitives::map::B256Set;
 
 use super::Store;
-use crate::files::{Folder, LogPosition};
+use crate::files::{Folder, LogPosition, Name};
 use crate::recovery::{self, LITTLE_BYTES, Reach, Repair, mend};
 use crate::scrub::Live;
 use crate::{Error, FileSystem, Options, OsFileSystem, Result};
@@ -32,7 +32,18 @@ impl Store {
         options: Options,
         go_on: impl Fn() -> bool,
     ) -> Result<Repair> {
+        options.check()?;
         recovery::repair(&Folder::new(fs, dir.as_ref()), options, &go_on)
+    }
+
+    /// Rehashes every page, and fails with [`Error::Damaged`] if one is wrong. Returns false if `go_on` has ended that.
+    pub fn check_hashes(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        recovery::check_pages(self.writer.shared(), &go_on)
+    }
+
+    /// Frees the room that the store in `dir` keeps for a full disk. The store may be open, and takes it again later.
+    pub fn release_reserve(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<()> {
+        Folder::new(fs, dir).remove(Name::Reserve)
     }
 
     /// Mends the damage that reads or writes have reported, without closing the store or reading
@@ -53,7 +64,7 @@ impl Store {
         let mut suspects = log.take_suspects();
         let bad = mend::find_bad(self.writer.shared(), &suspects)?;
         suspects.extend(log.take_suspects());
-        let repair = mend::report(&bad, &suspects);
+        let repair = mend::report(log, &bad, &suspects)?;
         self.mended_bytes += repair.lost_bytes;
         if suspects.is_empty() || self.mended_bytes > LITTLE_BYTES {
             return Err(Error::Damaged("all of it has to be read, to find what is lost".into()));

@@ -99,7 +99,7 @@ impl Store {
             + self.maintenance.kept_free_bytes(&self.writer)
             + self.writer.options().slack_bytes;
         Err(Error::NeedsRoom(RoomNeeded {
-            block: self.base().expect("it has its base").number,
+            block: self.writer.kept_number().expect("it has a base, or has dropped records"),
             least_bytes,
             most_bytes: least_bytes
                 .max(self.writer.options().disk_limit_bytes(self.stored_bytes())),

@@ -23,6 +23,7 @@ impl Store {
         dir: impl AsRef<Path>,
         options: Options,
     ) -> Result<Self> {
+        options.check()?;
         let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
         let Opened {
             mut writer,

@@ -1,6 +1,7 @@
 //! What a store does between writes: maintenance, and freeing room on the disk.
 
 use super::Store;
+use crate::error::require;
 use crate::index::Version;
 use crate::meta::Meta;
 use crate::write::{Changes, Durability};
@@ -36,12 +37,12 @@ impl Store {
             self.remove_proofs();
         }
         self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
-        let is_kept = self.is_healing_over_base() || self.writer.meta().dropped.is_some();
-        let kept_root = self.base().filter(|_| is_kept).map(|base| base.number);
+        let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
+        let lost_root = self.writer.meta().dropped.as_ref().and(self.writer.kept_number());
         self.writer.shared().log.set_kept_base(self.unheld_base().map(|_| self.base_end()));
         let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
         let bytes = bytes + self.writer.undo_log().bytes();
-        self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root });
+        self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root, lost_root });
     }
 
     fn remove_proofs(&self) {
@@ -56,6 +57,7 @@ impl Store {
     }
 
     fn reclaim_while(&mut self, go_on: &dyn Fn() -> bool) -> Result<()> {
+        require(!self.must_reopen(), "after a rollback the store must first be opened again")?;
         self.reader.drop_pivot_views();
         self.remove_proofs();
         if !self.maintenance.has_disk_for(&self.writer, 0) {
@@ -86,7 +88,7 @@ impl Store {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;
-        } else if waits_for_dropped && self.lacked_room {
+        } else if waits_for_dropped && self.lacked_room && self.has_lost_records() {
             // The saved blocks have what it lacks, and it needs only the room to write that.
             self.maintenance.release_reserve(&self.writer)?;
             let meta = Meta { dropped: None, ..self.writer.meta().clone() };

@@ -3,8 +3,10 @@
 use larkspur_chain::{BlockChanges, TrustedHeader};
 use larkspur_trie::Proven;
 
+use super::blocks::{DOES_NOT_FOLLOW, check_form};
 use super::pieces::Goal;
 use super::{Prepared, Store, Written};
+use crate::error::require;
 use crate::meta::Meta;
 use crate::position::{Progress, Step};
 use crate::recovery::{self, Provisional};
@@ -113,8 +115,9 @@ impl Store {
 
     /// Works out consecutive blocks as one step, in which each touched node is hashed once.
     /// Changes to parts of the state that have not been downloaded are left out.
-    /// Fails with [`Error::TooLarge`] if that would take too much memory.
+    /// Fails with [`Error::TooLarge`] if that would take too much memory, and with [`Error::Invalid`] if a block is malformed.
     pub fn prepare(&self, blocks: &[impl BlockChanges]) -> Result<Prepared> {
+        check_form(blocks)?;
         let mut portions = Portions::new(blocks, self.writer.options());
         let batch = portions.take(self.gaps(), Some(self.writer.debts()));
         let (changes, meta) = if portions.is_done() {
@@ -126,7 +129,7 @@ impl Store {
         } else {
             return Err(Error::TooLarge);
         };
-        Ok(Prepared { version: self.writer.version(), changes, meta })
+        Ok(Prepared { after: (self.writer.version(), self.writer.last_commit()), changes, meta })
     }
 
     /// Makes prepared blocks durable, and then holds their root as `header`'s.
@@ -134,9 +137,22 @@ impl Store {
     /// Fails with [`Error::Incomplete`], and changes nothing, if they do not give all of that root,
     /// or if the store has been written to since they were prepared, as maintenance may do.
     /// Fails with [`Error::TooLarge`], and changes nothing, if they are right and do not fit on the disk.
+    /// Fails with [`Error::Invalid`] if `header` is no later than the head, or is the next and names another parent.
     pub fn commit(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
-        let Prepared { version, changes, mut meta } = prepared;
-        let is_current = version == self.writer.version() && self.head().is_some();
+        let follows = |head: &TrustedHeader| match header.number.checked_sub(head.number) {
+            Some(1) => header.parent == head.hash(),
+            distance => distance > Some(1),
+        };
+        require(self.position().head().is_none_or(follows), DOES_NOT_FOLLOW)?;
+        self.replace_head(prepared, header)
+    }
+
+    /// Like [`Self::commit`], for a header that need not descend from the head, as after a reorg. The prepared blocks
+    /// then have to undo what the old branch has changed.
+    pub fn replace_head(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
+        let Prepared { after, changes, mut meta } = prepared;
+        let is_current =
+            after == (self.writer.version(), self.writer.last_commit()) && self.head().is_some();
         if !is_current || meta.root != header.root || !changes.debts.is_empty() {
             return Err(Error::Incomplete(header.root));
         }

@@ -126,10 +126,17 @@ impl Writer {
     }
 
     /// Whether a disk that is too small may cost the base. It may not if this node has confirmed blocks, of which
-    /// there may be no other copy, until the operator says so.
+    /// there may be no other copy, until the operator says so. A node that cannot tell has confirmed blocks.
     pub(crate) fn may_give_up_base(&self) -> bool {
-        !self.shared.blocks.has_confirmed()
-            || self.meta.position.base().map(|base| base.number) == self.options.give_up_root
+        let has_confirmed = self.shared.blocks.has_confirmed()
+            || self.meta.dropped.as_ref().is_some_and(|dropped| dropped.has_failed_block_log());
+        !has_confirmed || self.kept_number().is_some_and(|it| Some(it) == self.options.give_up_root)
+    }
+
+    /// The number of the block whose files it keeps: the one that damage has cost, or else the base.
+    pub(crate) fn kept_number(&self) -> Option<u64> {
+        let lost = self.meta.dropped.as_ref().map(|dropped| dropped.reached);
+        lost.max(self.meta.position.base().map(|base| base.number))
     }
 
     /// Whether damage has cost some of the state, and that is not back yet.
@@ -330,7 +337,8 @@ impl Writer {
     }
 
     /// The record that ends a write of `changes`.
-    fn commit_for(&self, changes: &Changes, meta: Meta) -> Commit {
+    fn commit_for(&self, changes: &Changes, mut meta: Meta) -> Commit {
+        meta.dropped.take_if(|it| it.is_given_up(&self.shared.blocks, meta.position.base()));
         let differs =
             |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
         let debt = |change: &DebtChange| AccountDebt {

@@ -45,7 +45,7 @@ fn commit(
 ) -> (B256, Result<(), Error>) {
     let prepared = store.prepare(&[block]).unwrap();
     let root = prepared.root();
-    (root, store.commit(prepared, header(name, parent, number, root)))
+    (root, store.replace_head(prepared, header(name, parent, number, root)))
 }
 
 fn holds(store: &Store, root: B256) -> bool {

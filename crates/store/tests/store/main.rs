@@ -1,6 +1,7 @@
 //! The store, on a simulated file system unless the real one is what is tested.
 
 mod audit;
+mod bad_input;
 mod block_log;
 mod chosen_keys;
 mod codes;

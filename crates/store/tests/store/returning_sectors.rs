@@ -241,8 +241,8 @@ fn the_size_limit_does_not_cost_the_way_back() {
         end_outage(&disk);
         let store = recover(&disk, &validator.options, Some(store));
         validator.assert_has_confirmed_root(&store);
-        assert_eq!(disk_use.kept_root, Some(validator.head.number));
-        assert_eq!(store.reader().disk_use().unwrap().kept_root, None);
+        assert_eq!((disk_use.kept_root, disk_use.lost_root), (None, Some(validator.head.number)));
+        assert_eq!(store.reader().disk_use().unwrap().lost_root, None);
     }
 }
 
@@ -285,10 +285,9 @@ fn on_a_full_disk_the_way_back_goes_only_on_the_operators_word() {
     assert!(!disk.files().contains(&first));
 }
 
-/// Only the block log says that it has confirmed a block, so it gives up its root as a follower would.
+/// Only the block log says whether it has confirmed a block.
 #[test]
-#[should_panic(expected = "it has lost its confirmed root")]
-fn known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too() {
+fn a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too() {
     let validator = aged();
     let (path, bytes) = needed_sectors(&validator).remove(0);
     let disk = validator.disk.copy();
@@ -327,8 +326,7 @@ fn the_root_comes_back_if_the_block_that_makes_up_for_a_bad_sector_is_the_last_t
 }
 
 #[test]
-#[should_panic(expected = "it has lost its confirmed root")]
-fn known_issue_the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole() {
+fn the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole() {
     let (mut validator, _) = Validator::new(World::sized(0, 100, 400), options()).restart();
     validator.confirm_unsaved(World::block);
     let disk = validator.disk.copy();
@@ -336,7 +334,111 @@ fn known_issue_the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole()
     drop(in_outage(&validator, &disk, (&last, 0..usize::MAX), false));
     end_outage(&disk);
     let store = recover(&disk, &validator.options, None);
-    let known = store.gone_back_from().unwrap().or(store.head());
-    assert_eq!(known.as_ref(), Some(&validator.head), "it has become worse");
     validator.assert_has_confirmed_root(&store);
+}
+
+/// Its last two blocks are confirmed, not saved, and in a file of their own.
+fn restored() -> (Validator, PathBuf) {
+    let mut validator = Validator::new(World::sized(0, 100, 400), options());
+    validator.confirm(World::block);
+    let (mut validator, _) = validator.restart();
+    (0..2).for_each(|_| validator.confirm_unsaved(World::block));
+    let last = validator.disk.files().into_iter().filter(|path| is_log(path)).max().unwrap();
+    (validator, last)
+}
+
+/// Starts a node on `disk`, which may refuse to go on, and lets it free all the room that it can.
+fn live_through(disk: &SimFs, options: &Options) {
+    if disk.open_store(options.clone()).is_err() && disk.repair_store(options.clone()).is_err() {
+        return;
+    }
+    let mut store = recover(disk, options, None);
+    while store.maintain().unwrap() {}
+    store.recover_room(|| true).unwrap();
+    store.close().unwrap();
+}
+
+#[test]
+fn the_root_comes_back_whichever_files_were_away_together_over_several_starts() {
+    let (validator, _) = restored();
+    let files = validator.disk.files();
+    (1..1u32 << files.len()).into_par_iter().for_each(|choice| {
+        let away = files.iter().enumerate().filter(|(at, _)| choice & 1 << at != 0);
+        let away = Vec::from_iter(away.map(|(_, path)| path));
+        in_case(format_args!("{away:?}"), || {
+            let disk = validator.disk.copy();
+            away.iter().for_each(|path| disk.make_unreadable(path, 0..usize::MAX));
+            (0..2).for_each(|_| live_through(&disk, &validator.options));
+            end_outage(&disk);
+            validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
+        });
+    });
+}
+
+#[test]
+fn a_repair_that_goes_on_without_the_last_file_may_crash_at_any_call() {
+    let (validator, last) = restored();
+    let disk = validator.disk.copy();
+    disk.make_unreadable(&last, 0..usize::MAX);
+    let (_, moments) = disk.record(|| live_through(&disk, &validator.options));
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        let disk = crashed(moment, at % CRASHES.len(), at);
+        disk.make_unreadable(&last, 0..usize::MAX);
+        live_through(&disk, &validator.options);
+        end_outage(&disk);
+        let store = recover(&disk, &validator.options, None);
+        in_case(at, || validator.assert_has_confirmed_root(&store));
+    });
+}
+
+#[test]
+fn the_root_comes_back_with_a_file_that_was_missing_for_a_start() {
+    [aged(), restored().0].iter().for_each(check_that_each_missing_file_can_be_put_back);
+}
+
+fn check_that_each_missing_file_can_be_put_back(validator: &Validator) {
+    for path in validator.disk.files().into_iter().filter(|path| is_log(path)) {
+        let disk = validator.disk.copy();
+        let bytes = disk.read(&path);
+        disk.replace(&path, None);
+        live_through(&disk, &validator.options);
+        if recover(&disk, &validator.options, None).head().as_ref() != Some(&validator.head) {
+            disk.replace(&path, Some(bytes));
+            let store = recover(&disk, &validator.options, None);
+            in_case(path.display(), || validator.assert_has_confirmed_root(&store));
+        }
+    }
+}
+
+#[test]
+fn any_one_sector_that_returns_from_a_long_run_is_noticed() {
+    let validator = Validator::new(World::sized(0, 2_000, 4_000), options());
+    let sectors = sectors_since(&validator.disk, &[]);
+    let path = &sectors[sectors.len() / 2].0;
+    let run = 4_096..41 * 4_096;
+    assert!(validator.disk.size(path) > run.end);
+    let away = validator.disk.copy();
+    drop(in_outage(&validator, &away, (path, run.clone()), false));
+    for back in [run.start..run.start + 8_192, run.end - 8_192..run.end] {
+        let disk = away.copy();
+        let rest = if back.start == run.start { back.end..run.end } else { run.start..back.start };
+        disk.make_unreadable(path, rest);
+        let store = disk.open_store(validator.options.clone()).unwrap();
+        assert!(matches!(store.ensure_recovered(), Err(Error::Damaged(_))), "{back:?}");
+    }
+}
+
+/// Rolling a heal back shortens the file in which the heal began.
+#[test]
+fn sectors_that_are_away_while_a_heal_is_rolled_back_are_not_written_over() {
+    let (mut validator, last) = restored();
+    let confirmed_bytes = validator.disk.size(&last);
+    let block = validator.world.clone().block();
+    validator.store.roll_forward(&[block], Default::default()).unwrap();
+    assert!(validator.store.is_healing_over_base() && validator.disk.size(&last) > confirmed_bytes);
+    let disk = validator.disk.copy();
+    disk.make_unreadable(&last, 0..4_096);
+    live_through(&disk, &validator.options);
+    end_outage(&disk);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
 }

@@ -38,8 +38,8 @@ pub(crate) enum Change {
     /// Peers' blocks after the tip, to be applied as one.
     Blocks {
         blocks: Vec<(TrustedHeader, Bytes)>,
-        /// Whether readers expect the roots that this skips, and so are told.
-        gives_up_roots: bool,
+        /// Whether the node has yet to catch up, so that no reader expects the roots that this skips.
+        is_after_absence: bool,
     },
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<(TrustedHeader, Bytes)>, NextBlock),
@@ -179,10 +179,10 @@ impl Write {
                     blocks.iter().filter_map(|(header, it)| decode_block(header.signed(), it));
                 Outcome::Stored(store.roll_forward(&Vec::from_iter(bodies), next_block)?)
             }
-            Change::Blocks { blocks, gives_up_roots } => {
+            Change::Blocks { blocks, is_after_absence } => {
                 store.reader().note_merged(blocks.iter().rev().skip(1).map(|(header, _)| header));
-                if gives_up_roots && let [(first, _), .., (last, _)] = &blocks[..] {
-                    store.reader().give_up_roots(first.number..last.number);
+                if let [(first, _), .., (last, _)] = &blocks[..] {
+                    store.reader().give_up_roots(first.number..last.number, is_after_absence);
                 }
                 Outcome::Applied(follow(&blocks, store)?)
             }

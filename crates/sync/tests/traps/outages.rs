@@ -209,10 +209,11 @@ fn after_missing_blocks(is_restarted: bool) -> Joiner {
 }
 
 #[test]
-fn known_issue_stale_roots_that_are_skipped_after_an_absence_do_not_count_as_given_up() {
+fn stale_roots_that_are_skipped_after_an_absence_count_as_given_up_for_that_reason() {
     let reader = after_missing_blocks(true).store().reader();
-    assert!(*reader.held_numbers().unwrap().start() > 1);
-    assert_eq!(reader.roots_given_up(), 0);
+    let skipped = *reader.held_numbers().unwrap().start() as usize - 2;
+    assert!(skipped > 1);
+    assert_eq!((reader.roots_given_up(), reader.roots_skipped_after_absence()), (skipped, skipped));
 }
 
 #[test]

@@ -15,17 +15,26 @@ use self::builder::{Builder, Depths};
 use crate::encode;
 use crate::keccak::{Leaf, TURN_LEAVES};
 use crate::path::precedes;
-use crate::{EMPTY_ROOT, Kind, Leaves, NodeRef, Path};
+use crate::{EMPTY_ROOT, Kind, Leaves, Malformed, NodeRef, Path};
 
 /// The most leaves of a *small subtree*, which is rehashed from its leaves whenever one of them
 /// changes. The store keeps the hash of each, which costs about 5 bytes a leaf.
 pub const SMALL_SUBTREE: usize = 32;
 
-/// The root of the tree of these leaves, which must be well formed and in ascending order.
-pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
+/// The root of the tree of these leaves. Fails unless their keys ascend and their values are [well formed](Kind::admits).
+pub fn try_root(kind: Kind, leaves: &Leaves) -> Result<B256, Malformed> {
+    let is_admitted = |(_, value)| kind.admits(value);
+    if !leaves.keys().is_sorted_by(precedes) || !leaves.iter().all(is_admitted) {
+        return Err(Malformed);
+    }
     let mut hasher = Hasher::default();
     hasher.add(Parts::of(kind, leaves), 0);
-    hasher.finish().root(0)
+    Ok(hasher.finish().root(0))
+}
+
+/// Like [`try_root`], but panics where that fails.
+pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
+    try_root(kind, leaves).expect("the keys of a tree ascend, and its values are well formed")
 }
 
 /// A part of a tree known by its top node alone. That node depends on where it starts, so a subtree
@@ -59,7 +68,7 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// Hashes any number of trees together.
+/// Hashes any number of trees together. It is the inner loop of a join, and takes the rules of [`Parts`] on trust.
 #[derive(Debug, Default)]
 pub struct Hasher {
     builder: Builder,

@@ -76,13 +76,15 @@ pub fn verify_trees(
     Ok(Proven { slots, ranges, ..Proven::default() })
 }
 
-/// Checks that each of `items` is one of `names`, or lies below such an item on the way to one of `keys`,
-/// which ascend. Returns them with their names, parents first.
+/// Checks that each of `items` is one of `names`, or lies below such an item on the way to one of `keys`.
+/// Returns them with their names, parents first.
 pub fn verify_named_nodes(
     names: &[NodeName],
     keys: &[B256],
     items: &[Bytes],
 ) -> Result<Vec<(NodeName, Bytes)>, Forgery> {
+    let mut keys = keys.to_vec();
+    keys.sort_unstable();
     let mut sent = Sent::new(items)?;
     let mut verified = Vec::new();
     let mut find = |name: &NodeName| {
@@ -91,7 +93,7 @@ pub fn verify_named_nodes(
         Ok(Some(node.clone()))
     };
     for name in names {
-        name.descend(&|path| path.covers_any(keys), &mut find)?;
+        name.descend(&|path| path.covers_any(&keys), &mut find)?;
     }
     for hash in sent.unused() {
         names.iter().try_for_each(|name| check_near_miss(hash, &name.hash))?;

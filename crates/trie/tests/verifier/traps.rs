@@ -152,3 +152,18 @@ fn a_node_on_the_edge_of_a_range_is_never_given_as_complete() {
         assert!(tree.verify(&tree.reply(from(key(first)), sent)).is_ok());
     }
 }
+
+#[test]
+fn leaves_that_are_out_of_order_or_malformed_have_no_root() {
+    use larkspur_trie::{Kind, Leaves, Malformed, try_root};
+
+    let root_of = |slots: [(u8, &[u8]); 2]| {
+        let mut leaves = Leaves::default();
+        slots.iter().for_each(|(key, value)| leaves.push([*key; 32].into(), value));
+        try_root(Kind::Slot, &leaves)
+    };
+    assert!(root_of([(1, &[1]), (2, &[1])]).is_ok());
+    for (key, value) in [(0, &[1][..]), (1, &[1]), (2, &[0, 1]), (2, &[]), (2, &[1; 33])] {
+        assert_eq!(root_of([(1, &[1]), (key, value)]), Err(Malformed));
+    }
+}

@@ -133,7 +133,7 @@ impl Replica {
         bytes: Bytes,
     ) -> Result<()> {
         let prepared = self.store.prepare(&[step])?;
-        self.store.commit(prepared, header.clone())?;
+        self.store.replace_head(prepared, header.clone())?;
         self.heard.insert(header.block_ref(), **header);
         self.newest = Some(header.clone());
         self.recent.pop_back();

@@ -208,7 +208,8 @@ impl VisitCheck<'_> {
         if let Some(status) = before {
             case.heard = true;
             let most = &mut self.judge.findings.roots_given_up;
-            *most = status.roots_given_up.max(*most);
+            *most =
+                status.roots_given_up.saturating_sub(status.roots_skipped_after_absence).max(*most);
         }
         // A failed write closes the store, and opening it again is as good as a restart.
         let synced = before.as_ref().is_some_and(|status| status.state == State::Synced);

@@ -25,9 +25,12 @@ pub(super) struct Status {
     pub oldest: Option<u64>,
     /// The number from which on it holds every root.
     pub unbroken_from: Option<u64>,
-    /// How many roots of the window it has dropped for lack of memory or disk.
+    /// How many roots of the window it has dropped for lack of memory, disk or time.
     #[serde(default)]
     pub roots_given_up: u64,
+    /// How many of those it has only skipped after a join or an absence.
+    #[serde(default)]
+    pub roots_skipped_after_absence: u64,
     /// What it has passed on to nodes that are joining.
     #[serde(default)]
     pub to_joiners_bytes: u64,

@@ -50,7 +50,7 @@ pub(super) fn is_within_bound(
     Ok(())
 }
 
-/// Whether a store may be over its size limit: while a heal keeps the last root and the store says so, and
+/// Whether a store may be over its size limit: while it says that it keeps the files of a whole or a lost root, and
 /// after that only until its writer rests.
 #[derive(Default)]
 pub(super) struct Overdraft {
@@ -61,7 +61,7 @@ pub(super) struct Overdraft {
 impl Overdraft {
     /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to compact.
     pub(super) fn observe(&mut self, store: &Store, rests: bool) {
-        let kept_root = store.reader().disk_use().and_then(|it| it.kept_root);
+        let kept_root = store.reader().disk_use().and_then(|it| it.kept_root.or(it.lost_root));
         if kept_root.is_some() || rests {
             self.kept_root = kept_root;
         }

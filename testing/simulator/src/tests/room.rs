@@ -81,9 +81,6 @@ fn known_issue_a_stores_memory_does_not_grow_with_its_old_blocks() {
 
 /// It keeps the files of a root that damage has cost, in case the dropped records come back.
 #[test]
-#[should_panic = "it lacks that root"]
-fn known_issue_a_damaged_store_that_passes_its_limit_has_the_root_that_it_names() {
-    let Err(why) = simulate(Setup::draw(740_018_417, &[]), false) else { return };
-    assert!(why.contains("the store is not complete at root"), "it fails in another way: {why}");
-    panic!("it lacks that root");
+fn a_damaged_store_that_passes_its_limit_does_not_name_the_lost_root_as_kept() {
+    simulate(Setup::draw(740_018_417, &[]), false).unwrap();
 }

@@ -57,6 +57,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     ensure!(heirs.len() <= MAX_VALIDATORS, "a network has at most {MAX_VALIDATORS} validators");
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
+    args.source.ensure_no_damage_is_reported()?;
     let voter = wait_for_node(&args.source.datadir());
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;

@@ -7,7 +7,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -163,6 +163,10 @@ impl AddressFile {
         // A disk can be too full even for a new empty file, so the last run's file is renamed.
         if let Some((old, _)) = Self::find(datadir)? {
             fs::rename(old, &path)?;
+            // A copy of the folder by hard links would share the lock.
+            if path.metadata()?.nlink() > 1 {
+                fs::remove_file(&path)?;
+            }
         }
         // Another user who could open it could hold its lock.
         let file = File::options().append(true).create(true).mode(0o600).open(path)?;

@@ -53,25 +53,48 @@ pub(crate) fn ensure_has_newest_state(store: &Store) -> Result<()> {
     ensure_has_base(store)
 }
 
+fn damage_reports(datadir: &DataDir) -> DamageReports {
+    DamageReports { fs: Arc::new(OsFileSystem), path: datadir.state() }
+}
+
+/// Tells the node of `datadir` if `error` is damage, and adds that to the error.
+pub(crate) fn report_damage(datadir: &DataDir, error: anyhow::Error) -> anyhow::Error {
+    let is_damage = error
+        .chain()
+        .any(|it| it.is::<DamagedOnDisk>() || matches!(it.downcast_ref(), Some(Error::Damaged(_))));
+    if !is_damage {
+        return error;
+    }
+    match damage_reports(datadir).leave() {
+        Ok(()) => anyhow!(
+            "{error:#}; the node has been told, so start it if it is stopped, and try again once it \
+             has mended that"
+        ),
+        Err(why) => anyhow!(
+            "{error:#}; the node could not be told ({why}). Make {} writable, and run this command \
+             again before the node starts or a block is made",
+            datadir.state().display()
+        ),
+    }
+}
+
 impl Source {
     pub(crate) fn datadir(&self) -> DataDir {
         DataDir::from(&self.datadir)
     }
 
-    /// Tells a running node if `error` is damage, and adds that to the error.
-    pub(crate) fn report_damage(&self, error: anyhow::Error) -> anyhow::Error {
-        let reports = DamageReports { fs: Arc::new(OsFileSystem), path: self.datadir().state() };
-        let is_damage = error.chain().any(|it| {
-            it.is::<DamagedOnDisk>() || matches!(it.downcast_ref(), Some(Error::Damaged(_)))
-        });
-        if is_damage && reports.leave() {
-            anyhow!("{error:#}; the node has been told, so try again once it has mended that")
-        } else {
-            error
-        }
+    /// Fails if a command has met damage that the node has yet to deal with.
+    pub(crate) fn ensure_no_damage_is_reported(&self) -> Result<()> {
+        ensure!(
+            !damage_reports(&self.datadir()).is_any_left(),
+            "a command has found the store in {} damaged. Start the node if it is stopped, and try \
+             again once it has checked and mended its store",
+            self.datadir.display()
+        );
+        Ok(())
     }
 
-    /// Runs `look` on the store. A running node is told of any damage.
+    /// Runs `look` on the store. The node is told of any damage.
     pub(crate) fn with<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
         let state = self.datadir().state();
         let name = self.datadir.display();
@@ -81,6 +104,6 @@ impl Source {
         ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
 
         let store = Store::open_to_read(&state).with_context(|| format!("cannot open {name}"));
-        store.and_then(|store| look(&store)).map_err(|error| self.report_damage(error))
+        store.and_then(|store| look(&store)).map_err(|error| report_damage(&self.datadir(), error))
     }
 }

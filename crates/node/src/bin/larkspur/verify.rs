@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use larkspur_store::{Audit, Error, OsFileSystem, Store};
 
 use crate::display::{STEPS, bar};
-use crate::store::{DamagedOnDisk, Source, ensure_has_base, ensure_has_newest_state};
+use crate::store::{
+    DamagedOnDisk, Source, ensure_has_base, ensure_has_newest_state, report_damage,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -23,7 +25,8 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         })?;
         Ok(audit)
     })?;
-    check_device(&args.source.datadir().state()).map_err(|it| args.source.report_damage(it))?;
+    let datadir = args.source.datadir();
+    check_device(&datadir.state()).map_err(|error| report_damage(&datadir, error))?;
     report(audit)
 }
 

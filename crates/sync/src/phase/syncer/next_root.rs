@@ -174,7 +174,7 @@ impl Syncer {
             blocks.truncate(1);
         }
         let (last, _) = blocks.last()?.clone();
-        let gives_up_roots = self.readiness.is_ready() && self.follower.has_caught_up();
-        Some((Change::Blocks { blocks, gives_up_roots }, last))
+        let is_after_absence = !self.readiness.is_ready() || !self.follower.has_caught_up();
+        Some((Change::Blocks { blocks, is_after_absence }, last))
     }
 }

@@ -225,7 +225,8 @@ fn a_follower_whose_writer_is_slower_than_the_chain_merges_blocks_stays_synced_a
         assert!(live.blocks_delivered().contains(&(head - 1)), "it fetches while it writes");
         live.joiner.do_disk_jobs(&live.chain);
     }
-    assert!(live.joiner.store().reader().roots_given_up() > 0);
+    let reader = live.joiner.store().reader();
+    assert!(reader.roots_given_up() > reader.roots_skipped_after_absence());
     assert!(!live.joiner.answered.iter().any(Exchange::is_nodes));
 }
 

@@ -73,6 +73,7 @@ impl Node {
             oldest: Some(WINDOW.oldest),
             unbroken_from: Some(WINDOW.oldest),
             roots_given_up: 0,
+            roots_skipped_after_absence: 0,
             to_joiners_bytes: 0,
         };
         let (before, after) = (Some(status.clone()), Some(status));
