@@ -140,6 +140,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Every disk failure has the remedy of a crash](one-remedy-for-disks.md) (partly replaced)
 - [A state file is sorted on disk, and header 0 needs no signature](loading-a-state.md)
 - [Room for a heal](room-for-a-heal.md)
+- [A store that damage has set back deletes nothing](a-set-back-store-deletes-nothing.md), with reports of damage, the folder's lock and the library's rules of input
 - [A new format opens the released one in place](format-11.md)
 - [Deletions are kept in the log](deletions-in-the-log.md) (partly replaced)
 - [Live records name the holes](holes-named-by-live-records.md)

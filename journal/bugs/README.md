@@ -17,7 +17,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A handover that is dated ahead hides a second chain](trust/clock-once-ahead-hides-two-chains.md) | `known_issue_a_handover_that_was_dated_ahead_hides_no_second_chain_that_has_stopped` |
 | [A submitted rival of a handover stops no reads](trust/refused-handover-halts.md#two-promises-that-contradict-each-other) | `known_issue_a_second_handover_that_is_only_submitted_stops_reads` |
 | [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
-| [Dropped records stay lost if an earlier root was left whole, or if the block log was away too and the disk is full](damage/dropped-records-come-back.md#what-is-left) | `known_issue_a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too`, `known_issue_the_root_comes_back_if_the_outage_has_left_an_earlier_one_whole` |
 | [Two damaged nodes do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
@@ -32,8 +31,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
 | [A source that gives only some of a block's logs cannot show that there are none](ethereum/source-wants-an-address.md) | `known_issue_no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out` |
-| [Stale roots that a node skips are not counted as given up](following/skipped-stale-roots-are-not-counted.md) | `known_issue_stale_roots_that_are_skipped_after_an_absence_do_not_count_as_given_up` |
-| [A damaged store passes its size limit, and names a root that it lacks](room/damaged-store-names-a-lost-root.md) | `known_issue_a_damaged_store_that_passes_its_limit_has_the_root_that_it_names` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside full pages of short values passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_full_pages_of_short_values` |
@@ -231,6 +228,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 
 Keeping up with the head, and passing blocks on.
 
+- [Stale roots that a node skipped were not counted as given up](following/skipped-stale-roots-are-not-counted.md)
 - [Blocks lose their priority behind a queue that is not ours](following/blocks-wait-in-the-modem.md)
 - [Followers of one thin server fell ever further behind](following/all-ask-for-the-last-chunks.md)
 - [A node that was a block behind when all stopped could not get that block](following/block-lost-in-an-outage.md)
@@ -341,6 +339,7 @@ Crashes, bit rot and lost files in the store.
 
 The limits on disk and memory, and a full disk.
 
+- [A damaged store passed its size limit, and named a root that it lacked](room/damaged-store-names-a-lost-root.md)
 - [The densest blocks and a flood together pass `--memory`](room/block-and-flood-pass-memory.md)
 - [The folder passes its limit after a submitted block that is larger than the slack](room/block-larger-than-the-slack.md)
 - [A block of many changes took memory on top of `--memory`](room/block-passes-memory.md)

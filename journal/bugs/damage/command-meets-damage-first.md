@@ -2,6 +2,8 @@
 
 Fixed. Found by a tester of the operator's tools.
 
+Partly replaced: [a stopped node is told too](../../a-set-back-store-deletes-nothing.md#reports-of-damage).
+
 ## How it showed
 
 One sector of `index` went bad under a running validator's node. Every `block` and `backup` failed, and the node knew nothing of it. Only a restart helped.

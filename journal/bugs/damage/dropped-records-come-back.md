@@ -1,6 +1,6 @@
 # Records that had been dropped stayed lost when the device came back
 
-Partly fixed. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
+Replaced by [one rule](../../a-set-back-store-deletes-nothing.md), which closes what was left but for root sources. Found by a developer, while fixing [a larger outage](mending-drops-part-of-an-outage.md). A tester of the fixes showed it too, with one `verify` during an outage.
 
 ## How it showed
 
