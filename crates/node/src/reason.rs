@@ -6,7 +6,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use larkspur_chain::Untrusted;
+use larkspur_chain::{BlockRef, Untrusted};
 use larkspur_net::CloseReason;
 use larkspur_store::RoomNeeded;
 
@@ -49,6 +49,8 @@ pub enum Reason {
     NoTrustPeriod,
     /// The validators have signed two headers that cannot both be in one chain.
     Equivocation(Equivocation),
+    /// No peer has the headers that link this block, the node's own, to the fresh head. The node has confirmed blocks.
+    Unlinked(BlockRef),
     /// No fresh root is known, and peers send headers by validators from after this epoch.
     UnknownValidators(u64),
     /// A fresh root is known, but no peer has lately given us anything of it.
@@ -95,6 +97,7 @@ impl Reason {
             Self::ClockAhead(_) | Self::ClockBehind(_) => "clock_off",
             Self::TrustExpired(_) | Self::NoTrustPeriod => "trust_expired",
             Self::Equivocation(_) => "equivocation",
+            Self::Unlinked(_) => "unlinked",
             Self::UnknownValidators(_) => "unknown_validators",
             Self::NotServed => "not_served",
             Self::RootSource(_) => "root_source",
@@ -123,6 +126,7 @@ impl Reason {
                 | Self::TrustExpired(_)
                 | Self::NoTrustPeriod
                 | Self::Equivocation(_)
+                | Self::Unlinked(_)
                 | Self::UnknownValidators(_)
                 | Self::HeadersRejected(_)
                 | Self::NoPeers(_)
@@ -179,8 +183,14 @@ impl Reason {
                  takes it by itself. Any synced node writes one: larkspur network current."
             }
             Self::Equivocation(_) => {
-                "Tell whoever runs the network. If it lasts, replace the network file with the one \
-                 that they write (larkspur network restart); the node takes it by itself."
+                "Keep this node's folder, and tell whoever runs the network. If it lasts, replace the \
+                 network file with the one that they write (larkspur network restart); the node takes \
+                 it by itself. If the network has gone on without the first header, and nobody needs \
+                 that block, restart with --give-up-block and its hash."
+            }
+            Self::Unlinked(_) => {
+                "Name a node that has followed the chain since that block with --peer. If there is \
+                 none, and nobody needs this node's state, restart with --give-up-block and that hash."
             }
             Self::UnknownValidators(_) => {
                 "The node is asking them for the handovers. If it lasts, they lack those or are \
@@ -265,6 +275,10 @@ impl fmt::Display for Reason {
             Self::Equivocation(headers) => {
                 write!(f, "the validators have equivocated: {headers} cannot be in one chain")
             }
+            Self::Unlinked(BlockRef { number, hash }) => write!(
+                f,
+                "no peer has the headers that link this node's block {number} ({hash}) to the newest"
+            ),
             Self::UnknownValidators(epoch) => {
                 write!(
                     f,

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use clap::builder::TypedValueParser;
 use clap::error::ErrorKind;
 use clap::{Arg, Command, Parser, value_parser};
@@ -105,6 +106,11 @@ pub struct Settings {
     /// confirmed blocks of it
     #[arg(long, value_name = "BLOCK")]
     pub give_up_root: Option<u64>,
+
+    /// Give up the node's own highest block if it has this hash, and follow the peers' chain although that is
+    /// not linked to it. The node's status names the hash when this is needed
+    #[arg(long, value_name = "HASH")]
+    pub give_up_block: Option<B256>,
 
     // It gains the time to read the store, which is 24 minutes for 180 GB at 125 MB/s. It is off because the node can
     // then say `synced` with a damaged page that it has not met yet, though no read returns one. Turn it on where

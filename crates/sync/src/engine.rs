@@ -141,8 +141,8 @@ impl Engine {
         self.review_claims();
         self.chain.restore_own_headers();
         self.chain.restore_saved_blocks();
-        self.chain.review_early_blocks();
         self.chain.review_hearing();
+        self.chain.review_anchor();
         self.review_fellows();
         self.rebuild_nodes();
         self.advance_store();
@@ -189,7 +189,7 @@ impl Engine {
         let syncer = self.syncer.as_ref().filter(|it| it.served_roots().is_some())?;
         let is_one_behind =
             syncer.is_complete() && syncer.base().is_some_and(|base| base.hash() == head.parent);
-        let is_block_coming = self.chain.blocks().has_come(head.number)
+        let is_block_coming = self.chain.blocks().contains(head.number)
             || self.chunks.has_asked_for_all(head.number)
             || !self.requests.is_empty();
         (syncer.is_at(head) || (is_one_behind && is_block_coming)).then(|| OldNews::up_to(head))
@@ -213,6 +213,7 @@ impl Engine {
         let senders = || self.peers.iter().filter(|(_, peer)| peer.arrival().is_advancing(now));
         Report {
             head: self.head().cloned(),
+            unlinked_anchor: self.chain.unlinked_anchor(),
             unknown_validators: self.chain.claims(),
             voting: syncer.map(|_| self.chain.voting()).unwrap_or_default(),
             is_state_arriving: senders().any(|(id, _)| self.requests.awaits_state_from(id)),
@@ -269,10 +270,8 @@ impl Engine {
             }
             (Event::Header(header), _) => self.handle(Event::Branch(vec![header])),
             (Event::Branch(headers), _) => self.on_branch(headers),
-            (Event::Submitted(submission), _) => {
-                self.chain.yield_to_parent_of(submission.header());
-                self.submissions().push(submission, now);
-            }
+            (Event::Submitted(submission), _) => self.submissions().push(submission, now),
+            (Event::Links(headers), _) => self.chain.note_links(&headers),
             (Event::HeadersLogged(logged), _) => self.chain.on_logged_headers(logged),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),

@@ -3,7 +3,7 @@
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::{Result, Store};
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{PeerId, Raw, Reputation};
@@ -60,6 +60,9 @@ pub enum Event {
     /// The operator vouches that the chain has not gone past this block. The answer is how the node votes now, or else
     /// the number of the other block that it is at.
     GoOn(u64, SyncSender<std::result::Result<Voting, Option<u64>>>),
+    /// A validator has handed in headers, oldest first, that may link its blocks to the highest header. They need no
+    /// signatures, since they count only where a trusted hash leads to them.
+    Links(Vec<Header>),
     /// A [`Job::Verify`] is done.
     Verified(Verified),
     /// A [`Job::Sketch`] is done.

@@ -30,8 +30,8 @@ pub struct Resume {
     pub(crate) oldest_held: Option<BlockRef>,
     /// The headers of all saved blocks that are handovers.
     pub(crate) handovers: Vec<SignedHeader>,
-    /// See [`Store::lost_base`] and [`Store::lost_chains`].
-    pub(crate) lost: Vec<TrustedHeader>,
+    /// See [`Store::lost_base`].
+    pub(crate) lost: Option<TrustedHeader>,
     pub(crate) notes: Box<ChainNotes>,
     pub(crate) submitted: Option<Submitted>,
     pub(crate) proofs: Option<Box<Proofs>>,
@@ -40,13 +40,13 @@ pub struct Resume {
 impl Resume {
     /// Where `store` stands. After an error it must be opened again.
     pub fn of(store: &Store) -> Result<Self> {
-        let lost_chains = store.lost_chains();
+        let lost = store.lost_base();
         let mut applied_blocks = match &store.base() {
             None => Vec::new(),
             Some(base) => store.blocks_up_to(base, LOADED_BLOCKS)?,
         };
         // The blocks of a chain are dropped when it is given up.
-        if let Some(last) = lost_chains.first().filter(|_| applied_blocks.is_empty()) {
+        if let Some(last) = lost.as_ref().filter(|it| store.base().is_some_and(|base| base.number >= it.number)) {
             applied_blocks = store.blocks_up_to(last, LOADED_BLOCKS)?;
         }
         let mut saved_blocks = store.reader().waiting_blocks()?;
@@ -69,7 +69,7 @@ impl Resume {
             oldest_held: store.reader().held().first().map(TrustedHeader::block_ref),
             old_blocks,
             handovers: store.saved_handovers()?,
-            lost: store.lost_base().into_iter().chain(lost_chains).collect(),
+            lost,
             notes: Box::new(store.reader().chain_notes()),
             submitted: store.submitted()?,
             proofs: store.saved_proofs().map(Box::new),

@@ -162,10 +162,10 @@ fn a_new_handover_is_saved_before_a_write_and_any_other_write_costs_no_save() {
     let handover = validators.next(&validators.first(B256::ZERO), 1, B256::ZERO, &[]);
     assert!(history.record(&handover, 1, Duration::ZERO));
     let engine = Engine::with_validators(history, Config::new(network));
-    trust.save_before_write(engine.chain());
+    trust.save_before_write(engine.chain()).unwrap();
     assert_eq!(saved_epoch(&disk), 1);
     let calls = disk.calls();
-    trust.save_before_write(engine.chain());
+    trust.save_before_write(engine.chain()).unwrap();
     assert_eq!(disk.calls(), calls);
 }
 

@@ -39,9 +39,9 @@ pub(super) struct Known {
     pub handovers: Arc<Vec<TrustedHeader>>,
     /// For each of those, the latest time at which its signers are known to have been in office.
     pub retired_ms: Arc<Vec<u64>>,
-    /// The latest time at which headers show the newest set to have been in office.
+    /// The time at which the highest header shows the newest set to have been in office.
     pub seen_ms: u64,
-    /// The latest header that the newest set has signed, by its time.
+    /// The highest header that the newest set has signed, unless it was dated in the future.
     pub latest: Option<TrustedHeader>,
     /// The proof of two chains.
     pub equivocation: Option<Equivocation>,

@@ -6,8 +6,8 @@
 //! office. Within that period a second chain is an equivocation, and nothing is trusted again until
 //! the operator gives a newer network file.
 //!
-//! Validators' clocks can be wrong, and anybody can replay what they once signed. So a header's time
-//! counts only if it is not in the future, and never takes back what is already known.
+//! Trust counts from the date of the highest header, so the next header corrects a wrong date. A header that is
+//! dated in the future counts for nothing until then, unless it is a handover.
 
 mod earlier;
 mod known;
@@ -114,9 +114,14 @@ impl ValidatorHistory {
         self.known.equivocation.as_ref()
     }
 
-    /// Takes in a `proof` of two chains that both have confirmed blocks. It ends all trust, as a second handover does.
+    /// Takes in a `proof` of two chains. It ends all trust, as a second handover does.
     pub fn record_two_chains(&mut self, proof: Equivocation) {
         self.known.equivocation.get_or_insert(proof);
+    }
+
+    /// Forgets that proof, since the operator has given up the node's own side of it.
+    pub fn forget_two_chains(&mut self) {
+        self.known.equivocation = None;
     }
 
     /// The conflicting headers that [`Self::record_conflict`] has kept, for as long as either is fresh.
@@ -239,36 +244,51 @@ impl ValidatorHistory {
             && header.timestamp_ms <= now_ms
             && self.verdict(header) == Verdict::Vouched
         {
-            self.known.seen_ms = self.known.seen_ms.max(header.timestamp_ms);
+            self.note_in_office(header, now_ms);
+        }
+    }
+
+    /// Counts trust from the date of `header`, if that is the highest of the newest epoch.
+    fn note_in_office(&mut self, header: &TrustedHeader, now_ms: u64) {
+        let known = &mut self.known;
+        let order = |header: &Header| (header.number, header.timestamp_ms);
+        if known.latest.as_ref().is_some_and(|last| order(last) > order(header)) {
+            return;
+        }
+        let seen_ms = header.timestamp_ms.min(now_ms);
+        // Every joiner passes each handover, so one that is dated too early must not end trust.
+        if header.is_handover() || !header.is_signed() {
+            known.seen_ms = known.seen_ms.max(seen_ms);
+            return;
+        }
+        known.seen_ms = seen_ms;
+        known.latest = Some(header.clone());
+        // No set retired after its heirs were in office.
+        if known.retired_ms.last().is_some_and(|last| *last > known.seen_ms) {
+            for retired_ms in Arc::make_mut(&mut known.retired_ms) {
+                *retired_ms = known.seen_ms.min(*retired_ms);
+            }
         }
     }
 
     /// Takes in a header of the epoch that has not ended.
     fn record_of_newest(&mut self, header: &TrustedHeader, now_ms: u64, drift: Duration) -> bool {
-        let is_early = age(now_ms, header.timestamp_ms) > drift;
-        if !is_early {
-            self.known.seen_ms = self.known.seen_ms.max(header.timestamp_ms.min(now_ms));
-        }
-        let seen_ms = self.seen_ms();
-        let known = &mut self.known;
-        if !header.is_handover() {
-            let order = |header: &Header| (header.timestamp_ms, header.number);
-            if !is_early && known.latest.as_ref().is_none_or(|last| order(last) < order(header)) {
-                known.latest = Some(header.clone());
-            }
-            return true;
-        }
-        if let Some(last) = known.latest.take()
-            && is_past(header, &last)
-            && age(last.timestamp_ms, seen_ms) <= drift
-        {
-            known.equivocation = Some(Equivocation { first: last, second: header.clone() });
+        if let Some(last) = self.known.latest.clone().filter(|last| is_past(header, last)) {
+            self.known.equivocation = Some(Equivocation { first: last, second: header.clone() });
             return false;
         }
+        if age(now_ms, header.timestamp_ms) <= drift {
+            self.note_in_office(header, now_ms);
+        }
         // A handover counts whatever its time, or a chain that has one could never be followed.
-        Arc::make_mut(&mut known.handovers).push(header.clone());
-        Arc::make_mut(&mut known.retired_ms).push(seen_ms);
-        known.seen_ms = seen_ms;
+        if header.is_handover() {
+            let seen_ms = self.seen_ms();
+            let known = &mut self.known;
+            Arc::make_mut(&mut known.handovers).push(header.clone());
+            Arc::make_mut(&mut known.retired_ms).push(seen_ms);
+            known.seen_ms = seen_ms;
+            known.latest = None;
+        }
         true
     }
 
@@ -288,19 +308,12 @@ impl ValidatorHistory {
             // against it, since anybody can replay an honest header that was dated ahead.
             let has_just_retired = age(retired_ms, now_ms) <= drift;
             // A node can be synced at it, so it renews trust, which misdated handovers have not.
-            if has_just_retired && is_fresh(header, now_ms, drift) {
+            if has_just_retired && is_fresh(header, now_ms, drift) && known.latest.is_none() {
                 known.seen_ms = known.seen_ms.max(header.timestamp_ms.min(now_ms));
             }
             return has_just_retired || age(header.timestamp_ms, now_ms) > drift;
         }
-        let is_early = age(now_ms, header.timestamp_ms) > drift;
-        // A header with an impossible timestamp is put down to a wrong clock, and is no
-        // equivocation.
-        let ended_ms = retired_ms.min(end.timestamp_ms);
-        let is_misdated = is_early || age(header.timestamp_ms, ended_ms) > drift;
-        // It may be the handover that was dated ahead. A block that was refused for its date has no successor.
-        let goes_on = header.number > end.number && is_fresh(header, now_ms, drift);
-        if header.is_handover() || !is_misdated || goes_on {
+        if header.is_handover() || age(now_ms, header.timestamp_ms) <= drift {
             known.equivocation = Some(Equivocation { first: end.clone(), second: header.clone() });
         }
         false

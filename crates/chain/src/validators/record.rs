@@ -47,13 +47,13 @@ impl ValidatorHistory {
         ))
     }
 
-    /// Whether `header` is of an epoch that only a history which is set aside has, and that history
+    /// Whether only a history that is set aside has the epoch of `header`, and that history
     /// cannot be ours. Being set aside is not enough: it may be from a later file of the same chain.
     pub(super) fn is_of_another_line(&self, header: &Header) -> bool {
         let has_its_epoch = |known: &&Known| {
             known.validators(header.epoch).is_some_and(|(handover, _)| handover == header.handover)
         };
-        header.epoch > self.newest_epoch()
+        !self.follows_from_file(header)
             && self.set_aside.iter().filter(has_its_epoch).any(|other| self.rules_out(other))
     }
 

@@ -18,6 +18,14 @@ pub enum Verdict {
 }
 
 impl ValidatorHistory {
+    /// Whether the network file restarts the chain, and `header`, which is on our disk, is from before that restart.
+    pub fn is_before_restart(&self, header: &TrustedHeader) -> bool {
+        let file = self.network.epoch();
+        file.restarted_from.is_some_and(|last| last != header.hash())
+            && header.handover != file.handover
+            && (header.epoch <= file.number || self.is_of_another_line(header))
+    }
+
     /// Judges a header that is on our disk. Its signatures are checked again, which takes up to a
     /// few milliseconds.
     pub fn verdict(&self, header: &TrustedHeader) -> Verdict {

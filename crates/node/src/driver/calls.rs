@@ -41,7 +41,7 @@ impl Backend for Node {
         let chain = &self.shared.chain;
         let now_ms = Now::unix_ms();
         // The earlier roots are not on the disk without the newest.
-        if held.last().is_some_and(|newest| chain.is_abandoned(newest, now_ms)) {
+        if held.last().is_some_and(|newest| chain.is_abandoned(newest)) {
             held.clear();
         }
         let ancestors =
@@ -161,7 +161,7 @@ impl Backend for Node {
         let header = self.reader()?.held().into_iter().find(|header| header.hash() == hash)?;
         let is_possible = header.number < head.number
             && self.hash_at(header.number, head).is_none_or(|own| own == hash)
-            && !self.shared.chain.is_abandoned(&header, Now::unix_ms());
+            && !self.shared.chain.is_abandoned(&header);
         is_possible.then_some(header)
     }
 
@@ -212,7 +212,7 @@ impl Backend for Node {
     ) -> Result<(), SubmitError> {
         let chain = &self.shared.chain;
         let named = header.header;
-        let passed = || chain.passed(&named, Now::unix_ms());
+        let passed = || chain.passed(&named);
         let is_out_of_reach =
             || chain.validators().signers(&named, Now::unix_ms()).is_err_and(|why| !why.is_lie());
         if is_out_of_reach() {
@@ -231,7 +231,7 @@ impl Backend for Node {
         match self.wait_for(&answer)? {
             Ok(()) => self.wait_for_handovers(),
             // This very block may be among those that wait.
-            Err(open @ Rejection::Busy) => Err(SubmitError::Undecided(open.to_string())),
+            Err(open @ (Rejection::Busy | Rejection::Halted)) => Err(SubmitError::Undecided(open.to_string())),
             Err(open @ (Rejection::Behind(_) | Rejection::NotHeard(_))) => {
                 warn!("block {} is not confirmed: {open}", named.number);
                 Err(SubmitError::Undecided(open.to_string()))

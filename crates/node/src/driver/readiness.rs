@@ -13,7 +13,6 @@ use super::clock::is_ahead_of_most;
 use super::shared::Shared;
 use crate::Reason;
 use crate::disk_probe::STALLED_SYNC;
-use crate::source_client::SourceError;
 
 /// Unlike a checkpoint, a write hashes. The longest, of a whole window of blocks, takes one slow core 18 s.
 const STALLED_WRITE: Duration = Duration::from_secs(30);
@@ -29,12 +28,6 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         return reason;
     }
     let report = shared.report.lock();
-    // After a start, only the disk knows how far the source had come. A new branch may be shorter for a moment.
-    if report.served_ago > UNSERVED
-        && let Some((now, before)) = shared.chain.source_behind_disk(Now::unix_ms())
-    {
-        return Reason::RootSource(format!("it {}", SourceError::Behind { now, before }));
-    }
     // The report may be from before the last header came.
     let head = shared.chain.heard_head();
     let stale = head.as_ref().filter(|head| !shared.is_fresh(head));
@@ -46,6 +39,9 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     }
     if report.peers.is_empty() {
         return without_peers(net.close_reasons(), report.rejected_header);
+    }
+    if let Some(anchor) = report.unlinked_anchor {
+        return Reason::Unlinked(anchor);
     }
     if report.unknown_validators > 0 && (head.is_none() || stale.is_some()) {
         return Reason::UnknownValidators(shared.chain.validators().newest_epoch());

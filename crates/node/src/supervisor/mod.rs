@@ -27,7 +27,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use larkspur_store::{Error, Repair, Result, Store};
-use larkspur_sync::{Event, Ready, Resume, Write};
+use larkspur_sync::{ChainReader, Event, Ready, Resume, Write};
 use tracing::warn;
 
 pub use self::access::Access;
@@ -137,6 +137,11 @@ impl Supervisor {
                 self.access.end(None);
             }
         }
+    }
+
+    /// Saves the handovers that the next write may depend on. If that fails, so does the store, which then takes no write.
+    pub fn save_handovers(&mut self, trust: &Trust, chain: &ChainReader) {
+        self.with_store(|_| Ok(trust.save_before_write(chain)?));
     }
 
     /// Does a step of the store's own work. Call it while there is nothing to write, at once again

@@ -69,11 +69,11 @@ struct Saved {
 impl Saved {
     fn is_behind(&self, history: &ValidatorHistory, slack: Duration) -> bool {
         let epoch = history.epoch();
-        let longer_ms = epoch.timestamp_ms.saturating_sub(self.epoch.timestamp_ms);
+        let moved_ms = epoch.timestamp_ms.abs_diff(self.epoch.timestamp_ms);
         self.is_due
             || epoch.number != self.epoch.number
             || proofs(history) != self.proofs
-            || Duration::from_millis(longer_ms) > slack
+            || Duration::from_millis(moved_ms) > slack
     }
 }
 
@@ -150,7 +150,7 @@ impl Trust {
             // Each validator is free to sign only the header.
             Err(Untrusted::TooFewSignatures { .. }) => Ok((submission, answer)),
             // A block that may have been confirmed before must not be called refused.
-            Err(_) if chain.passed(&header, unix_ms).is_some() => Ok((submission, answer)),
+            Err(_) if chain.passed(&header).is_some() => Ok((submission, answer)),
             Err(_) => Err(
                 "its chunks have a signature that is not a validator's, or two of one validator"
                     .into(),
@@ -168,8 +168,8 @@ impl Trust {
         self.needs_saving(&chain.validators(), self.save_interval().unwrap_or(Duration::MAX))
     }
 
-    /// Saves the history if there is a new epoch or a new proof, or if the validators are known to
-    /// have been in office for over `slack` longer than the file says.
+    /// Saves the history if there is a new epoch or a new proof, or if the time from which
+    /// trust counts has moved by over `slack`.
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {
         if !self.needs_saving(&chain.validators(), slack) {
             return Ok(());
@@ -229,13 +229,13 @@ impl Trust {
     }
 
     /// Saves new handovers before the store is written to. A root that it reached by healing would
-    /// otherwise outlast a crash without the handovers that vouch for it.
-    pub fn save_before_write(&self, chain: &ChainReader) {
+    /// otherwise outlast a crash without the handovers that vouch for it. After an error, make no write.
+    pub fn save_before_write(&self, chain: &ChainReader) -> io::Result<()> {
         let saved_epoch = self.saved.lock().epoch.number;
-        if chain.validators().newest_epoch() != saved_epoch {
-            // Whoever saves periodically reports a failure, and tries again.
-            self.save(chain, Duration::MAX).ok();
+        if chain.validators().newest_epoch() == saved_epoch {
+            return Ok(());
         }
+        self.save(chain, Duration::MAX)
     }
 
     /// Waits until the proofs in `chain` have been through a save, and returns whether they have. All

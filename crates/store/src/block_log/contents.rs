@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_chain::{Header, SignedHeader, TrustedHeader};
+use larkspur_chain::{SignedHeader, TrustedHeader};
 
-use super::{ChainNotes, SourceNotes};
+use super::{Anchor, ChainNotes, SourceNotes};
 use crate::files::{Location, RecordKind};
 
 /// A block as it is saved, to be checked again when it is read.
@@ -31,48 +31,13 @@ impl SavedBlock {
     }
 }
 
-/// The headers behind which a node must not go back.
-#[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
-#[rlp(trailing)]
-pub(crate) struct Floor {
-    /// The highest that the store has been complete at. It is later than the base only after damage.
-    pub declared: Option<TrustedHeader>,
-    /// The newest that has been confirmed to a validator, or has won against one that had.
-    pub confirmed: Option<TrustedHeader>,
-    /// One that the store has been complete at too, whose validators are not those of `declared`. Only the
-    /// network file can tell which of the two counts. It stays until a write gets past `declared`.
-    pub other: Option<TrustedHeader>,
-}
-
-impl Floor {
-    /// Takes in the header at which an opening has found the store.
-    pub(super) fn raise_to(&mut self, base: &TrustedHeader) {
-        let is_higher = self.declared.as_ref().is_none_or(|it| base.number > it.number);
-        if is_higher && self.apart_from(base).is_none() {
-            let earlier = self.declared.replace(base.clone());
-            self.other = self.other.take().or(earlier.filter(|it| it.handover != base.handover));
-        }
-    }
-
-    /// The declared header, if `base` has at least its number and yet does not go on from it. A network can
-    /// be restarted at a lower number, and damage can then set a store back to the chain that it had left.
-    pub(crate) fn apart_from(&self, base: &Header) -> Option<&TrustedHeader> {
-        self.declared.as_ref().filter(|it| {
-            let has_heirs = base.number > it.number
-                && base.epoch > it.epoch
-                && base.timestamp_ms >= it.timestamp_ms;
-            base.number >= it.number && base.handover != it.handover && !has_heirs
-        })
-    }
-}
-
 /// The record that ends each append.
 #[derive(Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
 pub(super) struct Ending {
     /// The numbers of the unchecked blocks that still count.
     pub unchecked: Vec<u64>,
-    pub floor: Floor,
+    pub floor: Anchor,
     pub notes: Option<ChainNotes>,
     pub source_notes: Option<SourceNotes>,
 }

@@ -7,7 +7,8 @@ use alloy_primitives::Bytes;
 use alloy_rlp::{Decodable, RlpDecodable};
 use larkspur_chain::TrustedHeader;
 
-use super::contents::{Contents, Floor, Kind, Place, SavedBlock};
+use super::Anchor;
+use super::contents::{Contents, Kind, Place, SavedBlock};
 use crate::Result;
 use crate::files::{Folder, Name};
 use crate::meta::digest;
@@ -44,12 +45,8 @@ pub(super) fn read_into(
             Name::Submitted => {
                 let Some(Submitted { header, block }) = submitted(&bytes) else { continue };
                 let signed = header.signed().clone();
-                if contents.ending.floor == Floor::default() {
-                    contents.ending.floor = Floor {
-                        declared: Some(header.clone()),
-                        confirmed: Some(header),
-                        other: None,
-                    };
+                if contents.ending.floor == Anchor::default() {
+                    contents.ending.floor = Anchor::default().with_confirmed(&header);
                 }
                 vec![SavedBlock { signed, block }]
             }

@@ -1,4 +1,4 @@
-//! The block log: recent blocks, and the [`Floor`], in append-only files beside the log of pages.
+//! The block log: recent blocks, and the [`Anchor`], in append-only files beside the log of pages.
 //!
 //! It is the second witness of where the store has been. If the end of the other log is lost, this one says
 //! how far the node had got, and has the blocks that lead there. It also has blocks for peers that were
@@ -10,6 +10,7 @@
 //! Damage costs only the records that it touches, and is no error: the state depends on none of them.
 
 mod ancestors;
+mod anchor;
 mod contents;
 mod files;
 mod format_10;
@@ -27,7 +28,7 @@ use larkspur_chain::{SignedHeader, TrustedHeader};
 use parking_lot::Mutex;
 
 use self::ancestors::Ancestors;
-pub(crate) use self::contents::Floor;
+pub(crate) use self::anchor::Anchor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
@@ -99,6 +100,11 @@ impl BlockLog {
             self.extra_bytes.store(extra_bytes, Ordering::Relaxed);
             state.budget_bytes += extra_bytes;
             let imported = format_10::read_into(log.folder(), &mut state.contents)?;
+            let floor = &mut state.contents.ending.floor;
+            // Formats 11 and 12 could keep a confirmed block above the declared one.
+            if let Some(confirmed) = floor.confirmed.clone() {
+                *floor = floor.clone().raised_to(&confirmed);
+            }
             state.contents.wait_after(declared.map(|header| header.number));
             if log.folder().is_read_only() {
                 return Ok(true);
@@ -106,7 +112,11 @@ impl BlockLog {
 
             let mut floor = state.contents.ending.floor.clone();
             if let Some(declared) = declared {
-                floor.raise_to(declared);
+                floor = floor.opened_at(declared);
+                // The record that could not be read may be the only one that names a confirmed block.
+                if !state.files.unread.is_empty() && floor.confirmed.is_none() && declared.is_signed() {
+                    floor = floor.with_confirmed(declared);
+                }
             }
             // A new mark keeps out the version that would miss its files.
             if let Some(blocks) = imported
@@ -128,7 +138,7 @@ impl BlockLog {
         self.state.lock().files.unread.clone()
     }
 
-    pub(crate) fn floor(&self) -> Floor {
+    pub(crate) fn floor(&self) -> Anchor {
         self.state.lock().contents.ending.floor.clone()
     }
 
@@ -183,7 +193,8 @@ impl BlockLog {
     }
 
     /// Durably records `floor`, with the `blocks` that have led to it if the disk has room for those.
-    pub(crate) fn save_floor(&self, blocks: &[SavedBlock], floor: &Floor) -> Result<()> {
+    pub(crate) fn save_floor(&self, blocks: &[SavedBlock], floor: &Anchor) -> Result<()> {
+        assert!(self.floor().may_become(floor), "an anchor only advances");
         self.change(|state| match state.save(Kind::Checked, blocks, floor) {
             Err(Error::Full) if !blocks.is_empty() => state.save(Kind::Checked, &[], floor),
             saved => saved,
@@ -391,7 +402,7 @@ impl State {
     }
 
     /// Makes it have `blocks` and `floor`, unless it has.
-    fn save(&mut self, kind: Kind, blocks: &[SavedBlock], floor: &Floor) -> Result<()> {
+    fn save(&mut self, kind: Kind, blocks: &[SavedBlock], floor: &Anchor) -> Result<()> {
         let has_blocks = blocks.iter().all(|saved| self.contents.file_of(kind, saved).is_some());
         if has_blocks && self.ending(kind, blocks, floor) == self.contents.ending {
             return Ok(());
@@ -405,7 +416,7 @@ impl State {
         }
     }
 
-    fn ending(&self, kind: Kind, blocks: &[SavedBlock], floor: &Floor) -> Ending {
+    fn ending(&self, kind: Kind, blocks: &[SavedBlock], floor: &Anchor) -> Ending {
         let unchecked = match kind {
             Kind::Checked => self.contents.ending.unchecked.clone(),
             Kind::Unchecked => blocks.iter().map(SavedBlock::number).collect(),
@@ -419,7 +430,7 @@ impl State {
     }
 
     /// Appends `floor`, after those of `blocks` that are in none of the files that stay.
-    fn append(&mut self, kind: Kind, blocks: &[SavedBlock], floor: &Floor) -> Result<()> {
+    fn append(&mut self, kind: Kind, blocks: &[SavedBlock], floor: &Anchor) -> Result<()> {
         let file_of = |saved: &SavedBlock| self.contents.file_of(kind, saved);
         let new = blocks.iter().filter(|it| file_of(it).is_none());
         let new_bytes: u64 = new.map(|saved| record_bytes(saved.length())).sum();
@@ -470,7 +481,7 @@ impl State {
         &self,
         kind: Kind,
         blocks: &[SavedBlock],
-        floor: &Floor,
+        floor: &Anchor,
         leaving: &BTreeSet<u32>,
     ) -> Result<Vec<(Kind, SavedBlock)>> {
         if leaving.is_empty() {

@@ -67,6 +67,7 @@ impl Store {
             lacked_room: has_unmarked_writes,
             last_blocks: BlockCost::default(),
             cache_credit_bytes: 0,
+            may_give_up: None,
         };
         if unfinished.is_empty() {
             store.if_there_is_room(Self::drop_orphans_if_complete)?;

@@ -180,7 +180,7 @@ impl Store {
         header: TrustedHeader,
     ) -> Result<Written> {
         self.writer.drop_orphans(&mut meta, &mut changes)?;
-        self.lower_floor_for(&header)?;
+        self.give_up_anchor_for(&header)?;
         let meta = meta.after(Step::Declare(header.clone()));
         let debts = self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);

@@ -181,7 +181,7 @@ fn assert_has_confirmed(chain: &Chain, disk: &SimFs, first: u64, told: u64) {
     let found = confirmed(&store).unwrap();
     assert!(found >= told);
     assert!(store.saved_blocks(first..=told).unwrap() == chain.blocks(first..=told));
-    assert_eq!((store.lost_base(), store.lost_block()), (None, Ok(None)));
+    assert_eq!(store.lost_base(), None);
     assert_eq!(confirmed(&without_unsynced(disk).open_store(options()).unwrap()), Some(found));
 
     let next = store.base().unwrap().number + 1;
@@ -330,7 +330,7 @@ fn a_reader_of_a_store_in_use_misses_no_block_and_its_backup_starts_with_its_bas
     let (disk, mut store) = chain.store_at(2);
     let frozen = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap();
     chain.confirm(&mut store, 3).unwrap();
-    assert_eq!((confirmed(&frozen), frozen.lost_block()), (Some(2), Ok(None)));
+    assert_eq!((confirmed(&frozen), frozen.lost_base()), (Some(2), None));
 
     frozen.reader().clone_to(Path::new("/backup")).unwrap();
     let open = || Store::open_on(Arc::new(disk.clone()), "/backup", options()).unwrap();

@@ -22,8 +22,6 @@ const MAX_OLD_LISTS: usize = 1_024;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Blocks {
     usable: ByNumber,
-    /// Those whose headers will be trusted [only later](super::early). They are neither applied nor served.
-    early: ByNumber,
     /// The headers that have come in place of wanted blocks. They are kept even from before the window.
     awaited: Arc<RwLock<BTreeMap<u64, TrustedHeader>>>,
     old: Arc<RwLock<OldBlocks>>,
@@ -137,21 +135,13 @@ impl Blocks {
         run
     }
 
-    /// All blocks from number `first` on, early ones too, whether or not any are missing between.
+    /// All blocks from number `first` on, whether or not any are missing between.
     pub(crate) fn all_from(&self, first: u64) -> Vec<SavedBlock> {
-        let early = self.early.read();
-        let usable = self.usable.read();
-        let blocks = BTreeMap::from_iter(early.range(first..).chain(usable.range(first..)));
         let saved = |(header, block): &(TrustedHeader, Bytes)| SavedBlock {
             signed: header.signed().clone(),
             block: block.clone(),
         };
-        blocks.into_values().map(saved).collect()
-    }
-
-    /// Whether block `number` need not be fetched.
-    pub(crate) fn has_come(&self, number: u64) -> bool {
-        self.contains(number) || self.early.read().contains_key(&number)
+        self.usable.read().range(first..).map(|(_, block)| saved(block)).collect()
     }
 
     /// Notes that `header` has come in place of its block, which was too large for the request.
@@ -162,20 +152,6 @@ impl Blocks {
     /// The last header that has come so for block `number`.
     pub(super) fn awaited(&self, number: u64) -> Option<TrustedHeader> {
         self.awaited.read().get(&number).cloned()
-    }
-
-    pub(super) fn insert_early(&self, header: TrustedHeader, block: Bytes) {
-        self.early.write().insert(header.number, (header, block));
-    }
-
-    /// Removes the newest early block that `is_due`.
-    pub(super) fn take_early(
-        &self,
-        is_due: impl Fn(&TrustedHeader) -> bool,
-    ) -> Option<(TrustedHeader, Bytes)> {
-        let mut early = self.early.write();
-        let number = early.values().rfind(|(header, _)| is_due(header))?.0.number;
-        early.remove(&number)
     }
 
     pub(super) fn retain(&self, keep: impl Fn(&TrustedHeader) -> bool) {

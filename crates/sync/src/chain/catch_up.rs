@@ -39,8 +39,8 @@ pub(super) struct Hearing {
     highest: Option<Highest>,
     /// The hash of the last submitted header that has a wrong root, or descends from one that has.
     wrong: Option<B256>,
-    /// That of the last one whose date was too late. A newer head does not make it any older.
-    barred: Option<B256>,
+    /// The highest signed header that has been taken in, even if the window has no place for it.
+    pub top: Option<TrustedHeader>,
 }
 
 impl Hearing {
@@ -50,7 +50,7 @@ impl Hearing {
             opened_ms: None,
             highest: None,
             wrong: None,
-            barred: None,
+            top: None,
         }
     }
 }
@@ -58,12 +58,15 @@ impl Hearing {
 impl Chain {
     /// The verdict.
     pub(crate) fn catch_up(&self) -> CatchUp {
-        self.verdict_beside(self.highest())
-    }
-
-    /// Whether a saved handover shows that the node is behind. The operator's word does not change that.
-    pub(crate) fn is_below_saved_handover(&self) -> bool {
-        self.saved_handover().is_some_and(|it| self.counts(&it))
+        let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
+        let reached = reached.max(self.witnesses.reached_by_another_clock());
+        if self.base().is_none_or(|base| base.number < reached) || self.base().is_some_and(|base| self.is_abandoned(base)) {
+            return CatchUp::Behind(reached);
+        }
+        match self.witnesses.word() {
+            Word::Current => CatchUp::CaughtUp,
+            Word::Awaited | Word::Lapsed => CatchUp::NotHeard,
+        }
     }
 
     /// The history of validators is kept beside the store, and so outlasts a restore of that.
@@ -73,21 +76,21 @@ impl Chain {
         Some(Highest { heard_number: 0, ..Highest::heard(last) })
     }
 
-    fn verdict_beside(&self, highest: Option<Highest>) -> CatchUp {
-        let reached = highest.map_or(0, |highest| highest.number()).max(self.floor());
-        let reached = reached.max(self.witnesses.reached_by_another_clock());
-        if self.base().is_none_or(|base| base.number < reached) || self.has_left_base() {
-            return CatchUp::Behind(reached);
-        }
-        match self.witnesses.word() {
-            Word::Current => CatchUp::CaughtUp,
-            Word::Awaited | Word::Lapsed => CatchUp::NotHeard,
-        }
+    /// Whether `header` is the highest header or the anchor, or parent hashes lead to it from there.
+    pub(crate) fn is_shown(&self, header: &TrustedHeader) -> bool {
+        self.shown_hash(header.number) == Some(header.hash())
     }
 
-    /// Whether a known header shows `header` to be in the chain.
-    pub(crate) fn is_shown(&self, header: &TrustedHeader) -> bool {
-        self.headers().contains(header) || self.shown_hash(header.number) == Some(header.hash())
+    /// Whether `header` is higher than any that has been taken in, and is trusted as evidence.
+    pub(super) fn is_above_top(&self, header: &Header) -> bool {
+        !self.is_from_future(header)
+            && self.hearing.top.as_ref().is_none_or(|top| header.number > top.number)
+    }
+
+    pub(super) fn note_if_top(&mut self, header: &TrustedHeader) {
+        if self.is_above_top(header) {
+            self.hearing.top = Some(header.clone());
+        }
     }
 
     /// Whether the node has no word from its peers, and knows only from a submitted block or a saved handover that the
@@ -97,44 +100,11 @@ impl Chain {
         self.witnesses.word() != Word::Current && self.highest().is_some_and(is_past_the_heard)
     }
 
-    /// Whether `header` has the number and parent of one that the node has yet to reach, and no later one names it. Were it
-    /// kept for being fresher, it would show its own block to be in the chain.
-    pub(super) fn is_rival_of_awaited(&self, header: &TrustedHeader) -> bool {
-        let Some((base, highest)) = self.base().zip(self.highest()) else { return false };
-        let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
-        (base.number + 1..=highest.number()).contains(&header.number)
-            && self.headers().get(header.number).is_some_and(|first| first.parent == header.parent)
-            && !self.is_shown(header)
-            && child.is_none_or(|child| child.parent != header.hash())
-    }
-
     /// For how long the store has been open without a word from a peer, if one is needed.
     pub(crate) fn unheard_for(&self) -> Option<Duration> {
         let opened_ms =
             self.hearing.opened_ms.filter(|_| self.witnesses.word() == Word::Awaited)?;
         Some(Duration::from_millis(self.known.unix_ms.saturating_sub(opened_ms)))
-    }
-
-    /// The hash that a header after the base shows block `number` to have.
-    pub(crate) fn shown_hash(&self, number: u64) -> Option<B256> {
-        let lost = || self.vouched_lost().find_map(|lost| self.hash_at(number, &lost));
-        self.highest().and_then(|highest| highest.hash_at(number)).or_else(lost)
-    }
-
-    /// Whether `header` may be one of the chain's own blocks, which a node that has not caught up is given in order.
-    /// Where no link is known, its date decides: it must not be from after the highest header, nor, if no such is
-    /// known, from after this node started.
-    pub(crate) fn may_be_replayed(&self, header: &TrustedHeader) -> bool {
-        // A date says nothing if our clock may be slow.
-        if self.hearing.barred == Some(header.hash())
-            || header.number <= self.witnesses.reached_by_another_clock()
-        {
-            return false;
-        }
-        let lost = self.vouched_lost().map(|lost| *lost);
-        let later = lost.chain(self.highest().map(|highest| highest.header));
-        let later_ms = later.filter(|it| it.number > header.number).map(|it| it.timestamp_ms).max();
-        Some(header.timestamp_ms) <= later_ms.or(self.hearing.opened_ms)
     }
 
     /// The header that must be reached before the first read, once there is one.
@@ -151,16 +121,19 @@ impl Chain {
         self.hearing.highest.filter(|highest| self.counts(highest))
     }
 
-    /// A misdated header says nothing of where the chain is. Nor does one from before a restart of the network.
+    /// A header from the future is not trusted yet, unless it is a handover. One from before a restart of the network no longer is.
     fn counts(&self, highest: &Highest) -> bool {
         let header = &highest.header;
         self.base().is_some_and(|base| {
             highest.number() > base.number
-                && self.has_time_after(header, base)
-                && !self.is_impossible(header)
+                && (!self.is_from_future(header) || self.is_known_handover(header))
                 && self.known.validators.follows_from_file(header)
                 && !self.known.validators.conflicts_with_a_handover(header)
         })
+    }
+
+    fn is_known_handover(&self, header: &Header) -> bool {
+        self.known.validators.handovers_from(header.epoch).first().is_some_and(|it| **it == *header)
     }
 
     fn raise_highest(&mut self, new: Highest) {
@@ -169,7 +142,7 @@ impl Chain {
             return;
         }
         let old = self.highest().unwrap_or(new);
-        let higher = if order(&old) <= order(&new) { new } else { old };
+        let higher = if order(&old) < order(&new) { new } else { old };
         let heard_number = old.heard_number.max(new.heard_number);
         self.hearing.highest = Some(Highest { heard_number, ..higher });
     }
@@ -206,15 +179,9 @@ impl Chain {
     /// Takes in the headers of this step. The first peer may have just restarted too, so unless its head is on time
     /// the node listens for others. It waits longer for the handovers that a peer's header needs.
     pub(crate) fn review_hearing(&mut self) {
-        let after_base =
-            |header: &&TrustedHeader| self.base().is_some_and(|it| it.number < header.number);
-        let later = self.headers().window().rev().take_while(after_base);
-        let highest = later
-            .filter(|it| it.is_signed())
-            .map(|it| Highest::heard(it))
-            .find(|it| self.counts(it));
-        if let Some(highest) = highest {
-            self.raise_highest(highest);
+        let newest = self.headers().window().rfind(|it| it.is_signed() && !self.is_from_future(it));
+        for header in [self.hearing.top.clone(), newest.cloned()].into_iter().flatten() {
+            self.raise_highest(Highest::heard(&header));
         }
         if let Some(handover) = self.saved_handover() {
             self.raise_highest(handover);
@@ -229,29 +196,23 @@ impl Chain {
         self.witnesses.review(listening, self.base().is_some_and(|base| base.number == 0));
     }
 
-    /// Notes a submitted `header` that the node could not vote for. Its validators will send it again.
-    pub(crate) fn on_barred(&mut self, header: &TrustedHeader) {
-        if !self.may_be_replayed(header) {
-            self.hearing.barred = Some(header.hash());
-        }
-    }
-
     /// Notes a submitted `header` whose parent is missing. It has not been checked, and so is not announced.
     pub(crate) fn on_parent_missing(&mut self, header: &TrustedHeader) {
         if self.hearing.wrong == Some(header.parent) {
             self.hearing.wrong = Some(header.hash());
         } else {
-            // The validators themselves have gone on, so what they send next is what this node has missed.
-            self.hearing.barred = None;
+            self.note_links(&[**header]);
             self.raise_highest(Highest::refused(header));
         }
     }
 
-    /// Notes a submitted `header` whose parent is not the base. If the validators are known to have signed that
-    /// parent, they have gone on from it, and the base has lost.
+    /// Notes a submitted `header` whose parent is not the base. That shows a second chain, unless the parent has a wrong root.
     pub(crate) fn on_other_parent(&mut self, header: &TrustedHeader) {
-        if self.known.equivocations.has_parent_of(header) {
-            self.raise_highest(Highest::heard(header));
+        if self.hearing.wrong == Some(header.parent) {
+            self.hearing.wrong = Some(header.hash());
+        } else {
+            self.raise_highest(Highest::refused(header));
+            self.check_against_anchor(header);
         }
     }
 

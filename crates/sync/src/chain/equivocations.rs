@@ -36,10 +36,6 @@ impl Equivocations {
         !self.seen.is_empty() && self.seen.contains(&(header.number, header.hash()))
     }
 
-    pub(super) fn has_parent_of(&self, header: &Header) -> bool {
-        self.seen.contains(&(header.number.saturating_sub(1), header.parent))
-    }
-
     /// Records an equivocation, and returns whether it is a new one.
     pub(super) fn add(&mut self, equivocation: &Equivocation) -> bool {
         let Equivocation { first, second } = equivocation;
@@ -50,16 +46,6 @@ impl Equivocations {
             self.seen.pop_first();
         }
         self.seen.extend([first, second].map(|header| (header.number, header.hash())));
-        self.report(equivocation);
-        true
-    }
-
-    /// Counts and logs it, unless it is the latest already. Its headers are still news if a peer shows them.
-    pub(super) fn report(&mut self, equivocation: &Equivocation) {
-        if self.latest.as_ref() == Some(equivocation) {
-            return;
-        }
-        let Equivocation { first, second } = equivocation;
         self.count += 1;
         self.latest = Some(equivocation.clone());
         let evidence =
@@ -73,6 +59,7 @@ impl Equivocations {
             second.number,
             second.hash()
         );
+        true
     }
 }
 

@@ -112,7 +112,7 @@ impl Fetcher {
                 break;
             }
             self.wanted.end = number + 1;
-            if !self.blocks.has_come(number) {
+            if !self.blocks.contains(number) {
                 self.lacking.push(number);
             }
         }
@@ -183,7 +183,7 @@ impl Fetcher {
         let is_free_in = |offered: &Option<RangeInclusive<u64>>, number: &u64| {
             offered.as_ref().is_some_and(|offered| offered.contains(number))
                 && !self.asked.contains(number)
-                && !self.blocks.has_come(*number)
+                && !self.blocks.contains(*number)
         };
         let is_free = |number: &u64| is_free_in(&peer.blocks, number);
         let is_header_due =

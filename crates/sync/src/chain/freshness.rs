@@ -20,8 +20,4 @@ impl Freshness {
         header.timestamp_ms > unix_ms && !self.admits(header, unix_ms)
     }
 
-    /// Whether there is no moment at which both are fresh.
-    pub(crate) fn are_far_apart(self, first: &Header, second: &Header) -> bool {
-        Duration::from_millis(first.timestamp_ms.abs_diff(second.timestamp_ms)) > self.0 * 2
-    }
 }

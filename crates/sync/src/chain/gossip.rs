@@ -358,8 +358,9 @@ impl Announcer {
 
 /// The message that shows a peer both headers of an equivocation.
 pub(crate) fn proof_message(equivocation: &Equivocation) -> Raw {
-    let headers = [&equivocation.first, &equivocation.second].map(|header| header.signed().clone());
-    Gossip::Headers(headers.into()).encode()
+    // Block 0 has no signatures, and a peer would take it for a lie.
+    let headers = [&equivocation.first, &equivocation.second].into_iter().filter(|it| it.is_signed());
+    Gossip::Headers(headers.map(|header| header.signed().clone()).collect()).encode()
 }
 
 fn newest_signed(headers: &Headers) -> Option<u64> {

@@ -1,14 +1,13 @@
 //! The recent trusted headers, and which of them is the head.
 //!
 //! Each signed header is trusted by itself, so not all need be known, and the highest is the head.
-//! The exception is a header whose time is impossible: one that is above a fresh header and is not
-//! fresh itself. A root source's headers can be reorganised away, so of those only the head and the
+//! The exception is a header whose time is impossible: one that is above a fresh header, is not
+//! fresh itself, and is not the child of a known one. A root source's headers can be reorganised away, so of those only the head and the
 //! ancestors that are linked to it by parent hashes are kept.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use alloy_primitives::B256;
 use larkspur_chain::{Header, TrustedHeader};
 
 use super::Freshness;
@@ -17,7 +16,7 @@ use super::Freshness;
 #[derive(Clone, Debug)]
 pub(crate) struct Headers {
     by_number: BTreeMap<u64, TrustedHeader>,
-    /// Those that another was [put before](Self::put_first), or that the root source has left, by number.
+    /// Those that the root source has left, by number.
     displaced: BTreeMap<u64, TrustedHeader>,
     retained: u64,
     freshness: Freshness,
@@ -31,6 +30,10 @@ impl Headers {
 
     pub(crate) fn newest(&self) -> Option<&TrustedHeader> {
         self.by_number.values().next_back()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.by_number.len()
     }
 
     pub(crate) fn get(&self, number: u64) -> Option<&TrustedHeader> {
@@ -69,23 +72,6 @@ impl Headers {
         self.by_number.values()
     }
 
-    /// The newest header with this root.
-    pub(crate) fn with_root(&self, root: B256) -> Option<&TrustedHeader> {
-        self.window().rfind(|header| header.root == root)
-    }
-
-    /// Whether `header` is another with the number and root of `ours`, and no child is known to name it.
-    pub(crate) fn is_harmless_conflict(
-        &self,
-        header: &TrustedHeader,
-        ours: &TrustedHeader,
-    ) -> bool {
-        let child = header.number.checked_add(1).and_then(|number| self.get(number));
-        (header.number, header.root) == (ours.number, ours.root)
-            && header.hash() != ours.hash()
-            && child.is_none_or(|child| child.parent != header.hash())
-    }
-
     /// How many numbers the window has.
     pub(super) fn retained(&self) -> u64 {
         self.retained
@@ -119,72 +105,57 @@ impl Headers {
             && self.fresh_head(unix_ms).is_none_or(|head| head.handover != header.handover)
     }
 
-    /// Whether `header` would displace a fresh head without being fresh itself.
+    /// Whether `header` would displace a fresh head, though it is neither fresh nor the child of a known header.
     pub(super) fn is_impossible(&self, header: &Header, unix_ms: u64) -> bool {
         !self.freshness.admits(header, unix_ms)
             && self.fresh_head(unix_ms).is_some_and(|head| header.number > head.number)
+            && self.parent_of(header).is_none()
     }
 
-    /// Whether the chain has another header in the place of this one. Under a root source that is
-    /// any header which is not known to lead to the head. Under validators, so is a header that a
-    /// root source gave in an earlier run.
-    pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        let is_same = self.get(header.number).map(|known| known.hash() == header.hash());
-        if self.newest().is_some_and(|newest| !newest.is_final() || header.is_from_root_source()) {
-            return is_same != Some(true);
-        }
-        let is_stale_beside_fresh_head =
-            !self.freshness.admits(header, unix_ms) && self.fresh_head(unix_ms).is_some();
-        is_stale_beside_fresh_head && is_same == Some(false)
+    /// The known header that names `parent`.
+    pub(super) fn child_of(&self, parent: &TrustedHeader) -> Option<&TrustedHeader> {
+        self.get(parent.number.checked_add(1)?).filter(|child| child.parent == parent.hash())
     }
 
-    /// Whether `header` cannot be in this chain, because epochs never fall as numbers rise.
-    pub(super) fn has_epochs_out_of_order_with(&self, header: &Header) -> bool {
-        let above = self.by_number.range(header.number..).next();
-        self.at_or_before(header.number).is_some_and(|below| below.epoch > header.epoch)
-            || above.is_some_and(|(_, above)| above.epoch < header.epoch)
+    /// Whether the next header names another parent than `header`.
+    pub(super) fn has_other_child(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        let next = header.number.checked_add(1).and_then(|number| self.get(number));
+        next.is_some_and(|next| {
+            next.parent != header.hash() && !self.freshness.is_from_future(next, unix_ms)
+        })
     }
 
-    pub(super) fn freshness(&self) -> Freshness {
-        self.freshness
-    }
-
-    /// Takes in a signed header. The first for a number stays, unless only the second is fresh, or
-    /// the chain has gone on from the second.
+    /// Takes in a signed header. The first for a number stays, unless the chain has gone on from the second, or only
+    /// the second is fresh and the chain has gone on from neither.
     pub(super) fn insert_signed(&mut self, header: TrustedHeader, unix_ms: u64) {
         let is_fresh = |header: &Header| self.freshness.admits(header, unix_ms);
-        let child = header.number.checked_add(1).and_then(|number| self.get(number));
-        let is_parent = child.is_some_and(|child| child.parent == header.hash());
-        if is_parent
-            || self.get(header.number).is_none_or(|known| is_fresh(&header) && !is_fresh(known))
-        {
-            let before = header.number.checked_sub(1).and_then(|it| self.displaced.get(&it));
-            if let Some(parent) = before.filter(|it| it.hash() == header.parent).cloned() {
-                self.insert(parent);
-            }
+        let gives_way = |known: &TrustedHeader| {
+            is_fresh(&header) && !is_fresh(known) && self.child_of(known).is_none()
+        };
+        if self.child_of(&header).is_some() || self.get(header.number).is_none_or(gives_way) {
             self.insert(header);
         }
     }
 
-    /// Has a signed `header` count as the first for its number, if another is known. That one
-    /// comes back if the chain goes on from it.
-    pub(super) fn put_first(&mut self, header: &TrustedHeader, unix_ms: u64) {
-        let is_conflicting =
-            |known: &&TrustedHeader| known.is_signed() && known.hash() != header.hash();
-        if let Some(conflicting) = self.get(header.number).filter(is_conflicting).cloned() {
+    /// Has the store's own `header` take the place of any other with its number.
+    pub(super) fn put_first(&mut self, header: &TrustedHeader) {
+        if self.get(header.number).is_some_and(|known| known.hash() != header.hash()) {
             self.insert(header.clone());
-            self.displaced.insert(conflicting.number, conflicting.clone());
-            self.insert_signed(conflicting, unix_ms);
         }
     }
 
-    /// If `header` is fresh, drops the stale headers above it, from the highest down to the first
-    /// fresh one.
-    pub(super) fn drop_impossible(&mut self, header: &Header, unix_ms: u64) {
+    pub(super) fn remove(&mut self, number: u64) {
+        self.by_number.remove(&number);
+    }
+
+    /// If `header` is fresh, drops the stale headers above it, from the highest down to the first that is fresh, is not
+    /// above the number `floor`, or is its child.
+    pub(super) fn drop_impossible(&mut self, header: &TrustedHeader, floor: u64, unix_ms: u64) {
         while self.freshness.admits(header, unix_ms)
             && let Some(last) = self.by_number.last_entry()
-            && *last.key() > header.number
+            && *last.key() > header.number.max(floor)
             && !self.freshness.admits(last.get(), unix_ms)
+            && last.get().parent != header.hash()
         {
             last.remove();
         }
@@ -198,10 +169,6 @@ impl Headers {
             self.by_number.clear();
         }
         self.insert(head);
-    }
-
-    pub(super) fn retain(&mut self, keep: impl Fn(&TrustedHeader) -> bool) {
-        self.by_number.retain(|_, header| keep(header));
     }
 
     fn insert(&mut self, header: TrustedHeader) {

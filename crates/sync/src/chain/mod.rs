@@ -5,13 +5,13 @@ mod blocks;
 mod catch_up;
 mod chunks;
 mod claims;
-mod early;
 mod equivocations;
 mod fetcher;
 mod freshness;
 mod gossip;
 mod headers;
 mod links;
+mod moves;
 mod notes;
 mod old_news;
 mod own;
@@ -19,14 +19,13 @@ mod proofs;
 mod questions;
 mod reader;
 mod standing;
-mod twins;
 mod witnesses;
 
 use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes};
 use larkspur_chain::{
-    Equivocation, Header, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory, Verdict,
+    Distrust, Equivocation, Header, Relation, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory, Verdict,
 };
 use larkspur_store::{NextBlock, SavedBlock};
 use larkspur_wire::PeerId;
@@ -89,6 +88,10 @@ pub(crate) struct Chain {
     saved_notes: SavedNotes,
     /// The newest block that the node has confirmed to a validator.
     confirmed: Option<(TrustedHeader, Bytes)>,
+    /// Whether it has ever confirmed one, even in a chain that has been given up.
+    has_confirmed: bool,
+    /// Whether the next heal may cross a gap in the links.
+    is_crossing: bool,
     /// The blocks that the store needs next: the one after its base, and the next to roll forward
     /// with.
     resumed_blocks: Vec<NextBlock>,
@@ -107,8 +110,11 @@ impl Chain {
         if let Some(equivocation) = validators.equivocation() {
             equivocations.add(equivocation);
         }
-        let standing =
-            Standing { root_interval: config.network.root_interval, ..Standing::default() };
+        let standing = Standing {
+            follows_source: config.network.validators.is_empty(),
+            given_up: config.give_up_block,
+            ..Standing::default()
+        };
         let known = Snapshot { equivocations, standing, ..Snapshot::new(headers, validators) };
         let witnesses = if config.network.validators.is_empty() {
             Witnesses::new(0, false)
@@ -127,6 +133,8 @@ impl Chain {
             questions: Questions::default(),
             saved_notes: SavedNotes::default(),
             confirmed: None,
+            has_confirmed: false,
+            is_crossing: false,
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
             unannounced: Vec::new(),
@@ -163,12 +171,12 @@ impl Chain {
 
     /// See [`ChainReader::is_abandoned`].
     pub(crate) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
-        self.known.is_abandoned(header, self.known.unix_ms)
+        self.known.is_abandoned(header)
     }
 
     /// See [`ChainReader::may_read`].
     pub(crate) fn may_read(&self, header: &TrustedHeader) -> bool {
-        self.known.may_read(header, self.known.unix_ms)
+        self.known.may_read(header)
     }
 
     /// Whether `header` is the last that the store was complete at.
@@ -178,11 +186,11 @@ impl Chain {
 
     /// The least number that the store may be taken to.
     pub(crate) fn floor(&self) -> u64 {
-        self.known.floor(self.known.unix_ms)
+        self.known.floor()
     }
 
-    /// Whether `header` would displace a fresh head without being fresh itself.
-    pub(crate) fn is_impossible(&self, header: &Header) -> bool {
+    /// See [`Headers::is_impossible`].
+    pub(super) fn is_impossible(&self, header: &Header) -> bool {
         self.headers().is_impossible(header, self.known.unix_ms)
     }
 
@@ -191,35 +199,21 @@ impl Chain {
         self.freshness.is_from_future(header, self.known.unix_ms)
     }
 
-    /// Whether `header` is a handover that a node refuses for its date, in the place of a block that we have. Validators
-    /// sign such a number again. It is a second history only if its heirs go on, and their headers have it fetched.
-    fn is_refused_handover(&self, header: &Header) -> bool {
+    /// Whether `header` is a handover from the future in the place of a block that we have. It is a proof once its date has come.
+    fn is_early_rival(&self, header: &Header) -> bool {
+        let validators = &self.known.validators;
         header.is_handover()
-            && (self.is_from_future(header) || self.is_long_before_its_parent(header))
-            && self
-                .base()
-                .and_then(|base| self.hash_at(header.number, base))
-                .is_some_and(|own| own != header.hash())
+            && self.is_from_future(header)
+            && (validators.conflicts_with_a_handover(header)
+                || (header.epoch == validators.newest_epoch() && header.number <= self.floor()
+                    && self.known.anchor().is_some_and(|anchor| anchor.epoch == header.epoch && **anchor != *header)))
     }
 
-    /// Whether `header` is dated earlier than its parent by more than clocks within the limit explain.
-    fn is_long_before_its_parent(&self, header: &Header) -> bool {
-        let parent = header.number.checked_sub(1).and_then(|number| self.headers().get(number));
-        parent.is_some_and(|parent| {
-            parent.hash() == header.parent
-                && header.timestamp_ms < parent.timestamp_ms
-                && self.freshness.are_far_apart(header, parent)
-        })
-    }
-
-    /// Whether validators have given `header` a time that no successor of `base` can have.
-    pub(crate) fn is_misdated(&self, header: &TrustedHeader, base: &Header) -> bool {
-        header.is_signed() && !self.has_time_after(header, base)
-    }
-
-    fn has_time_after(&self, header: &Header, base: &Header) -> bool {
-        self.freshness.admits(header, self.known.unix_ms)
-            || (base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
+    /// Whether the date of `header` would end all trust, were it the highest.
+    pub(crate) fn would_end_trust(&self, header: &TrustedHeader) -> bool {
+        let mut validators = self.known.validators.clone();
+        validators.record(header, self.known.unix_ms, self.freshness.0)
+            && matches!(validators.distrust(self.known.unix_ms), Some(Distrust::Expired(_)))
     }
 
     /// Whether the signers of `header` are those who were to sign after `parent`.
@@ -230,13 +224,7 @@ impl Chain {
     /// Whether [`Self::insert`] would refuse `header` for what is known of its validators. This changes nothing.
     pub(crate) fn would_distrust(&self, header: &TrustedHeader) -> bool {
         !self.known.validators.clone().record(header, self.known.unix_ms, self.freshness.0)
-            && !self.is_parent_below_fresh_head(header)
-    }
-
-    /// Whether the epoch of `header` is known to have ended at its number.
-    pub(crate) fn has_handover_at(&self, header: &Header) -> bool {
-        let end = self.known.validators.handovers_from(header.epoch).first();
-        end.is_some_and(|end| end.number == header.number)
+            && !self.is_linked_below_heirs(header)
     }
 
     /// The epoch of block `number`, or an earlier one if the headers before it are not all known.
@@ -262,8 +250,6 @@ impl Chain {
     pub(crate) fn set_time(&mut self, clock: &Clock) {
         self.known.unix_ms = clock.unix_ms();
         self.witnesses.set_time(clock);
-        let standing = &mut self.known.standing;
-        standing.base_since_ms = standing.base_since_ms.min(self.known.unix_ms);
         self.reader.publish_time(self.known.unix_ms);
         self.count_saved_conflict();
     }
@@ -290,10 +276,7 @@ impl Chain {
         let Snapshot { headers, validators, equivocations, unix_ms, .. } = &self.known;
         let header = &signed.header;
         let is_news = headers.is_news(header, *unix_ms) || self.may_show_two_chains(header);
-        if self.is_refused_handover(header) {
-            return Ok(());
-        }
-        if !is_news || equivocations.contains(header) {
+        if !is_news || self.is_early_rival(header) || equivocations.contains(header) {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
@@ -310,7 +293,9 @@ impl Chain {
 
     /// Takes in a header that a peer, a validator or the root source offers as new.
     pub(crate) fn insert(&mut self, header: TrustedHeader) {
-        self.insert_header(header, Source::News);
+        if !self.is_early_rival(&header) {
+            self.insert_header(header, Source::News);
+        }
     }
 
     /// Takes in a header that we asked for or have applied, and its block unless that is empty.
@@ -320,8 +305,8 @@ impl Chain {
             self.blocks.insert_awaited(header);
         } else if is_trusted {
             self.blocks.insert(header, block);
-        } else if self.is_early(&header) {
-            self.blocks.insert_early(header, block);
+        } else if let Some(end) = self.known.validators.handovers_from(header.epoch).first() {
+            self.want_link(header.block_ref(), end.block_ref());
         }
     }
 
@@ -332,7 +317,7 @@ impl Chain {
         }
     }
 
-    /// Returns whether the header is trusted and its time is possible.
+    /// Returns whether the header is trusted, and may be in the chain.
     fn insert_header(&mut self, header: TrustedHeader, source: Source) -> bool {
         let unix_ms = self.known.unix_ms;
         self.on_heard(&header);
@@ -341,16 +326,14 @@ impl Chain {
             self.note_link(&header);
         }
         if !header.is_signed() {
-            let standing = &mut self.known.standing;
-            standing.source_reached = standing.source_reached.max(header.number);
             self.known.headers.insert_vouched(header);
             if let Some(oldest) = self.headers().window().next() {
                 self.blocks.retire_list_before(oldest);
             }
             self.blocks.retain(|header| self.headers().contains(header));
-        } else if is_sound && (source == Source::Past || !self.is_rival_of_awaited(&header)) {
+        } else if is_sound {
             if source == Source::News {
-                self.known.headers.drop_impossible(&header, unix_ms);
+                self.known.headers.drop_impossible(&header, self.floor(), unix_ms);
             }
             let parent = self.blocks.parent_of(&header);
             self.known.headers.insert_signed(header, unix_ms);
@@ -358,47 +341,46 @@ impl Chain {
             if let Some(parent) = parent {
                 self.known.headers.insert_signed(parent, unix_ms);
             }
-            self.blocks.retain(|header| {
-                // While it is fresh, the chain may yet go on from it.
-                let has_lost =
-                    !self.freshness.admits(header, unix_ms) && self.is_applied_loser(header);
-                !has_lost && !self.is_abandoned(header) && !self.is_impossible(header)
-            });
-            self.report_going_back();
+            self.blocks.retain(|header| !self.is_abandoned(header) && !self.is_impossible(header));
         }
         self.reader.publish(self.known.clone());
         is_sound
     }
 
-    /// Notes what a signed header shows of the validators, and returns whether it may be kept.
+    /// Notes what a signed header shows of the validators and of a second chain, and returns whether it may be kept.
     fn admit(&mut self, header: &TrustedHeader) -> bool {
+        // A handover of a second chain must not appoint anybody.
+        if self.signers(header).is_some() && !self.known.validators.conflicts_with_a_handover(header) {
+            self.check_against_anchor(header);
+        }
         let epoch = self.known.validators.newest_epoch();
         let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0)
-            || self.is_parent_below_fresh_head(header);
+            || self.is_linked_below_heirs(header);
         if self.known.validators.newest_epoch() > epoch {
             self.check_against_handovers();
             self.review_base();
         } else if matches!(self.known.standing.base, Some((_, Verdict::Unknown))) {
             self.review_base();
         }
-        let is_trusted = is_trusted && !self.stop_at_second_chain(header);
         match self.known.validators.equivocation().cloned() {
             Some(equivocation) => self.on_equivocation(equivocation),
-            None if is_trusted => self.check_for_equivocation(header),
+            None if is_trusted => {
+                self.check_for_equivocation(header);
+                self.note_if_top(header);
+            }
             None => {}
         }
-        is_trusted && !self.is_impossible(header)
+        is_trusted && !self.is_impossible(header) && !self.is_off_chain(header)
     }
 
-    /// Whether a known header names this one as its parent, and the chain has gone on to a fresh head. It is then
-    /// in the chain, even if a misdated handover makes it seem that its validators had retired by its time.
-    fn is_parent_below_fresh_head(&self, header: &TrustedHeader) -> bool {
-        let Snapshot { headers, validators, unix_ms, .. } = &self.known;
-        let child = header.number.checked_add(1).and_then(|number| headers.get(number));
-        child.is_some_and(|child| child.parent == header.hash())
-            && headers.fresh_head(*unix_ms).is_some_and(|head| head.epoch > header.epoch)
-            && validators.signers(header, *unix_ms).is_ok()
-            && !validators.conflicts_with_a_handover(header)
+    /// Whether parent hashes lead to `header` from the handover that ended its epoch. It is then in the chain, even if a
+    /// misdated handover makes it seem that its validators had retired by its time.
+    fn is_linked_below_heirs(&self, header: &TrustedHeader) -> bool {
+        let end = self.known.validators.handovers_from(header.epoch).first();
+        self.signers(header).is_some()
+            && end.is_some_and(|end| {
+                self.known.relate_to(header.block_ref(), end, end.hash()) == Relation::Ancestor
+            })
     }
 
     fn check_for_equivocation(&mut self, header: &TrustedHeader) {

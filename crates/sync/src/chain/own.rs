@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
@@ -30,23 +30,21 @@ impl Chain {
             resume.held.tip.as_ref().filter(|tip| !tip.is_signed()).map(|tip| tip.number),
             resume.held.position.progress().next_block.map(|next| next.number),
         ];
-        self.known.standing.base = None;
-        self.known.standing.base_since_ms = self.known.unix_ms;
-        if let Some(base) = resume.held.position.base() {
-            self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
+        let judged = |own: &TrustedHeader| (own.clone(), self.known.validators.verdict(own));
+        self.known.standing.base = resume.held.position.base().map(judged);
+        self.known.standing.lost = resume.lost.as_ref().map(judged);
+        let Standing { given_up, .. } = self.known.standing;
+        if self.known.standing.declared().next().is_some_and(|(it, _)| Some(it.hash()) == given_up) {
+            self.known.validators.forget_two_chains();
+            self.unannounced.clear();
         }
         self.resume_links(resume);
-        let judged = |lost: &TrustedHeader| (lost.clone(), self.known.validators.verdict(lost));
-        self.known.standing.lost = resume.lost.iter().map(judged).collect();
         self.recover_handovers(&resume.handovers);
-        let mut own = resume.lost.iter().chain(resume.submitted.as_ref().map(|it| &it.header));
-        let given_up = own.find(|it| self.known.validators.verdict(it) == Verdict::Contradicted);
-        self.known.standing.given_up = given_up.map(TrustedHeader::hash);
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
         }
-        if self.known.standing.declared().any(|it| vouched(it).is_some()) {
+        if self.own_headers().next().is_some() {
             self.saved_blocks.splice(..0, resume.applied_blocks.clone());
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
@@ -56,9 +54,11 @@ impl Chain {
         }
         self.restore_lost_blocks(next_blocks);
         self.resume_hearing(resume.notes.highest);
+        self.has_confirmed = resume.submitted.is_some();
+        // Who is trusted today has no say in what was confirmed.
         if let Some(Submitted { header, block }) = resume.submitted.clone()
-            && let Ok(header) =
-                self.known.validators.verify(header.signed().clone(), self.known.unix_ms)
+            && !self.known.is_released(&header)
+            && header.number <= self.floor()
             && (block.is_empty() || header.names_block(&block))
         {
             self.on_confirmed(header, block);
@@ -91,33 +91,29 @@ impl Chain {
             Some(known) if known == header => Verdict::Vouched,
             _ => self.known.validators.verdict(header),
         };
-        let is_regained =
-            self.known.standing.declared().any(|(own, _)| own.hash() == header.hash());
-        if header.number >= self.known.lost_number(self.known.unix_ms) {
-            self.known.standing.lost.clear();
-        }
         self.note_skip(header);
-        let follows_base = self.base().is_some_and(|base| base.hash() == header.parent);
-        if !follows_base && !is_regained && !self.known.knows_parent_of(header) {
-            self.known.standing.unlinked = Some(header.hash());
+        // The store gives up the record of a confirmed block together with its anchor.
+        if self.released_anchor().is_some() && self.base().is_none_or(|it| it.hash() != header.parent) {
+            self.confirmed = None;
         }
-        self.known.standing.left = None;
+        let lost = self.known.standing.lost.take();
+        self.known.standing.lost =
+            lost.filter(|(lost, _)| header.number < lost.number && !self.known.is_released(lost));
         self.known.standing.base = Some((header.clone(), verdict));
-        self.known.standing.base_since_ms = self.known.unix_ms;
+        self.is_crossing = false;
+        // Heals go to known headers, so a rival that was only heard of first must not keep its place.
+        if let Some(base) = self.vouched_base() {
+            self.known.headers.put_first(&base);
+        }
         self.reader.publish(self.known.clone());
     }
 
     /// Notes that a validator is told, or was before a restart, that its block is durable here.
     pub(crate) fn on_confirmed(&mut self, header: TrustedHeader, block: Bytes) {
-        if header.number < self.known.standing.confirmed {
+        if self.has_confirmed_after(&header) {
             return;
         }
-        self.known.standing.confirmed = header.number;
-        // Heals go to known headers, so a conflicting header that was only heard of first must not keep its place.
-        if self.vouched_base().is_some_and(|base| base.hash() == header.hash()) {
-            self.known.headers.put_first(&header, self.known.unix_ms);
-            self.reader.publish(self.known.clone());
-        }
+        self.has_confirmed = true;
         // The store may have it with another two thirds of the signatures.
         let known = self.headers().get(header.number).map(TrustedHeader::hash);
         if known == Some(header.hash()) && !block.is_empty() {
@@ -127,7 +123,7 @@ impl Chain {
     }
 
     /// Whether `header` is that of the newest such block. A header that was saved without its block
-    /// does not count: it may only have won against a confirmed one.
+    /// does not count: it may only have taken the place of a confirmed one.
     pub(crate) fn is_last_confirmed(&self, header: &TrustedHeader) -> bool {
         let last = self.confirmed.as_ref().filter(|(_, block)| !block.is_empty());
         last.is_some_and(|(last, _)| last.hash() == header.hash())
@@ -135,12 +131,12 @@ impl Chain {
 
     /// The number of the newest such block, or zero.
     pub(crate) fn confirmed_number(&self) -> u64 {
-        self.known.standing.confirmed
+        self.confirmed.as_ref().map_or(0, |(header, _)| header.number)
     }
 
     /// Whether `header` is before the newest such block.
     pub(crate) fn has_confirmed_after(&self, header: &TrustedHeader) -> bool {
-        header.number < self.known.standing.confirmed
+        header.number < self.confirmed_number()
     }
 
     /// Judges the declared headers again, since more is known of the validators.
@@ -162,7 +158,7 @@ impl Chain {
 
     /// The headers that damage has cost the store, as far as the network file vouches for them.
     pub(super) fn vouched_lost(&self) -> impl Iterator<Item = TrustedHeader> {
-        self.known.standing.lost.iter().filter_map(vouched)
+        self.known.standing.lost.iter().filter_map(vouched).filter(|it| !self.is_abandoned(it))
     }
 
     /// The same, and the base. The store has been at these, so it may get back to one whoever is trusted today.
@@ -170,25 +166,20 @@ impl Chain {
         self.known.standing.declared().filter_map(vouched).filter(|it| !self.is_abandoned(it))
     }
 
-    /// The hash of a header that the store had declared or confirmed, and that the network file contradicts.
-    pub(crate) fn given_up_lost(&self) -> Option<B256> {
-        self.known.standing.given_up
-    }
-
     pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {
-        self.known.standing.base.as_ref().and_then(vouched)
+        self.known.standing.base.as_ref().and_then(vouched).filter(|it| !self.is_abandoned(it))
     }
 
     /// Takes in those of them that are missing. One that was stale beside a fresh head comes back
     /// when that head is stale too.
     pub(crate) fn restore_own_headers(&mut self) {
-        let declared = Vec::from_iter(self.known.standing.declared().filter_map(vouched));
+        let declared = Vec::from_iter(self.own_headers());
         let declared = declared.into_iter().map(|header| (header, Bytes::new()));
         for (header, block) in self.confirmed.clone().into_iter().chain(declared) {
             let is_missing = self.headers().get(header.number).is_none()
                 && header.number >= self.headers().oldest_number();
             if is_missing
-                && !self.known.standing.has_left(&header)
+                && !self.is_abandoned(&header)
                 && !self.is_impossible(&header)
                 && self.known.validators.signers(&header, self.known.unix_ms).is_ok()
             {
@@ -232,7 +223,7 @@ impl Chain {
     fn restore_block(&mut self, SavedBlock { signed, block }: SavedBlock) {
         if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
             && header.names_block(&block)
-            && !self.is_applied_loser(&header)
+            && !self.is_abandoned(&header)
         {
             self.insert_own(header, block);
         }
@@ -255,13 +246,6 @@ impl Chain {
                 }
             }
         }
-    }
-
-    /// Whether the store has applied the block of `header`, and the next header names another parent.
-    pub(super) fn is_applied_loser(&self, header: &TrustedHeader) -> bool {
-        let child = header.number.checked_add(1).and_then(|number| self.headers().get(number));
-        child.is_some_and(|child| child.parent != header.hash())
-            && self.vouched_base().is_some_and(|base| header.number <= base.number)
     }
 
     pub(crate) fn insert_own(&mut self, header: TrustedHeader, block: Bytes) {
@@ -299,7 +283,7 @@ fn vouched((header, verdict): &(TrustedHeader, Verdict)) -> Option<TrustedHeader
 /// How many of the saved blocks need not wait for any peer: those that the store had applied
 /// before it was damaged, and those that go on from there, or from its base.
 fn count_next_blocks(resume: &Resume) -> usize {
-    let Some(last) = resume.lost.first().or(resume.held.position.base()) else { return 0 };
+    let Some(last) = resume.lost.as_ref().or(resume.held.position.base()) else { return 0 };
     let mut count = resume.saved_blocks.partition_point(|saved| saved.number() <= last.number);
     let mut hash = last.hash();
     while let Some(next) = resume.saved_blocks.get(count)

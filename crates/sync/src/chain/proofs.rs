@@ -1,9 +1,13 @@
 //! Finding, keeping and passing on the proof that validators have signed two chains.
 //!
+//! A header that conflicts with the node's anchor *halts* the node, unless it is only a rival: it has the parent of one
+//! of the node's own blocks, has no signed child, and neither of the two is a handover. A halted node keeps its blocks,
+//! and reads and confirms nothing until a person has chosen. The proof is saved with the history of validators.
+//!
 //! A proof that stops this node's reads is shown to every peer, whenever that connects, and a proof
-//! that a peer shows counts however old its headers are.
+//! that a peer shows counts however old its headers are. A header that is dated in the future is not trusted as one yet.
 
-use larkspur_chain::{Equivocation, Header, TrustedHeader};
+use larkspur_chain::{BlockRef, Equivocation, Header, Relation, TrustedHeader};
 
 use super::Chain;
 
@@ -30,45 +34,29 @@ impl Chain {
         }
     }
 
-    /// Counts a refused header for the number of our `own`, and does no more about it.
-    pub(crate) fn report_rival(&mut self, own: Option<TrustedHeader>, second: TrustedHeader) {
-        if let Some(first) = own.or_else(|| self.headers().get(second.number).cloned()) {
-            self.known.equivocations.report(&Equivocation { first, second });
+    /// Whether it has a proof of two chains.
+    pub(crate) fn is_halted(&self) -> bool {
+        self.known.validators.equivocation().is_some()
+    }
+
+    /// Halts if the trusted `header` shows a second chain. The history of validators finds the rivals of handovers.
+    pub(crate) fn check_against_anchor(&mut self, header: &TrustedHeader) {
+        let Some(anchor) = self.known.anchor().cloned() else { return };
+        let is_second_chain = |parent| {
+            self.known.relate_to(parent, &anchor, anchor.hash()) == Relation::Conflict
+        };
+        if !self.is_halted()
+            && !self.is_from_future(header)
+            && self.known.relate_to_anchor(header) == Some(Relation::Conflict)
+            && (header.number > anchor.number
+                || header.is_handover()
+                || header.parent_ref().is_some_and(is_second_chain))
+        {
+            let proof = Equivocation { first: anchor, second: header.clone() };
+            self.known.validators.record_two_chains(proof.clone());
+            self.on_equivocation(proof);
             self.reader.publish(self.known.clone());
         }
-    }
-
-    /// Counts it once if the validators have gone back to before the base. Only dates show that, so it is no proof for peers.
-    pub(super) fn report_going_back(&mut self) {
-        let Some(pair) = self.known.gone_back() else { return };
-        let is_other = |seen: &Equivocation| seen.first != pair.first;
-        if self.known.equivocations.latest().is_none_or(is_other) {
-            self.known.equivocations.report(&pair);
-        }
-        if self.known.standing.gone_back.as_ref().is_none_or(is_other) {
-            self.known.standing.gone_back = Some(pair);
-        }
-    }
-
-    /// Ends all trust if validators who were seen to go back have since signed `header` in the place of the base.
-    /// To follow them would erase confirmed blocks, so a person must choose. Returns whether they have.
-    pub(super) fn stop_at_second_chain(&mut self, header: &TrustedHeader) -> bool {
-        let is_replaced = |Equivocation { first: base, second: seen }: &Equivocation| {
-            self.is_base(base)
-                && header.number >= base.number
-                && header.contradicts(base)
-                // A child of the base's parent is of the first chain, and may have been refused for its date.
-                && header.parent != base.parent
-                && header.timestamp_ms >= seen.timestamp_ms
-                && !self.is_from_future(header)
-        };
-        let gone_back = self.known.standing.gone_back.clone().filter(is_replaced);
-        let Some(Equivocation { first, .. }) = gone_back else { return false };
-        let is_kept = |it: &TrustedHeader| it.number < first.number || it.hash() == first.hash();
-        self.known.headers.retain(is_kept);
-        self.blocks.retain(is_kept);
-        self.known.validators.record_two_chains(Equivocation { first, second: header.clone() });
-        true
     }
 
     /// Counts the conflicting headers that an earlier run has saved, if they are still fresh.
@@ -86,7 +74,14 @@ impl Chain {
         let ends_our_epoch = header.is_handover()
             && header.epoch == validators.newest_epoch()
             && head.is_some_and(|head| header.number < head.number);
+        let block = BlockRef { number: header.number, hash: header.hash() };
+        let is_below_window = header.number < self.headers().oldest_number();
+        let conflicts_with = |anchor: &TrustedHeader| {
+            self.known.relate_to(block, anchor, anchor.hash()) == Relation::Conflict
+        };
         ends_our_epoch
+            || self.is_above_top(header)
+            || (is_below_window && self.known.anchor().is_some_and(conflicts_with))
             || header.epoch > validators.newest_epoch()
             || validators.conflicts_with_a_handover(header)
     }

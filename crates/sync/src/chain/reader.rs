@@ -274,9 +274,9 @@ impl ChainReader {
     }
 
     /// The highest number that the store has been at, if it may have applied the block of `header` on the way.
-    pub fn passed(&self, header: &Header, unix_ms: u64) -> Option<u64> {
+    pub fn passed(&self, header: &Header) -> Option<u64> {
         let known = self.snapshot.read();
-        let floor = known.floor(unix_ms);
+        let floor = known.floor();
         let mut declared = known.standing.declared();
         let own = declared.find_map(|(declared, _)| known.hash_at(header.number, declared));
         (header.number <= floor && own.is_none_or(|own| own == header.hash())).then_some(floor)
@@ -317,24 +317,16 @@ impl ChainReader {
 
     /// Whether the chain has left `header` behind. The store may still hold its root, but nothing
     /// may be read from it.
-    pub fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        self.snapshot.read().is_abandoned(header, unix_ms)
+    pub fn is_abandoned(&self, header: &TrustedHeader) -> bool {
+        self.snapshot.read().is_abandoned(header)
     }
 
     /// Whether the store's newest root may be read: the network file or the root source vouches for
     /// it, the chain has not left it behind, and no later block has been confirmed.
-    pub fn may_read(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        self.snapshot.read().may_read(header, unix_ms)
+    pub fn may_read(&self, header: &TrustedHeader) -> bool {
+        self.snapshot.read().may_read(header)
     }
 
-    /// The numbers of the root source's head and of the store's base, if the source has never got that far
-    /// since the start, and has not left that block's branch.
-    pub fn source_behind_disk(&self, unix_ms: u64) -> Option<(u64, u64)> {
-        let known = self.snapshot.read();
-        let head = known.headers.newest().filter(|head| head.is_from_root_source())?;
-        let floor = known.floor(unix_ms);
-        (known.standing.source_reached < floor).then_some((head.number, floor))
-    }
 }
 
 #[cfg(test)]
@@ -392,16 +384,11 @@ mod tests {
     fn a_header_of_validators_who_do_not_follow_from_the_file_is_never_read() {
         let chain = chain();
         let reader = reader(&chain[..4]);
-        assert!(chain.iter().all(|header| !reader.is_abandoned(header, 0)));
-        for number in [2, 3] {
-            let header = Header { number, epoch: 1, ..Header::default() };
-            let ruled_out = TrustedHeader::vouched(header, header.hash());
-            assert!(reader.is_abandoned(&ruled_out, 0), "{number}");
-        }
-        // Above the head a later epoch may be one that is not known yet. It is kept, and is not read.
+        assert!(chain.iter().all(|header| !reader.is_abandoned(header)));
+        // A later epoch may be one that is not known yet. It is kept, and is not read.
         let header = Header { number: 4, epoch: 1, ..Header::default() };
         let unknown = TrustedHeader::vouched(header, header.hash());
-        assert!(!reader.is_abandoned(&unknown, 0) && !reader.may_read(&unknown, 0));
+        assert!(!reader.is_abandoned(&unknown) && !reader.may_read(&unknown));
     }
 
     #[test]

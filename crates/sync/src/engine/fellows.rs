@@ -36,7 +36,7 @@ impl Engine {
     /// Leaves the newest block to the nearest peers for a while, unless we are behind.
     pub(super) fn prefer_nearest(&mut self) {
         let Some(syncer) = &self.syncer else { return };
-        let has_come = |number| self.chain.blocks().has_come(number);
+        let has_come = |number| self.chain.blocks().contains(number);
         let lacking = syncer.wanted_blocks().find(|number| !has_come(*number));
         let header = self.chain.headers().newest().filter(|it| Some(it.number) == lacking);
         let awaiting = Awaiting {

@@ -35,7 +35,7 @@ impl Engine {
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
         let mut writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
         for write in &mut writes {
-            write.given_up = self.chain.given_up_lost();
+            write.given_up = self.chain.released_anchor();
         }
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
         for (_, peer) in self.peers.iter_mut() {

@@ -50,7 +50,7 @@ impl WaitingBlocks {
     }
 
     pub(crate) fn on_block(&mut self, number: u64, now: Duration) {
-        if !self.blocks.has_come(number) {
+        if !self.blocks.contains(number) {
             self.unsaved.insert(number, now);
         }
     }

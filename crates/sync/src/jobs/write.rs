@@ -15,7 +15,7 @@ use crate::held::Held;
 #[derive(Debug)]
 pub struct Write {
     pub(crate) change: Change,
-    /// The hash of a header that damage has cost the store, and that the network has since given up.
+    /// The hash of the store's highest header, if a person or the root source has given that up.
     pub(crate) given_up: Option<B256>,
 }
 
@@ -148,6 +148,7 @@ impl Write {
 
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
+        store.allow_giving_up(self.given_up);
         let outcome = match self.change {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),
             Change::Healed(spans, pivot) => {
@@ -194,13 +195,6 @@ impl Write {
                 Outcome::Saved
             }
         };
-        if let (
-            Some(lost),
-            Outcome::Declared | Outcome::Rewound(_) | Outcome::Applied(Applied::Checked),
-        ) = (self.given_up, &outcome)
-        {
-            store.give_up_lost(lost)?;
-        }
         Ok(WriteResult { outcome, held: Held::of(store) })
     }
 }

@@ -12,7 +12,7 @@ use larkspur_chain::TrustedHeader;
 use super::Context;
 use super::blackouts::Blackouts;
 use super::patience::{Lag, Patience, SHORT_PATIENCE};
-use crate::chain::Blocks;
+use crate::chain::{Blocks, Chain};
 use crate::config::Config;
 use crate::peers::Peer;
 
@@ -90,9 +90,9 @@ impl Follower {
     fn lag(&self, Context { chain, now, .. }: Context<'_>) -> Option<Lag> {
         let tip = self.tip.as_ref()?;
         let newest = chain.headers().newest()?;
-        // While no root is fresh, a misdated header can be the newest. If every node left its base
-        // for that one, none could take the chain's next block.
-        let is_behind = newest.number > tip.number && !chain.is_misdated(newest, tip);
+        // If every node left its base for a header from the future, none could take the chain's next block.
+        let is_trusted = !chain.is_from_future(newest) || !newest.is_signed() || chain.blocks().contains(tip.number.saturating_add(1));
+        let is_behind = newest.number > tip.number && is_trusted;
         is_behind.then(|| Lag {
             tip: tip.number,
             newest: newest.number,
@@ -133,14 +133,15 @@ impl Follower {
     /// not hold the roots that it `may_skip`.
     pub(super) fn next_blocks(
         &self,
-        blocks: &Blocks,
+        chain: &Chain,
         may_skip: impl Fn(&TrustedHeader) -> bool,
     ) -> Option<Vec<(TrustedHeader, Bytes)>> {
         let head = self.tip.as_ref()?;
         if self.bad_block_after == Some(head.number) {
             return None;
         }
-        let mut run = blocks.run(head.number.checked_add(1)?, usize::MAX, self.merged_bytes);
+        let run = chain.blocks().run(head.number.checked_add(1)?, usize::MAX, self.merged_bytes);
+        let mut run = chain.blocks_to_apply(head, run);
         if self.caught_up {
             run.truncate(run.iter().take_while(|(header, _)| may_skip(header)).count() + 1);
         }

@@ -64,6 +64,8 @@ pub(super) struct PivotSelector {
     old_head_since: Option<Duration>,
     /// Whether anything that the choice rests on has changed.
     needs_review: bool,
+    /// How many headers there were to choose from at the last review. Links that arrive add to them.
+    targets: usize,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
     is_fallback: bool,
     /// The last [`PivotInputs::rolled_to`], and since when that has been known, in Unix time.
@@ -119,6 +121,7 @@ impl PivotSelector {
             window: network.root_interval * network.retained_roots,
             old_head_since: None,
             needs_review: true,
+            targets: 0,
             is_fallback: false,
             rolled_to: None,
             waits: Waits::default(),
@@ -155,6 +158,8 @@ impl PivotSelector {
             }
             self.needs_recent_head = false;
         }
+        let targets = inputs.headers.len();
+        self.needs_review |= std::mem::replace(&mut self.targets, targets) != targets;
         if !std::mem::take(&mut self.needs_review) && inputs.pivot.is_some() {
             return inputs.pivot;
         }

@@ -53,12 +53,12 @@ pub enum Rejection {
     /// Another signed header, with this hash, has its number.
     #[error("the validators have already signed another header for that number, {0}")]
     Equivocation(B256),
-    /// The header is above a fresh one, and is not fresh.
-    #[error("its timestamp is impossible: it is far from now, and its parent's is not")]
+    /// The header is dated over a trust period ago, so no node would trust a later one.
+    #[error("its timestamp is over a trust period ago: check the clocks of this node and of its maker")]
     ImpossibleTime,
-    /// The header is dated later than any fresh one can be.
-    #[error("its timestamp is in the future: check the clocks of this node and of its maker")]
-    FromFuture,
+    /// The node has a proof of two chains.
+    #[error("this node has halted, since the validators have signed two chains: see `larkspur status`")]
+    Halted,
     /// The store is at this number, which is the block's or a later one. It has healed past the block,
     /// applied it together with others, or no longer knows.
     #[error(
@@ -141,10 +141,6 @@ impl Submission {
         Self { own_header: chain.saved_in_place_of(&self.header), ..self }
     }
 
-    pub(crate) fn header(&self) -> &TrustedHeader {
-        &self.header
-    }
-
     fn question(&self) -> Question {
         Question { number: self.header.number, parent: self.header.parent, serial: self.serial }
     }
@@ -170,31 +166,19 @@ impl Submission {
         let base = target.base.number;
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
         match chain.catch_up() {
-            CatchUp::Behind(number)
-                if !may_wait
-                    && chain.is_below_saved_handover()
-                    && !chain.is_shown(&self.header)
-                    && !chain.may_be_replayed(&self.header) =>
-            {
-                Vote::Refuse(Rejection::Behind(number))
-            }
             _ if target.has_base && chain.lacks_word_for(&self.header) => unheard,
             _ if chain.is_shown(&self.header) => Vote::Write,
             CatchUp::CaughtUp if !chain.lacks_an_answer(question, may_wait) => Vote::Write,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
-            CatchUp::NotHeard if !target.has_base && chain.may_be_replayed(&self.header) => {
-                Vote::Write
-            }
+            CatchUp::NotHeard | CatchUp::Behind(_) if !target.has_base => Vote::Write,
             CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
             CatchUp::Behind(number) => {
-                // A peer's header of that number settles it better than a date does.
-                let may_hear_soon = is_coming
+                                let may_hear_soon = is_coming
+                    || chain.awaits_link(&self.header)
                     || chain.expects_an_answer(question)
                     || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
                 if may_wait && may_hear_soon {
                     Vote::Ask
-                } else if chain.may_be_replayed(&self.header) {
-                    Vote::Write
                 } else {
                     Vote::Refuse(Rejection::Behind(number))
                 }
@@ -213,13 +197,6 @@ impl Submission {
                 chain.insert_block(self.header.clone(), self.block.clone());
                 chain.on_confirmed(self.header, self.block);
             }
-            // Validators sign the number of a refused block again, and may still be sending the first. One block that
-            // no node need have applied is no second history, and must not halt the network.
-            Err(Rejection::Equivocation(_))
-                if self.header.is_handover() || chain.has_handover_at(&self.header) =>
-            {
-                chain.report_rival(self.own_header, self.header)
-            }
             Err(Rejection::Equivocation(_)) => {
                 if let Some(own) = self.own_header {
                     chain.insert_own(own, Bytes::new());
@@ -232,7 +209,6 @@ impl Submission {
             }
             Err(Rejection::MissingParent(_)) => chain.on_parent_missing(&self.header),
             Err(Rejection::WrongParent(_)) => chain.on_other_parent(&self.header),
-            Err(Rejection::Behind(_) | Rejection::NotHeard(_)) => chain.on_barred(&self.header),
             Err(Rejection::WrongRoot) => chain.on_wrong_root(&self.header),
             // The store has been declared at it, so the node must know that somebody else has it.
             Err(Rejection::Unchecked(_) | Rejection::Passed(_)) if chain.is_base(&self.header) => {
@@ -250,18 +226,19 @@ impl Submission {
         let number = self.header.number;
         let base = target.base;
         let known = chain.headers().get(number).filter(|known| known.is_signed());
+        let known = known.filter(|_| !chain.is_shown(header));
         let known = chain.hash_at(number, base).or(known.map(TrustedHeader::hash));
         let parent = target.parent_of(header);
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
+            _ if chain.is_halted() => Rejection::Halted,
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
             Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
             _ if number <= base.number && !target.has_base => Rejection::NoState,
             _ if target.has_checked(header, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
-            _ if parent.is_some() && chain.is_impossible(header) => Rejection::ImpossibleTime,
-            _ if chain.is_from_future(header) => Rejection::FromFuture,
+            _ if parent.is_some() && chain.would_end_trust(header) => Rejection::ImpossibleTime,
             _ if !chain.is_by_successors(header, parent?) || chain.would_distrust(header) => {
                 Rejection::OutOfOffice
             }
@@ -401,11 +378,8 @@ impl Submissions {
         self.waiting.sort_by_key(|(submission, _)| submission.header.number);
         for (submission, came) in std::mem::take(&mut self.waiting) {
             let Some(target) = &target else {
-                if chain.has_left_base() && now < came + PARENT_WAIT {
-                    self.waiting.push((submission, came));
-                } else {
-                    self.finished.push((submission, Err(Rejection::NoState)));
-                }
+                let rejection = if chain.is_halted() { Rejection::Halted } else { Rejection::NoState };
+                self.finished.push((submission, Err(rejection)));
                 continue;
             };
             let is_next = target.parent_of(&submission.header).is_some();

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::chain::Chain;
+use crate::chain::{Chain, Headers};
 use crate::peers::{PATIENCE, Peers};
 use crate::task::Pivot;
 
@@ -38,6 +38,8 @@ pub(super) struct Candidates<'a> {
     /// That root, if its accounts owe storage or code and nothing of a later one has been written. A block that
     /// changes such storage leaves its account wrong, and the right one may then be on no node.
     pub owed: Option<Pivot>,
+    /// The headers that a heal may go toward.
+    pub headers: &'a Headers,
     pub chain: &'a Chain,
     pub peers: &'a Peers,
 }
@@ -50,7 +52,7 @@ impl Candidates<'_> {
     }
 
     fn list(&self) -> BTreeSet<Pivot> {
-        let headers = self.chain.headers();
+        let headers = self.headers;
         let answering = || self.peers.all().filter(|peer| peer.holdings().answers_by_hash());
         let stored = answering().filter_map(|it| headers.get(*it.holdings().stored_roots()?.end()));
         let mut pivots = BTreeSet::from_iter(stored.map(Pivot::of));

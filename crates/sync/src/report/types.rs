@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{TrustedHeader, Untrusted};
+use larkspur_chain::{BlockRef, TrustedHeader, Untrusted};
 use larkspur_wire::{PeerId, Reputation};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Report {
     pub rejected_header: Option<Untrusted>,
     /// How many peers have sent a header by validators whose handover we have not seen.
     pub unknown_validators: usize,
+    /// The node's own highest block, if it has confirmed blocks and no peer links that one to the fresh head.
+    pub unlinked_anchor: Option<BlockRef>,
     /// How long ago a peer last sent something that verified or a fair part of a long reply, or else the engine started.
     pub served_ago: Duration,
     /// Whether a long reply with state is arriving, which no counter shows until it ends.

@@ -376,7 +376,7 @@ fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_conflicting_header_th
     joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
     joiner.disconnect(5);
     meet_peer_at(&mut joiner, &mut chain, 1);
-    assert!(!joiner.engine.chain().may_read(&confirmed, joiner.unix_ms));
+    assert!(!joiner.engine.chain().may_read(&confirmed));
     assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
     assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Passed(2)));
     chain.blocks[3] = Block::default().encode();

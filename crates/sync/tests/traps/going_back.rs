@@ -183,11 +183,11 @@ fn known_issue_a_handover_in_the_second_chain_does_not_cost_a_follower_its_block
     joiner.crash();
     (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
     let last = go_back(&mut joiner, &mut chain, |_| {});
-    assert!(!joiner.engine.chain().is_abandoned(&last, joiner.unix_ms));
+    assert!(!joiner.engine.chain().is_abandoned(&last));
     let heirs = vec![address_of(&chain.validator)];
     let signed = SignedHeader::sign_handover(*chain.headers[3], heirs, &[chain.validator]);
     hear_of(&mut joiner, &chain, &chain.network.trust(signed).unwrap());
-    assert!(joiner.engine.chain().is_abandoned(&last, joiner.unix_ms));
+    assert!(joiner.engine.chain().is_abandoned(&last));
 }
 
 /// The first chain's head is dated before its base, and so counts as misdated.

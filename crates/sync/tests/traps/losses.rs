@@ -99,7 +99,7 @@ fn assert_does_not_go_back(
 ) {
     (0..2).for_each(|peer| joiner.disconnect(peer));
     lose_the_end_of_the_log(joiner, kept);
-    assert_eq!(joiner.store().lost_block(), Ok(Some(confirmed)));
+    assert_eq!(joiner.store().lost_base().map(|it| it.number), Some(confirmed));
     meet_peer_at(joiner, chain, 0);
     assert!(joiner.synced_at().is_none_or(|synced| synced.number >= confirmed));
 }
@@ -152,7 +152,7 @@ fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_
     (1..=2).for_each(|number| lose_saved_block(&joiner, &chain.headers[number]));
     assert_does_not_go_back(&mut joiner, &mut chain, &kept, 3);
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-    assert_eq!(joiner.store().lost_block(), Ok(Some(3)));
+    assert_eq!(joiner.store().lost_base().map(|it| it.number), Some(3));
 
     joiner.disconnect(5);
     joiner.crash();

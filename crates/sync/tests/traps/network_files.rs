@@ -103,7 +103,7 @@ fn a_root_that_only_another_files_validators_signed_is_neither_read_nor_announce
         joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&real));
         assert_eq!(joiner.engine.chain().equivocations().count(), 0);
         assert!(joiner.announced.iter().all(|(_, header)| *header == *real));
-        assert_eq!(joiner.store().lost_block(), Ok(None));
+        assert_eq!(joiner.store().lost_base(), None);
         assert!(!joiner.has_judged(Reputation::Liar));
     }
 }

@@ -168,29 +168,6 @@ fn a_source_that_falls_back_to_an_old_block_stops_reads_and_costs_no_state() {
 }
 
 #[test]
-fn a_source_is_behind_the_disk_only_if_it_has_not_got_that_far_since_the_start() {
-    let chain = chain();
-    let [a5, a3, b3] =
-        [(0xa5, 0xa4, 5), (0xa3, 0xa2, 3), (0xb3, 0xa2, 3)].map(|(name, parent, state)| {
-            let header = block(&chain, name, parent, state);
-            TrustedHeader::vouched_with(
-                *header,
-                header.hash(),
-                Some("{}".as_bytes().to_vec().into()),
-            )
-        });
-    let behind = |joiner: &Joiner| joiner.engine.chain().source_behind_disk(joiner.unix_ms);
-    let mut joiner = at_a1(&chain);
-    reach(&mut joiner, &chain, &a5);
-    joiner.unix_ms = 200_000;
-    tell(&mut joiner, &chain, &b3);
-    assert_eq!(behind(&joiner), None);
-    joiner.crash();
-    tell(&mut joiner, &chain, &a3);
-    assert_eq!(behind(&joiner), Some((3, 5)));
-}
-
-#[test]
 fn a_node_that_restarts_beside_a_source_that_lags_keeps_its_state() {
     let chain = chain();
     let (a5, a3) = (block(&chain, 0xa5, 0xa4, 5), block(&chain, 0xa3, 0xa2, 3));

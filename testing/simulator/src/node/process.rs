@@ -261,7 +261,7 @@ impl Process {
             },
             (Thread::Writer, Some(opening)) => match opening.writes.pop_front() {
                 Some(write) => {
-                    self.trust.save_before_write(self.engine.chain());
+                    self.supervisor.save_handovers(&self.trust, self.engine.chain());
                     self.supervisor.write(write, || true);
                 }
                 None => return self.supervisor.maintain(),

@@ -182,7 +182,7 @@ fn restart(Restart { network, source, mut validators, give_up, output }: Restart
     let network = read(&network)?;
     let (last, lost) = source.with(|store| {
         let last = store.head().context("the node holds no complete root")?;
-        if let Some(lost) = store.gone_back_from()?.map(|header| header.number) {
+        if let Some(lost) = store.lost_base().map(|header| header.number) {
             ensure!(
                 give_up == Some(lost),
                 "damage has set this node back from block {lost}, which it had confirmed or followed, to \

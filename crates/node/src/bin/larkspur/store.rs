@@ -43,7 +43,7 @@ pub(crate) fn ensure_has_base(store: &Store) -> Result<()> {
 
 /// Fails unless the store has the newest state that it has ever had whole, if any.
 pub(crate) fn ensure_has_newest_state(store: &Store) -> Result<()> {
-    if let Some(lost) = store.gone_back_from()? {
+    if let Some(lost) = store.lost_base() {
         bail!(
             "damage has cost this node block {}, which it had confirmed or followed. Start the \
              node, which applies that block again or fetches its state",

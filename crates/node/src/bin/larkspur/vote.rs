@@ -39,7 +39,7 @@ pub(crate) fn ensure_may_vote(
     let is_restart = epoch.restarted_from == Some(parent.hash());
     let is_kept =
         |it: &Header| !is_restart || it.handover == epoch.handover || it.epoch > epoch.number;
-    if let Some(lost) = store.gone_back_from()?
+    if let Some(lost) = store.lost_base()
         && store.headers_up_to(&lost)?.iter().all(is_kept)
     {
         bail!(

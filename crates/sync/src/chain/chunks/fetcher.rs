@@ -253,7 +253,7 @@ impl ChunkFetcher {
         self.whole_before = self.whole_before.min(self.first_recent);
         let is_over = |number: &u64, assembly: &mut Assembly| {
             !wanted.contains(number)
-                || blocks.has_come(*number)
+                || blocks.contains(*number)
                 || (*number < self.whole_before && assembly.progress() == 0.0)
                 || (*number >= headers.oldest_number() && !headers.contains(&assembly.header))
         };
@@ -274,7 +274,7 @@ impl ChunkFetcher {
             };
             let numbers = wanted.start.max(self.whole_before)..wanted.end;
             for number in numbers {
-                if self.assemblies.contains_key(&number) || blocks.has_come(number) {
+                if self.assemblies.contains_key(&number) || blocks.contains(number) {
                     continue;
                 }
                 let header = match number < headers.oldest_number() {

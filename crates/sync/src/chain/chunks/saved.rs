@@ -32,6 +32,6 @@ impl SavedChunks {
         let needed = first..=head.number.saturating_add(MAX_CHUNKED_BLOCKS as u64);
         self.0
             .lock()
-            .retain(|number, _| needed.contains(number) && !chain.blocks().has_come(*number));
+            .retain(|number, _| needed.contains(number) && !chain.blocks().contains(*number));
     }
 }

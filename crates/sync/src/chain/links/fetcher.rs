@@ -119,6 +119,13 @@ impl Chain {
         }
     }
 
+    /// Keeps the links of `headers`, which anybody may have made up.
+    pub(crate) fn note_links(&mut self, headers: &[Header]) {
+        for run in headers.chunk_by(|parent, child| child.parent_ref() == Some(parent.block_ref())) {
+            self.add_links(run, run[run.len() - 1].block_ref());
+        }
+    }
+
     fn add_links(&self, run: &[Header], newest: BlockRef) {
         let wanted = self.links.wants.lock().pairs().into_iter().flat_map(<[BlockRef; 2]>::from);
         let mut in_use = Vec::from_iter(wanted.map(|block| block.number..=block.number));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use larkspur_store::NextBlock;
 
 use super::{Context, Syncer, first_block_offered, may_come};
+use crate::chain::Headers;
 use crate::peers::Peers;
 use crate::phase::pivot::PivotInputs;
 use crate::phase::unserved::{Candidates, Unserved};
@@ -30,6 +31,7 @@ impl Syncer {
         let is_starting = complete && self.snap.pivot().is_none();
         let ahead = if is_starting { self.follower.patience().least_pivot(context) } else { 0 };
         let past_debts = self.pivot_past_debts(chain);
+        let targets = chain.heal_targets();
         let inputs = PivotInputs {
             pivot: if self.snap.is_by_hash() { self.voted } else { self.snap.pivot() },
             lowest: lowest.max(ahead),
@@ -39,14 +41,14 @@ impl Syncer {
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
             shared: self.shared_download(now),
-            headers: chain.headers(),
+            headers: &targets,
             peers,
             now,
             unix_ms: context.unix_ms,
         };
         self.voted = past_debts.or_else(|| self.pivot.select(inputs));
         let floor = self.pivot.least_number(inputs);
-        let unserved = self.unserved_pivot(floor, context);
+        let unserved = self.unserved_pivot(floor, &targets, context);
         if unserved.is_some() != self.snap.is_by_hash() {
             self.set_pivot(None, now);
         }
@@ -109,9 +111,8 @@ impl Syncer {
     }
 
     /// The pivot to fetch by hash, from `floor` on, unless the votes have given one that is fresh or is served.
-    fn unserved_pivot(&mut self, floor: Option<u64>, context: Context<'_>) -> Option<Pivot> {
+    fn unserved_pivot(&mut self, floor: Option<u64>, headers: &Headers, context: Context<'_>) -> Option<Pivot> {
         let Context { chain, peers, now, unix_ms, .. } = context;
-        let headers = chain.headers();
         let is_enough = |pivot: Pivot| {
             headers.get(pivot.number).is_some_and(|it| self.freshness.admits(it, unix_ms))
                 || peers.all().any(|it| it.is_credible(now) && it.holdings().has_root(pivot.number))
@@ -128,7 +129,7 @@ impl Syncer {
         });
         let owed = owed.map(Pivot::of);
         let candidates =
-            Candidates { voted: self.voted, floor, has_lost_its_root, owed, chain, peers };
+            Candidates { voted: self.voted, floor, has_lost_its_root, owed, headers, chain, peers };
         self.unserved.select(candidates, self.follower.served_at(), now)
     }
 

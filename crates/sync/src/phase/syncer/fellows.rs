@@ -127,7 +127,7 @@ impl Syncer {
         let pivot = self.snap.pivot().or(self.saved_proofs.found_pivot());
         let pivot = pivot.filter(|_| self.snap.is_sharing() && self.roller.is_on())?;
         let head = chain.headers().newest()?.number;
-        let is_due = chain.blocks().has_come(head) || self.is_turn_for_block(head, context);
+        let is_due = chain.blocks().contains(head) || self.is_turn_for_block(head, context);
         // Peers announce only the newest headers. That of the fellows' pivot comes with its block.
         // A block that may have been applied before a restart is not fetched again for that.
         let unapplied = self.roller.applied_to().saturating_add(1);

@@ -63,7 +63,7 @@ impl Syncer {
             },
             None => match reached {
                 Some(header) => self.declare(header, context),
-                None => self.sync(lowest.max(self.past_conflict(chain)), complete, context),
+                None => self.sync(lowest, complete, context),
             },
         }
     }
@@ -95,16 +95,6 @@ impl Syncer {
             && chain.blocks().run(held.number.saturating_add(1), 1, 0).iter().any(keeps_fresh)
     }
 
-    /// The number after the base's, if the store can still go on from there and the header that is known for that
-    /// number has another root. Otherwise zero. An unfinished heal is no reason to change to that header.
-    fn past_conflict(&self, chain: &Chain) -> u64 {
-        let is_base =
-            |tip: &&TrustedHeader| self.held.position.has_base() && self.base() == Some(tip);
-        let Some(base) = self.follower.tip().filter(is_base) else { return 0 };
-        let has_conflict = chain.headers().get(base.number).is_some_and(|it| it.root != base.root);
-        if has_conflict { base.number.saturating_add(1) } else { 0 }
-    }
-
     /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
     /// may be the base, even if it is older than the window.
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
@@ -115,15 +105,12 @@ impl Syncer {
         let base = self.base().filter(|base| chain.may_read(base));
         // The block of a later tip has not been checked, and may only claim the root that a heal has brought.
         let tip = base.filter(|base| self.follower.tip() == Some(base));
-        let known = chain.headers().with_root(root);
-        let known = known.map(|it| {
-            base.filter(|base| chain.headers().is_harmless_conflict(it, base)).unwrap_or(it)
-        });
+        let known = chain.headers().window().rev().filter(|header| header.root == root);
         let own = chain.own_headers().filter(|it| self.snap.pivot() == Some(Pivot::of(it)));
         let mut headers =
-            known.into_iter().chain(tip).chain(self.expired_pivot(chain)).cloned().chain(own);
+            known.chain(tip).chain(self.expired_pivot(chain)).cloned().chain(own);
         let header = headers.find(|header| {
-            header.root == root && header.number >= lowest && !chain.is_abandoned(header)
+            header.root == root && header.number >= lowest && !chain.is_abandoned(header) && chain.may_declare(header)
         })?;
         // A heal's first writes may change nothing. To declare the base again would only end that heal.
         let is_leaving = self.follower.tip() == Some(&header)
@@ -151,7 +138,7 @@ impl Syncer {
         }
         let may_skip = |header: &TrustedHeader| header.number < first_held || is_unwanted(header);
         let tip = self.follower.tip();
-        let fetched = self.follower.next_blocks(chain.blocks(), may_skip);
+        let fetched = self.follower.next_blocks(chain, may_skip);
         let is_coming = || {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))

@@ -46,7 +46,7 @@ fn a_handover_that_was_refused_as_early_halts_nothing_once_its_date_has_come() {
     let (mut joiner, chain) = with_a_trust_period();
     let early = [1_900_000, 1_900_001].map(|timestamp_ms| handover_at(timestamp_ms, &chain));
     for (unix_ms, refusal) in
-        [(900_000, Rejection::ImpossibleTime), (1_400_000, Rejection::FromFuture)]
+        [(900_000, Rejection::ImpossibleTime), (1_400_000, Rejection::ImpossibleTime)]
     {
         joiner.unix_ms = unix_ms;
         for early in early.clone() {
