@@ -57,6 +57,9 @@ pub(crate) struct Chain {
     /// Where the blocks come from if they are a scenario's, and the last that is not empty.
     model: Option<(Model, u64)>,
     reorganises: bool,
+    /// Whether a joiner is handed its blocks, and whether joiners have a root source.
+    is_submitted: bool,
+    is_vouched: bool,
     /// The first header of the branch that the root source is on, by its real number.
     branch_start: usize,
     shape: Shape,
@@ -116,6 +119,8 @@ impl Chain {
             recorded: VecDeque::new(),
             model: None,
             reorganises: setup.reorganises,
+            is_submitted: setup.submits,
+            is_vouched: setup.root_source,
             shape: setup.shape,
             rng,
             validators,
@@ -200,7 +205,11 @@ impl Chain {
     }
 
     pub(crate) fn is_replaced(&self, header: &Header) -> bool {
-        self.replaced.iter().any(|(real, _)| real.hash() == header.hash())
+        self.is_replaced_hash(header.hash())
+    }
+
+    pub(crate) fn is_replaced_hash(&self, hash: B256) -> bool {
+        self.replaced.iter().any(|(real, _)| real.hash() == hash)
     }
 
     /// How many blocks have followed `header`, whatever number a root source gave it.
@@ -224,6 +233,17 @@ impl Chain {
         let mut newest_first = self.headers.iter().rev();
         let real = newest_first.find(|real| real.hash() == header.hash());
         real.is_some_and(|real| real.number == 0 || self.made_ms(real) < self.made_ms(later))
+    }
+
+    /// Whether parent hashes lead from `later` to `header`, or the two are one. Either may have been replaced.
+    pub(crate) fn leads_to(&self, header: &TrustedHeader, later: &TrustedHeader) -> bool {
+        let parent = |child: &&TrustedHeader| {
+            let in_chain = self.headers.get(child.number.checked_sub(1)? as usize);
+            let replaced = self.replaced.iter().map(|(replaced, _)| replaced);
+            in_chain.into_iter().chain(replaced).find(|it| it.hash() == child.parent)
+        };
+        let mut line = std::iter::successors(Some(later), parent);
+        line.find(|it| it.number <= header.number).is_some_and(|it| it.hash() == header.hash())
     }
 
     pub(crate) fn head(&self) -> &TrustedHeader {
@@ -274,7 +294,18 @@ impl Chain {
             return self.append(block, timestamp_ms);
         }
         let old = self.states[self.states.len() - 1].clone();
-        let is_conflicting = !calm && self.drop_head();
+        let dropped = if calm { 0 } else { self.drop_blocks() };
+        // The second chain is at once as long as the first, so that no peer's head goes down.
+        let rest = dropped.saturating_sub(1);
+        self.make_block(old, dropped > 0, timestamp_ms - rest, calm);
+        for left in (0..rest).rev() {
+            let old = self.states[self.states.len() - 1].clone();
+            self.make_block(old, false, timestamp_ms - left, calm);
+        }
+    }
+
+    /// Makes the block after the head. The peers' stores have the `old` state, which is another if it `is_conflicting`.
+    fn make_block(&mut self, old: State, is_conflicting: bool, timestamp_ms: u64, calm: bool) {
         let mut state = self.shape.next(&self.states, calm, &mut self.rng);
         if self.shape.tide_leaves > 0 && !calm {
             self.shape.flow(&mut self.tides, &mut state, &mut self.rng);
@@ -288,7 +319,9 @@ impl Chain {
         let root = self.honest.root_after(&step).expect("a block can be prepared");
         self.head_block = block.encode();
         let mut header = self.validators.next(self.head(), timestamp_ms, root, &self.head_block);
-        if self.signers.misdate && header.is_handover() && !calm && self.rng.random_ratio(1, 4) {
+        let odds = if header.is_handover() { 4 } else { 8 };
+        let may_misdate = self.signers.misdate && (header.is_handover() || self.is_submitted);
+        if may_misdate && !calm && self.rng.random_ratio(1, odds) {
             let timestamp_ms = far_ahead(timestamp_ms, &mut self.rng);
             header = self.validators.sign(Header { timestamp_ms, ..*header });
         }
@@ -328,17 +361,20 @@ impl Chain {
         own(&mut self.stale).hear(header);
     }
 
-    /// Now and then drops the newest header, so that the next has its number. Two handovers would
-    /// be two histories, on which a node rightly halts.
-    fn drop_head(&mut self) -> bool {
-        let may_drop = self.signers.equivocations > 0.0
-            && self.headers.len() > 1
-            && !self.head().is_handover();
-        let drops = may_drop && self.rng.random_bool(self.signers.equivocations);
-        if drops {
+    /// Now and then drops the newest headers, so that the next has the number of the first of them. Returns how many.
+    /// After two handovers only a restart of the network would help, so none is dropped.
+    fn drop_blocks(&mut self) -> u64 {
+        let Signers { equivocations, rollbacks, .. } = self.signers;
+        let most = self.headers[1..].iter().rev().take(3).take_while(|it| !it.is_handover()).count();
+        let count = if rollbacks > 0.0 && most > 1 && !self.is_vouched && self.rng.random_bool(rollbacks) {
+            self.rng.random_range(2..=most)
+        } else {
+            usize::from(equivocations > 0.0 && most > 0 && self.rng.random_bool(equivocations))
+        };
+        for _ in 0..count {
             self.replaced.extend(self.headers.pop().zip(self.states.pop()));
         }
-        drops
+        count as u64
     }
 
     /// Notes the code that `block`, which leads from `before` to `state`, drops or brings back.

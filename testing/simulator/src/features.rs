@@ -103,6 +103,8 @@ pub(crate) enum Feature {
     Growth,
     /// Misdated headers turn up a few roots late, when their signers may have retired
     LateStrays,
+    /// The validators go back a few blocks, as after a rollback of their machines, and sign a second chain
+    GoingBack,
 }
 
 impl Setup {
@@ -157,6 +159,7 @@ impl Setup {
             Feature::Equivocation => {
                 self.signers.equivocations = 1.0 / f64::from(spread(3..30, rng))
             }
+            Feature::GoingBack => self.signers.rollbacks = 1.0 / f64::from(spread(8..60, rng)),
             Feature::Submissions => self.submits = true,
             Feature::NoBlocks => self.peers.iter_mut().for_each(|peer| peer.has_blocks = false),
             Feature::Gang => {

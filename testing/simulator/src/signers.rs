@@ -28,6 +28,8 @@ pub(crate) struct Signers {
     pub(crate) late_roots: usize,
     /// The share of their headers that take the place of the one before.
     pub(crate) equivocations: f64,
+    /// The share of their headers before which they go back two or three blocks.
+    pub(crate) rollbacks: f64,
 }
 
 impl Signers {
@@ -39,6 +41,7 @@ impl Signers {
         misdate: false,
         late_roots: 0,
         equivocations: 0.0,
+        rollbacks: 0.0,
     };
 
     pub(super) fn draw(rng: &mut SeededRng) -> Self {

@@ -136,7 +136,7 @@ impl Replica {
         self.store.replace_head(prepared, header.clone())?;
         self.heard.insert(header.block_ref(), **header);
         self.newest = Some(header.clone());
-        self.recent.pop_back();
+        self.recent.retain(|(signed, _)| signed.header.number < header.number);
         self.recent.push_back((header.signed().clone(), bytes));
         Ok(())
     }

@@ -247,6 +247,7 @@ impl Joiner {
         env.time.trace(format_args!("joiner {} starts", self.index));
         let settings = Settings {
             network: self.operator.network_file(env.chain),
+            give_up_block: self.operator.given_up,
             id: End::Joiner(self.index).id(),
             peers_seed: env.time.rng().random(),
         };
@@ -292,9 +293,14 @@ impl Joiner {
         self.check(env, |watch, it, env| watch.on_tick(it, healthy_since, env))?;
 
         let (synced, clock_ms) = (self.synced(now), self.active_faults.clock_ms(now));
+        let given_up = self.operator.given_up;
         if let Some(process) = &self.process
             && self.operator.tend(process, synced, clock_ms, env)?
         {
+            if self.operator.given_up != given_up {
+                self.validator.on_data_destroyed();
+                self.refetch.on_data_destroyed();
+            }
             self.end_process(Duration::ZERO, Some(Survives::All), env)?;
         }
         self.after_disk_work(env)
@@ -402,6 +408,8 @@ impl Joiner {
                     is_sound,
                     may_lose_roots: self.active_faults.may_lose_roots(),
                     is_full,
+                    given_up: self.operator.given_up,
+                    has_confirmed: self.validator.has_confirmed(),
                     synced,
                 },
                 env,

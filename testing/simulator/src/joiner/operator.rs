@@ -1,6 +1,7 @@
-//! A joiner's operator, who gets it a new network file when its trust has ended, and checks that it
-//! ended rightly.
+//! A joiner's operator, who gets it a new network file when its trust has ended, gives up its block when it
+//! has halted, and checks that either was right.
 
+use alloy_primitives::B256;
 use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
 
 use crate::chain::Chain;
@@ -14,6 +15,8 @@ pub(super) struct Operator {
     network: Option<Network>,
     /// The time of the root that the node was synced at when it last saved its history.
     synced_ms: Option<u64>,
+    /// The last block that has been given up. It stays in the settings, as it would in a unit file.
+    pub(super) given_up: Option<B256>,
 }
 
 impl Operator {
@@ -26,7 +29,7 @@ impl Operator {
     }
 
     /// Lets the node save its history of validators, and looks at its trust. Returns whether it is to
-    /// be restarted with a current network file.
+    /// be restarted with other settings.
     pub(super) fn tend(
         &mut self,
         process: &Process,
@@ -35,6 +38,10 @@ impl Operator {
         env: &mut Env<'_>,
     ) -> Result<bool, Violation> {
         let (trust, known) = (process.trust(), process.engine().chain());
+        let is_of_handovers = |it: &&Equivocation| it.first.is_handover() && it.second.is_handover();
+        if let Some(proof) = known.validators().equivocation().filter(|it| !is_of_handovers(it)) {
+            return self.give_up_block(proof, process, env);
+        }
         let (Some(period), Some(slack)) = (trust.network().trust_period, trust.save_interval())
         else {
             return Ok(false);
@@ -67,6 +74,27 @@ impl Operator {
         env.time.count("expired network files replaced", 1);
         Ok(true)
     }
+
+    /// Names the node's own block as given up, once its store is open. Only a second chain is a reason to halt.
+    fn give_up_block(
+        &mut self,
+        proof @ Equivocation { first, second }: &Equivocation,
+        process: &Process,
+        env: &mut Env<'_>,
+    ) -> Result<bool, Violation> {
+        let chain = env.chain;
+        let is_second_chain = first.is_handover()
+            || second.is_handover()
+            || chain.is_replaced(first)
+            || chain.is_replaced_hash(second.parent);
+        promise(4, are_conflicting(proof, chain) && is_second_chain, || {
+            format!("it halts on {} and {}", name(first), name(second))
+        })?;
+        let Some(store) = process.store().filter(|_| !process.has_writes()) else { return Ok(false) };
+        self.given_up = store.lost_base().or(store.base()).map(|own| own.hash());
+        env.time.count("blocks given up after a halt", 1);
+        Ok(true)
+    }
 }
 
 /// Whether two headers are a reason to halt. Two of the chain's own never are.
@@ -78,7 +106,8 @@ pub(super) fn are_conflicting(
     let is_in_chain = |it: &TrustedHeader| chain.state_of(it).is_some() && !chain.is_replaced(it);
     let may_end_twice =
         first.epoch == second.epoch && (first.is_handover() || second.is_handover());
+    let are_apart = !chain.leads_to(first, second) && !chain.leads_to(second, first);
     are_made
-        && (first.contradicts(second) || may_end_twice)
+        && (first.contradicts(second) || may_end_twice || are_apart)
         && !(is_in_chain(first) && is_in_chain(second))
 }

@@ -17,7 +17,6 @@ use super::disk::synced_copy;
 use super::{Joiner, JoinerEvent};
 use crate::links::End;
 use crate::promises::{self, Verdict, Violation, name};
-use crate::signers::far_ahead;
 use crate::world::Env;
 
 #[derive(Default)]
@@ -39,6 +38,10 @@ struct Waiting {
 }
 
 impl Validator {
+    pub(super) fn has_confirmed(&self) -> bool {
+        self.confirmed.is_some()
+    }
+
     pub(super) fn on_data_destroyed(&mut self) {
         (self.confirmed, self.must_be_whole) = (None, false);
     }
@@ -71,11 +74,6 @@ impl Joiner {
 
     pub(super) fn submit_head(&mut self, env: &mut Env<'_>) -> Verdict {
         let head = env.chain.head();
-        if env.setup.signers.misdate && !head.is_handover() && env.time.rng().random_ratio(1, 8) {
-            let timestamp_ms = far_ahead(env.time.now_ms(), env.time.rng());
-            let misdated = env.chain.validators().sign(Header { timestamp_ms, ..**head });
-            self.submit(misdated, env.chain.head_block.clone(), false, env)?;
-        }
         let is_careless = env.setup.wrong_roots > 0.0 && env.time.now() < env.setup.calm;
         if is_careless && env.time.rng().random_bool(env.setup.wrong_roots) {
             let delay = env.setup.root_interval.mul_f64(env.time.rng().random_range(0.0..0.9));

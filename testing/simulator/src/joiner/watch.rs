@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Repair, Store};
@@ -31,6 +32,9 @@ pub(super) struct Subject<'a> {
     pub(super) may_lose_roots: bool,
     /// Whether its disk has little or no room.
     pub(super) is_full: bool,
+    /// The block that its operator has given up, and whether it has confirmed any to a validator.
+    pub(super) given_up: Option<B256>,
+    pub(super) has_confirmed: bool,
     /// The root at which it says that it is synced.
     pub(super) synced: Option<TrustedHeader>,
 }
@@ -74,7 +78,7 @@ impl Watch {
         if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
         }
-        self.is_not_back(store.base().as_ref(), env)?;
+        self.is_not_back(store.base().as_ref(), it, env)?;
         if self.latest.is_some() {
             self.confirmed = self.latest.clone();
         }
@@ -88,17 +92,20 @@ impl Watch {
         }
     }
 
-    /// Promise 3: it never goes back behind a root that it has held, running or after a stop. Only from a
-    /// header that another has replaced may it do so.
-    fn is_not_back(&self, base: Option<&TrustedHeader>, env: &Env<'_>) -> Verdict {
-        let Some(confirmed) = self.confirmed.as_ref().filter(|it| !env.chain.is_replaced(it))
-        else {
+    /// Promise 3: it never goes back behind a root that it has held, running or after a stop. Only a root source
+    /// may take it back, from a header that another has replaced, and its operator.
+    fn is_not_back(&self, base: Option<&TrustedHeader>, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+        let is_left = |own: &TrustedHeader| {
+            it.given_up == Some(own.hash()) || (env.setup.root_source && env.chain.is_replaced(own))
+        };
+        let Some(confirmed) = self.confirmed.as_ref().filter(|own| !is_left(own)) else {
             return Ok(());
         };
         let is_kept = base.is_some_and(|it| env.chain.made_ms(it) >= env.chain.made_ms(confirmed));
         promise(3, is_kept, || {
             format!("it is back from {} at {:?}", name(confirmed), base.map(name))
-        })
+        })?;
+        base.filter(|_| !env.setup.root_source).map_or(Ok(()), |base| descends(confirmed, base, it, env))
     }
 
     /// Promise 1: the newest root that it holds is on its disk.
@@ -175,7 +182,7 @@ impl Watch {
             "roots reached by ranges and healing"
         };
         env.time.count(way, 1);
-        self.is_not_back(Some(&header), env)?;
+        self.is_not_back(Some(&header), it, env)?;
         self.confirmed = (!it.may_lose_roots).then(|| header.clone());
         promises::is_real(&header, env.chain)?;
         // A full check takes longer than all else, so most roots get one only by chance.
@@ -244,4 +251,15 @@ impl Watch {
             None => Ok(()),
         }
     }
+}
+
+/// Promise 3: its floor is replaced only by a header that descends from it. The one exception is a node that has
+/// confirmed nothing, and has found no peer with the headers between.
+fn descends(floor: &TrustedHeader, next: &TrustedHeader, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+    let has_crossed_a_gap = || {
+        !it.has_confirmed && next.number > floor.number && it.known.hash_at(floor.number, next).is_none()
+    };
+    promise(3, env.chain.leads_to(floor, next) || has_crossed_a_gap(), || {
+        format!("its floor, {}, is replaced by {}, which does not descend from it", name(floor), name(next))
+    })
 }
