@@ -100,21 +100,20 @@ fn a_header_that_is_ahead_by_less_than_clocks_may_differ_is_trusted_from_now_and
     assert!(history.distrust(60 + PERIOD_MS).is_some());
 }
 
-/// All should count from 11, and counts from 70. So it is wrong by no more than the clock was.
 #[test]
-fn known_issue_a_clock_that_was_once_ahead_lengthens_no_trust() {
+fn a_clock_that_was_once_ahead_lengthens_no_trust() {
     for heir in [None, Some(2)] {
         let early = dated(&header(Header::default(), 10, 1, heir), 70);
         let mut known = history(network(), &[]);
         take(&mut known, &early, 70);
         let mut known = restored(&known, network());
         take(&mut known, &header(early.header, 11, heir.unwrap_or(1), None), 11);
-        assert_eq!(known.current_network().epoch().timestamp_ms, 70);
-        assert!(known.distrust(11 + PERIOD_MS).is_none());
-        assert!(known.distrust(70 + PERIOD_MS).is_some());
+        assert_eq!(known.current_network().epoch().timestamp_ms, 11);
+        assert!(known.distrust(10 + PERIOD_MS).is_none());
+        assert!(known.distrust(11 + PERIOD_MS).is_some());
 
         take(&mut known, &header(early.header, 90, heir.unwrap_or(1), None), 90);
-        assert_eq!(known.oldest_trusted_epoch(70 + PERIOD_MS), Some(known.newest_epoch()));
+        assert_eq!(known.oldest_trusted_epoch(11 + PERIOD_MS), Some(known.newest_epoch()));
     }
 }
 
@@ -150,29 +149,29 @@ fn a_clock_that_was_ahead_for_the_handover_itself_hides_no_second_chain_that_goe
 }
 
 #[test]
-fn a_refused_block_in_the_place_of_a_handover_halts_no_node_whose_clock_is_behind() {
+fn a_block_in_the_place_of_a_handover_is_a_second_chain_whatever_the_clock_says() {
     let mut known = history(network(), &[header(Header::default(), 60, 1, Some(2))]);
     take(&mut known, &dated(&header(Header::default(), 60, 1, None), 30), 30);
-    assert!(known.equivocation().is_none());
-}
-
-/// A stray under a clock that is behind looks the same.
-#[test]
-fn known_issue_a_handover_that_was_dated_ahead_hides_no_second_chain_that_has_stopped() {
-    let mut known = history(network(), &[]);
-    take(&mut known, &dated(&header(Header::default(), 10, 1, Some(2)), 70), 70);
-    take(&mut known, &header(Header::default(), 12, 1, None), 30);
-    assert!(known.equivocation().is_none());
-    take(&mut known, &header(Header::default(), 70, 1, None), 70);
     assert!(known.equivocation().is_some());
 }
 
 #[test]
-fn one_block_under_a_clock_that_is_behind_shortens_no_trust() {
+fn a_handover_that_was_dated_ahead_hides_no_second_chain_that_has_stopped() {
+    let mut known = history(network(), &[]);
+    take(&mut known, &dated(&header(Header::default(), 10, 1, Some(2)), 70), 70);
+    take(&mut known, &header(Header::default(), 12, 1, None), 30);
+    assert!(known.equivocation().is_some());
+}
+
+#[test]
+fn trust_counts_from_the_date_of_the_highest_header_and_no_lower_one_changes_that() {
     let last = header(Header::default(), 60, 1, None);
     let mut known = history(network(), std::slice::from_ref(&last));
     take(&mut known, &dated(&header(last.header, 61, 1, None), 11), 11);
-    assert!(known.distrust(59 + PERIOD_MS).is_none());
+    take(&mut known, &last, 60);
+    assert!(known.distrust(10 + PERIOD_MS).is_none() && known.distrust(11 + PERIOD_MS).is_some());
+    take(&mut known, &header(last.header, 62, 1, None), 62);
+    assert!(known.distrust(61 + PERIOD_MS).is_none());
 }
 
 #[test]
@@ -189,13 +188,15 @@ fn dated(signed: &SignedHeader, timestamp_ms: u64) -> SignedHeader {
 }
 
 #[test]
-fn a_misdated_header_above_a_handover_is_no_second_history_whichever_comes_first() {
+fn a_header_above_a_handover_is_a_second_history_whichever_comes_first_unless_it_is_from_the_future()
+ {
     let handover = header(Header::default(), 50, 1, Some(2));
     for timestamp_ms in [0, u64::MAX] {
         let stray = dated(&header(Header::default(), 5_000, 1, None), timestamp_ms);
         for pair in [[stray.clone(), handover.clone()], [handover.clone(), stray]] {
             let history = history(network(), &pair);
-            assert_eq!((history.distrust(60), history.newest_epoch()), (None, 1));
+            assert_eq!(history.distrust(60).is_some(), timestamp_ms == 0);
+            assert_eq!(history.equivocation().is_some(), timestamp_ms == 0);
         }
     }
 }

@@ -46,7 +46,9 @@ impl Resume {
             Some(base) => store.blocks_up_to(base, LOADED_BLOCKS)?,
         };
         // The blocks of a chain are dropped when it is given up.
-        if let Some(last) = lost.as_ref().filter(|it| store.base().is_some_and(|base| base.number >= it.number)) {
+        if let Some(last) =
+            lost.as_ref().filter(|it| store.base().is_some_and(|base| base.number >= it.number))
+        {
             applied_blocks = store.blocks_up_to(last, LOADED_BLOCKS)?;
         }
         let mut saved_blocks = store.reader().waiting_blocks()?;

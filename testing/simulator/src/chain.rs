@@ -365,12 +365,14 @@ impl Chain {
     /// After two handovers only a restart of the network would help, so none is dropped.
     fn drop_blocks(&mut self) -> u64 {
         let Signers { equivocations, rollbacks, .. } = self.signers;
-        let most = self.headers[1..].iter().rev().take(3).take_while(|it| !it.is_handover()).count();
-        let count = if rollbacks > 0.0 && most > 1 && !self.is_vouched && self.rng.random_bool(rollbacks) {
-            self.rng.random_range(2..=most)
-        } else {
-            usize::from(equivocations > 0.0 && most > 0 && self.rng.random_bool(equivocations))
-        };
+        let most =
+            self.headers[1..].iter().rev().take(3).take_while(|it| !it.is_handover()).count();
+        let count =
+            if rollbacks > 0.0 && most > 1 && !self.is_vouched && self.rng.random_bool(rollbacks) {
+                self.rng.random_range(2..=most)
+            } else {
+                usize::from(equivocations > 0.0 && most > 0 && self.rng.random_bool(equivocations))
+            };
         for _ in 0..count {
             self.replaced.extend(self.headers.pop().zip(self.states.pop()));
         }

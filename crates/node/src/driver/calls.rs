@@ -231,7 +231,9 @@ impl Backend for Node {
         match self.wait_for(&answer)? {
             Ok(()) => self.wait_for_handovers(),
             // This very block may be among those that wait.
-            Err(open @ (Rejection::Busy | Rejection::Halted)) => Err(SubmitError::Undecided(open.to_string())),
+            Err(open @ (Rejection::Busy | Rejection::Halted)) => {
+                Err(SubmitError::Undecided(open.to_string()))
+            }
             Err(open @ (Rejection::Behind(_) | Rejection::NotHeard(_))) => {
                 warn!("block {} is not confirmed: {open}", named.number);
                 Err(SubmitError::Undecided(open.to_string()))

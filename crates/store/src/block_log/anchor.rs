@@ -32,8 +32,8 @@ impl Anchor {
         };
         let is_given_up = self.declared.as_ref().is_some_and(|old| !old.is_signed())
             || (next.given_up.is_some() && next.given_up == self.declared);
-        let has_advanced =
-            has_risen(&self.declared, &next.declared) && has_risen(&self.confirmed, &next.confirmed);
+        let has_advanced = has_risen(&self.declared, &next.declared)
+            && has_risen(&self.confirmed, &next.confirmed);
         number(&next.confirmed) <= number(&next.declared)
             && (self.confirmed.is_none() || next.confirmed.is_some())
             && (has_advanced || is_given_up)

@@ -114,7 +114,10 @@ impl BlockLog {
             if let Some(declared) = declared {
                 floor = floor.opened_at(declared);
                 // The record that could not be read may be the only one that names a confirmed block.
-                if !state.files.unread.is_empty() && floor.confirmed.is_none() && declared.is_signed() {
+                if !state.files.unread.is_empty()
+                    && floor.confirmed.is_none()
+                    && declared.is_signed()
+                {
                     floor = floor.with_confirmed(declared);
                 }
             }

@@ -60,7 +60,9 @@ impl Chain {
     pub(crate) fn catch_up(&self) -> CatchUp {
         let reached = self.highest().map_or(0, |highest| highest.number()).max(self.floor());
         let reached = reached.max(self.witnesses.reached_by_another_clock());
-        if self.base().is_none_or(|base| base.number < reached) || self.base().is_some_and(|base| self.is_abandoned(base)) {
+        if self.base().is_none_or(|base| base.number < reached)
+            || self.base().is_some_and(|base| self.is_abandoned(base))
+        {
             return CatchUp::Behind(reached);
         }
         match self.witnesses.word() {

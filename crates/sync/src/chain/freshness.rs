@@ -19,5 +19,4 @@ impl Freshness {
     pub fn is_from_future(self, header: &Header, unix_ms: u64) -> bool {
         header.timestamp_ms > unix_ms && !self.admits(header, unix_ms)
     }
-
 }

@@ -359,7 +359,8 @@ impl Announcer {
 /// The message that shows a peer both headers of an equivocation.
 pub(crate) fn proof_message(equivocation: &Equivocation) -> Raw {
     // Block 0 has no signatures, and a peer would take it for a lie.
-    let headers = [&equivocation.first, &equivocation.second].into_iter().filter(|it| it.is_signed());
+    let headers =
+        [&equivocation.first, &equivocation.second].into_iter().filter(|it| it.is_signed());
     Gossip::Headers(headers.map(|header| header.signed().clone()).collect()).encode()
 }
 

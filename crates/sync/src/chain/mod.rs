@@ -25,7 +25,8 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes};
 use larkspur_chain::{
-    Distrust, Equivocation, Header, Relation, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory, Verdict,
+    Distrust, Equivocation, Header, Relation, SignedHeader, TrustedHeader, Untrusted,
+    ValidatorHistory, Verdict,
 };
 use larkspur_store::{NextBlock, SavedBlock};
 use larkspur_wire::PeerId;
@@ -205,8 +206,12 @@ impl Chain {
         header.is_handover()
             && self.is_from_future(header)
             && (validators.conflicts_with_a_handover(header)
-                || (header.epoch == validators.newest_epoch() && header.number <= self.floor()
-                    && self.known.anchor().is_some_and(|anchor| anchor.epoch == header.epoch && **anchor != *header)))
+                || (header.epoch == validators.newest_epoch()
+                    && header.number <= self.floor()
+                    && self
+                        .known
+                        .anchor()
+                        .is_some_and(|anchor| anchor.epoch == header.epoch && **anchor != *header)))
     }
 
     /// Whether the date of `header` would end all trust, were it the highest.
@@ -350,7 +355,9 @@ impl Chain {
     /// Notes what a signed header shows of the validators and of a second chain, and returns whether it may be kept.
     fn admit(&mut self, header: &TrustedHeader) -> bool {
         // A handover of a second chain must not appoint anybody.
-        if self.signers(header).is_some() && !self.known.validators.conflicts_with_a_handover(header) {
+        if self.signers(header).is_some()
+            && !self.known.validators.conflicts_with_a_handover(header)
+        {
             self.check_against_anchor(header);
         }
         let epoch = self.known.validators.newest_epoch();

@@ -52,7 +52,8 @@ impl Chain {
             self.freshness.admits(header, unix_ms)
                 && self.known.relate_to_anchor(header) == Some(Relation::Descendant)
         };
-        !self.has_confirmed && self.unfillable_head(anchor).is_some()
+        !self.has_confirmed
+            && self.unfillable_head(anchor).is_some()
             && !self.headers().window().any(is_linked_and_fresh)
     }
 
@@ -91,7 +92,11 @@ impl Chain {
             let highest = self.highest().filter(|it| !it.is_refused && it.header.number == number);
             return highest.map(|highest| highest.header.hash());
         };
-        if goal.number == number { Some(goal.hash()) } else { self.known.ancestor_at(number, goal.parent_ref()?) }
+        if goal.number == number {
+            Some(goal.hash())
+        } else {
+            self.known.ancestor_at(number, goal.parent_ref()?)
+        }
     }
 
     /// Whether the link from `header` to its goal is missing, and a peer may yet bring it.
@@ -108,7 +113,8 @@ impl Chain {
     pub(super) fn is_off_chain(&self, header: &TrustedHeader) -> bool {
         let relation = self.known.relate_to_anchor(header);
         relation == Some(Relation::Conflict)
-            || (header.number > self.floor() && self.relate_to_goal(header) == Some(Relation::Conflict))
+            || (header.number > self.floor()
+                && self.relate_to_goal(header) == Some(Relation::Conflict))
     }
 
     /// Whether a heal may go toward `header`.
@@ -161,11 +167,14 @@ impl Chain {
         let anchor = self.known.anchor();
         let mut parent = tip.hash();
         // A tip that has not been checked may itself be astray. The store then goes on without it.
-        if let Some((first, _)) = blocks.first().filter(|it| !self.is_base(tip) && self.may_heal_to(&it.0)) {
+        if let Some((first, _)) =
+            blocks.first().filter(|it| !self.is_base(tip) && self.may_heal_to(&it.0))
+        {
             parent = first.parent;
         }
         let is_astray = |(header, _): &(TrustedHeader, Bytes)| {
-            let is_rival = anchor.is_some_and(|it| it.number == header.number && it.hash() != header.hash());
+            let is_rival =
+                anchor.is_some_and(|it| it.number == header.number && it.hash() != header.hash());
             std::mem::replace(&mut parent, header.hash()) != header.parent || is_rival
         };
         let mut astray = blocks.iter().position(is_astray);

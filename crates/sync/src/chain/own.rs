@@ -34,7 +34,8 @@ impl Chain {
         self.known.standing.base = resume.held.position.base().map(judged);
         self.known.standing.lost = resume.lost.as_ref().map(judged);
         let Standing { given_up, .. } = self.known.standing;
-        if self.known.standing.declared().next().is_some_and(|(it, _)| Some(it.hash()) == given_up) {
+        if self.known.standing.declared().next().is_some_and(|(it, _)| Some(it.hash()) == given_up)
+        {
             self.known.validators.forget_two_chains();
             self.unannounced.clear();
         }
@@ -93,7 +94,9 @@ impl Chain {
         };
         self.note_skip(header);
         // The store gives up the record of a confirmed block together with its anchor.
-        if self.released_anchor().is_some() && self.base().is_none_or(|it| it.hash() != header.parent) {
+        if self.released_anchor().is_some()
+            && self.base().is_none_or(|it| it.hash() != header.parent)
+        {
             self.confirmed = None;
         }
         let lost = self.known.standing.lost.take();

@@ -42,9 +42,8 @@ impl Chain {
     /// Halts if the trusted `header` shows a second chain. The history of validators finds the rivals of handovers.
     pub(crate) fn check_against_anchor(&mut self, header: &TrustedHeader) {
         let Some(anchor) = self.known.anchor().cloned() else { return };
-        let is_second_chain = |parent| {
-            self.known.relate_to(parent, &anchor, anchor.hash()) == Relation::Conflict
-        };
+        let is_second_chain =
+            |parent| self.known.relate_to(parent, &anchor, anchor.hash()) == Relation::Conflict;
         if !self.is_halted()
             && !self.is_from_future(header)
             && self.known.relate_to_anchor(header) == Some(Relation::Conflict)

@@ -326,7 +326,6 @@ impl ChainReader {
     pub fn may_read(&self, header: &TrustedHeader) -> bool {
         self.snapshot.read().may_read(header)
     }
-
 }
 
 #[cfg(test)]

@@ -91,7 +91,9 @@ impl Follower {
         let tip = self.tip.as_ref()?;
         let newest = chain.headers().newest()?;
         // If every node left its base for a header from the future, none could take the chain's next block.
-        let is_trusted = !chain.is_from_future(newest) || !newest.is_signed() || chain.blocks().contains(tip.number.saturating_add(1));
+        let is_trusted = !chain.is_from_future(newest)
+            || !newest.is_signed()
+            || chain.blocks().contains(tip.number.saturating_add(1));
         let is_behind = newest.number > tip.number && is_trusted;
         is_behind.then(|| Lag {
             tip: tip.number,

@@ -54,10 +54,14 @@ pub enum Rejection {
     #[error("the validators have already signed another header for that number, {0}")]
     Equivocation(B256),
     /// The header is dated over a trust period ago, so no node would trust a later one.
-    #[error("its timestamp is over a trust period ago: check the clocks of this node and of its maker")]
+    #[error(
+        "its timestamp is over a trust period ago: check the clocks of this node and of its maker"
+    )]
     ImpossibleTime,
     /// The node has a proof of two chains.
-    #[error("this node has halted, since the validators have signed two chains: see `larkspur status`")]
+    #[error(
+        "this node has halted, since the validators have signed two chains: see `larkspur status`"
+    )]
     Halted,
     /// The store is at this number, which is the block's or a later one. It has healed past the block,
     /// applied it together with others, or no longer knows.
@@ -165,15 +169,16 @@ impl Submission {
         let question = self.question();
         let base = target.base.number;
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
+        let is_shown = chain.is_shown(&self.header);
         match chain.catch_up() {
-            _ if target.has_base && chain.lacks_word_for(&self.header) => unheard,
-            _ if chain.is_shown(&self.header) => Vote::Write,
+            _ if is_shown && target.has_base && chain.lacks_word_for(&self.header) => unheard,
+            _ if is_shown => Vote::Write,
             CatchUp::CaughtUp if !chain.lacks_an_answer(question, may_wait) => Vote::Write,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
             CatchUp::NotHeard | CatchUp::Behind(_) if !target.has_base => Vote::Write,
             CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
             CatchUp::Behind(number) => {
-                                let may_hear_soon = is_coming
+                let may_hear_soon = is_coming
                     || chain.awaits_link(&self.header)
                     || chain.expects_an_answer(question)
                     || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
@@ -378,7 +383,8 @@ impl Submissions {
         self.waiting.sort_by_key(|(submission, _)| submission.header.number);
         for (submission, came) in std::mem::take(&mut self.waiting) {
             let Some(target) = &target else {
-                let rejection = if chain.is_halted() { Rejection::Halted } else { Rejection::NoState };
+                let rejection =
+                    if chain.is_halted() { Rejection::Halted } else { Rejection::NoState };
                 self.finished.push((submission, Err(rejection)));
                 continue;
             };

@@ -9,7 +9,7 @@ use larkspur_store::{Options, SavedBlock};
 use larkspur_sync::{Rejection, RollForward};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
-use crate::blocks::{left_behind, submit, submit_real};
+use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
@@ -44,13 +44,23 @@ pub(crate) fn assert_keeps(joiner: &Joiner, header: &TrustedHeader) {
 }
 
 #[test]
-fn a_node_that_has_just_restarted_refuses_a_stale_block_after_its_fresh_one() {
-    let (mut joiner, mut chain) = left_behind();
-    date(&mut chain, &[100_000, 0]);
-    joiner.unix_ms = 100_000;
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-    joiner.crash();
-    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::ImpossibleTime));
+fn a_misdated_block_is_applied_and_not_read_and_the_next_goes_on_from_it() {
+    for (timestamp_ms, is_submitted) in [(0, true), (0, false), (u64::MAX, true), (u64::MAX, false)]
+    {
+        let (mut joiner, mut chain) = left_behind();
+        date(&mut chain, &[100_000, timestamp_ms, 100_001]);
+        joiner.unix_ms = 100_000;
+        for number in 1..=3 {
+            match is_submitted {
+                true => submit_real(&mut joiner, &chain, number).unwrap(),
+                false => follow(&mut joiner, &chain, number),
+            }
+            joiner.turn(&chain, |_| false);
+            assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[number]));
+            assert_eq!(joiner.synced_at(), (number != 2).then(|| chain.headers[number].clone()));
+            joiner.crash();
+        }
+    }
 }
 
 #[test]
@@ -81,8 +91,8 @@ fn confirmed_blocks_are_kept_when_an_ancestor_from_the_future_becomes_fresh() {
 }
 
 #[test]
-fn a_root_that_is_dated_far_ahead_is_given_up_only_for_a_header_that_was_made_since() {
-    for (made_ms, kept) in [(100_000, 3), (104_000, 1)] {
+fn a_root_that_is_dated_far_ahead_is_not_given_up_for_its_ancestor() {
+    for made_ms in [100_000, 104_000] {
         let (mut joiner, mut chain) = left_behind();
         date(&mut chain, &[made_ms, 101_000, 900_000]);
         joiner.unix_ms = 900_000;
@@ -92,7 +102,7 @@ fn a_root_that_is_dated_far_ahead_is_given_up_only_for_a_header_that_was_made_si
         joiner.unix_ms = 103_000;
         joiner.crash();
         meet_peer_at(&mut joiner, &mut chain, 1);
-        assert_keeps(&joiner, &chain.headers[kept]);
+        assert_keeps(&joiner, &chain.headers[3]);
     }
 }
 
@@ -188,9 +198,10 @@ fn a_block_that_came_from_a_peer_with_other_signatures_is_passed_on_once_it_is_c
 fn a_block_that_is_confirmed_on_the_winner_over_a_confirmed_loser_is_passed_on_after_a_restart() {
     let (mut joiner, mut chain) = left_behind();
     let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
-    submit(&mut joiner, &chain, loser).unwrap();
+    submit(&mut joiner, &chain, loser.clone()).unwrap();
     joiner.unix_ms = 100_000;
     date(&mut chain, &[100_000, 100_001]);
+    joiner.give_up(&loser);
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Passed(1)));
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
@@ -356,19 +367,19 @@ fn a_node_that_has_lost_records_heals_back_once_the_chain_stands_still_and_takes
 }
 
 #[test]
-fn a_node_that_has_lost_records_heals_from_a_lagging_peer_once_the_chain_has_gone_back() {
+fn a_node_that_has_lost_records_does_not_heal_to_a_chain_that_has_gone_back() {
     let (mut joiner, mut chain) = damaged_and_served_after_its_blocks();
+    let last = chain.headers[3].clone();
     date(&mut chain, &[200_000; 2]);
     joiner.unix_ms = 200_000;
     joiner.connect_quietly(6);
     joiner.gossip(6, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
     meet_peer_at(&mut joiner, &mut chain, 1);
-    assert_keeps(&joiner, &chain.headers[1]);
+    assert_keeps(&joiner, &last);
 }
 
 #[test]
-fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_conflicting_header_that_was_heard_of_first()
- {
+fn a_confirmed_block_is_left_only_by_the_operator_once_the_chain_goes_on_from_its_rival() {
     let (mut joiner, mut chain, conflicting) = beside_a_loser(2);
     chain.blocks[2] = Block::default().encode();
     chain.headers[2] = chain.sign(conflicting.child(2_000, conflicting.root, &chain.blocks[2]));
@@ -376,14 +387,12 @@ fn a_confirmed_block_is_left_once_the_chain_goes_on_from_a_conflicting_header_th
     joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
     joiner.disconnect(5);
     meet_peer_at(&mut joiner, &mut chain, 1);
-    assert!(!joiner.engine.chain().may_read(&confirmed));
+    assert!(joiner.is_halted());
+    assert_keeps(&joiner, &confirmed);
+    joiner.give_up(&confirmed);
+    meet_peer_at(&mut joiner, &mut chain, 2);
     assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
     assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Passed(2)));
-    chain.blocks[3] = Block::default().encode();
-    let next = chain.headers[2].child(3_000, chain.headers[2].root, &chain.blocks[3]);
-    // Header 4 names another block 3, so the node does not vote for this one by itself.
-    joiner.gossip(5, &Gossip::Headers(vec![chain.sign(next).signed().clone()]));
-    assert_eq!(submit(&mut joiner, &chain, chain.sign(next)), Ok(()));
 }
 
 #[test]
@@ -560,6 +569,7 @@ fn a_loser_that_the_node_has_healed_away_from_is_not_confirmed_again() {
     let (mut joiner, mut chain) = left_behind();
     let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
     submit(&mut joiner, &chain, loser.clone()).unwrap();
+    joiner.give_up(&loser);
     meet_peer_at(&mut joiner, &mut chain, 4);
     let answer = submit_among(&mut joiner, &chain, &loser, |it| it.show_header(&chain.headers));
     assert_eq!(answer, Err(Rejection::Equivocation(chain.headers[1].hash())));

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, address_of};
-use larkspur_sync::CatchUp;
-use larkspur_wire::Gossip;
+use larkspur_chain::{Header, SignedHeader, TrustedHeader, address_of};
+use larkspur_sync::{CatchUp, Rejection};
+use larkspur_wire::{Gossip, Request, Response};
 
-use crate::blocks::{follow, left_behind, submit_real};
+use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::{assert_keeps, date, meet_peer_at};
-use crate::joiner::{Joiner, options};
+use crate::joiner::{Exchange, Joiner, options};
 use crate::losses::lose_the_block_log;
 use crate::votes::hear_of;
 
 const RESTARTS: [fn(&mut Joiner); 3] = [|_| {}, Joiner::crash, restore_a_backup];
+
+/// The time of the second chain.
+const LATER_MS: u64 = 900_000;
 
 fn restore_a_backup(joiner: &mut Joiner) {
     joiner.restart(|disk| {
@@ -22,50 +25,227 @@ fn restore_a_backup(joiner: &mut Joiner) {
     })
 }
 
-fn reported(joiner: &Joiner) -> Option<TrustedHeader> {
-    joiner.engine.chain().equivocations().latest().map(|it| it.first.clone())
+/// A node that has followed or confirmed the blocks up to `last`.
+fn at_block(last: usize, has_confirmed: bool) -> (Joiner, Chain) {
+    let (mut joiner, chain) = left_behind();
+    for number in 1..=last {
+        match has_confirmed {
+            true => submit_real(&mut joiner, &chain, number).unwrap(),
+            false => follow(&mut joiner, &chain, number),
+        }
+    }
+    (joiner, chain)
 }
 
-/// Shows a node at block 4 the second chain, which has got to block 2. Returns the block that it must keep.
-fn go_back(joiner: &mut Joiner, chain: &mut Chain, restart: fn(&mut Joiner)) -> TrustedHeader {
-    let last = chain.head().clone();
-    joiner.unix_ms = 900_000;
-    restart(joiner);
-    date(chain, &[900_000; 4]);
-    meet_peer_at(joiner, chain, 2);
-    joiner.disconnect(5);
-    assert_keeps(joiner, &last);
-    assert_eq!(reported(joiner).as_ref(), Some(&last));
-    last
+/// Has the validators sign blocks 1 to 4 again, `later_ms` after the first time, and go on to block 12.
+fn sign_a_second_chain(joiner: &mut Joiner, chain: &mut Chain, later_ms: u64) {
+    date(chain, &[later_ms; 4]);
+    (joiner.unix_ms, chain.unix_ms) = (later_ms, later_ms);
+    (5..=12).for_each(|step| chain.change_every(step));
+}
+
+/// It keeps `last` and its proof over a restart, reads and confirms nothing, and shows the proof to a new peer.
+fn assert_halts_at(joiner: &mut Joiner, chain: &Chain, last: &TrustedHeader) {
+    for _ in 0..2 {
+        assert!(joiner.is_halted());
+        assert_eq!((joiner.store().head().as_ref(), joiner.synced_at()), (Some(last), None));
+        let block = &chain.blocks[last.number as usize + 1];
+        let root = chain.headers[last.number as usize + 1].root;
+        let next = chain.sign(last.child(joiner.unix_ms, root, block));
+        assert_eq!(submit(joiner, chain, next), Err(Rejection::Halted));
+        joiner.announced.clear();
+        joiner.connect_quietly(9);
+        joiner.turn(chain, |_| true);
+        assert!(joiner.announced.contains(&(9, **last)));
+        joiner.disconnect(9);
+        joiner.crash_with_its_history();
+    }
 }
 
 #[test]
-fn a_follower_keeps_its_blocks_when_the_validators_begin_again_from_an_old_disk() {
+fn a_node_halts_and_keeps_its_blocks_however_long_the_second_chain_is_and_whenever_it_began() {
+    for (has_confirmed, offers_blocks) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        for (shown, later_ms) in [(2, LATER_MS), (4, 1), (5, LATER_MS), (12, 1), (12, LATER_MS)] {
+            let (mut joiner, mut chain) = at_block(4, has_confirmed);
+            let last = chain.head().clone();
+            sign_a_second_chain(&mut joiner, &mut chain, later_ms);
+            chain.offers_blocks = offers_blocks;
+            joiner.connect_quietly(6);
+            joiner.gossip(
+                6,
+                &Gossip::Holding { roots: None, blocks: Some(1..=shown), state_bytes: None },
+            );
+            meet_peer_at(&mut joiner, &mut chain, shown);
+            assert_halts_at(&mut joiner, &chain, &last);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_restarted_or_been_restored_halts_at_a_second_chain() {
+    for (restart, shown) in RESTARTS.into_iter().flat_map(|it| [(it, 4), (it, 12)]) {
+        let (mut joiner, mut chain) = at_block(4, false);
+        let last = chain.head().clone();
+        sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+        restart(&mut joiner);
+        meet_peer_at(&mut joiner, &mut chain, shown);
+        assert_halts_at(&mut joiner, &chain, &last);
+    }
+}
+
+#[test]
+fn a_follower_that_has_healed_to_its_block_halts_when_the_validators_go_back() {
     for restart in RESTARTS {
         let (mut joiner, mut chain) = left_behind();
-        (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
-        go_back(&mut joiner, &mut chain, restart);
-    }
-}
-
-#[test]
-fn a_follower_that_has_just_healed_keeps_its_block_when_the_validators_go_back() {
-    for (restart, shown) in RESTARTS.into_iter().zip([3..=4, 4..=4, 4..=4]) {
-        let (mut joiner, mut chain) = left_behind();
-        let shown = chain.headers[shown].iter().map(|it| it.signed().clone());
-        joiner.connect_quietly(6);
-        joiner.gossip(6, &Gossip::Headers(shown.collect()));
         meet_peer_at(&mut joiner, &mut chain, 4);
-        [5, 6].into_iter().for_each(|peer| joiner.disconnect(peer));
-        go_back(&mut joiner, &mut chain, restart);
+        joiner.disconnect(5);
+        let last = chain.head().clone();
+        sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+        restart(&mut joiner);
+        for shown in [2, 6] {
+            meet_peer_at(&mut joiner, &mut chain, shown);
+            joiner.disconnect(5);
+            assert_keeps(&joiner, &last);
+        }
+        assert_halts_at(&mut joiner, &chain, &last);
     }
 }
 
 #[test]
-fn a_node_that_has_confirmed_the_first_chain_reports_the_second() {
-    let (mut joiner, mut chain) = left_behind();
-    (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
-    go_back(&mut joiner, &mut chain, Joiner::crash);
+fn a_handover_in_the_second_chain_halts_a_follower_and_does_not_cost_it_its_block() {
+    for number in [1, 3, 5] {
+        let (mut joiner, mut chain) = left_behind();
+        chain.network.trust_period = Some(Duration::from_secs(1_000_000));
+        joiner.config.network = chain.network.clone().into();
+        joiner.crash();
+        (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
+        let last = chain.head().clone();
+        sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+        let heirs = vec![address_of(&chain.validator)];
+        let signed = SignedHeader::sign_handover(*chain.headers[number], heirs, &[chain.validator]);
+        hear_of(&mut joiner, &chain, &chain.network.trust(signed).unwrap());
+        assert!(!joiner.engine.chain().is_abandoned(&last));
+        assert_halts_at(&mut joiner, &chain, &last);
+    }
+}
+
+#[test]
+fn a_node_that_has_begun_a_second_chain_halts_beside_a_peer_with_the_first() {
+    for unix_ms in [LATER_MS, 1_000_000] {
+        let (mut joiner, mut chain) = left_behind();
+        joiner.unix_ms = LATER_MS;
+        let own = chain.sign(Header { timestamp_ms: LATER_MS, ..*chain.headers[1] });
+        submit(&mut joiner, &chain, own.clone()).unwrap();
+        joiner.unix_ms = unix_ms;
+        joiner.crash();
+        meet_peer_at(&mut joiner, &mut chain, 4);
+        assert_ne!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+        assert_halts_at(&mut joiner, &chain, &own);
+    }
+}
+
+#[test]
+fn the_operator_gives_up_the_block_that_is_named_and_no_other() {
+    let (mut joiner, mut chain) = at_block(4, true);
+    let (earlier, last) = (chain.headers[3].clone(), chain.head().clone());
+    sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+    meet_peer_at(&mut joiner, &mut chain, 3);
+    joiner.give_up(&earlier);
+    assert_halts_at(&mut joiner, &chain, &last);
+
+    joiner.give_up(&last);
+    meet_peer_at(&mut joiner, &mut chain, 3);
+    let second = chain.headers[3].clone();
+    assert_eq!(joiner.synced_at().as_ref(), Some(&second));
+    // A small disk must not cost it its root any more than before.
+    assert!(joiner.store().submitted().unwrap().is_some());
+
+    // The word stays in its settings while the validators go back again.
+    joiner.crash_with_its_history();
+    date(&mut chain, &[LATER_MS + 1; 6]);
+    meet_peer_at(&mut joiner, &mut chain, 6);
+    assert_halts_at(&mut joiner, &chain, &second);
+}
+
+/// Answers as a peer that has no header but the newest.
+fn without_links(exchange: &mut Exchange) -> bool {
+    if let Response::Ancestors(headers) = &mut exchange.response {
+        headers.clear();
+    }
+    true
+}
+
+/// Connects peer 5, which holds the chain's newest root and shows only that header.
+fn connect_at_head(joiner: &mut Joiner, chain: &Chain) {
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    let roots = Some(chain.window.clone());
+    joiner.gossip(5, &Gossip::Holding { roots, blocks: None, state_bytes: None });
+}
+
+#[test]
+fn only_a_node_that_has_confirmed_nothing_crosses_a_gap_that_no_peer_fills() {
+    let is_silent = |it: &mut Exchange| !matches!(it.request, Request::GetAncestors { .. });
+    for has_confirmed in [false, true] {
+        for send in [without_links, is_silent] {
+            let (mut joiner, chain) = at_block(1, has_confirmed);
+            connect_at_head(&mut joiner, &chain);
+            joiner.run_for(&chain, Duration::from_secs(1), send);
+            assert_keeps(&joiner, &chain.headers[1]);
+            joiner.run_for(&chain, Duration::from_secs(15), send);
+            let waits_at = has_confirmed.then(|| chain.headers[1].block_ref());
+            assert_eq!(joiner.engine.report().unlinked_anchor, waits_at);
+            assert_keeps(&joiner, &chain.headers[if has_confirmed { 1 } else { 4 }]);
+            joiner.connect(0);
+            joiner.finish(&chain);
+        }
+    }
+}
+
+#[test]
+fn no_gap_is_crossed_to_a_stale_header() {
+    let (mut joiner, chain) = at_block(1, false);
+    joiner.unix_ms = LATER_MS;
+    connect_at_head(&mut joiner, &chain);
+    joiner.run_for(&chain, Duration::from_secs(30), without_links);
+    assert_keeps(&joiner, &chain.headers[1]);
+}
+
+#[test]
+fn a_linked_descendant_is_preferred_to_a_higher_header_that_no_peer_links() {
+    let (mut joiner, mut chain) = at_block(1, false);
+    meet_peer_at(&mut joiner, &mut chain, 4);
+    let stray = chain.sign(Header { number: 50, ..**chain.head() });
+    chain.change_every(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone(), stray.signed().clone()]));
+    joiner.run_for(&chain, Duration::from_secs(30), |_| true);
+    assert_keeps(&joiner, &chain.headers[4]);
+    meet_peer_at(&mut joiner, &mut chain, 5);
+    assert_keeps(&joiner, &chain.headers[5]);
+}
+
+#[test]
+fn a_peer_cannot_lead_a_node_that_is_behind_onto_a_block_that_was_replaced() {
+    let (mut joiner, mut chain) = at_block(1, false);
+    chain.offers_blocks = true;
+    let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[2] });
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.gossip(6, &Gossip::Holding { roots: None, blocks: Some(2..=2), state_bytes: None });
+    joiner.run_for(&chain, Duration::from_secs(3), |exchange| {
+        if let Request::GetBlocks { first: 2, .. } = exchange.request {
+            exchange.response =
+                Response::Blocks(vec![(loser.signed().clone(), chain.blocks[2].clone())]);
+        }
+        true
+    });
+    assert_keeps(&joiner, &chain.headers[1]);
+    joiner.disconnect(6);
+    joiner.connect(0);
+    joiner.finish(&chain);
+    assert!(!joiner.is_halted());
 }
 
 #[test]
@@ -80,37 +260,13 @@ fn a_restored_follower_does_not_report_the_ancestor_of_its_misdated_block() {
     restore_a_backup(&mut joiner);
     meet_peer_at(&mut joiner, &mut chain, 2);
     assert_keeps(&joiner, chain.head());
-    assert_eq!(reported(&joiner), None);
+    assert_eq!(joiner.engine.chain().equivocations().count(), 0);
 }
 
-#[test]
-fn a_follower_that_saw_the_validators_go_back_stops_when_their_second_chain_gets_as_far() {
-    for shown in [4, 5, 6] {
-        let (mut joiner, mut chain) = left_behind();
-        (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
-        let last = go_back(&mut joiner, &mut chain, |_| {});
-        (chain.unix_ms, chain.offers_blocks) = (900_000, true);
-        chain.change_every(5);
-        chain.change_every(7);
-        joiner.connect_quietly(6);
-        let blocks = Some(1..=shown);
-        joiner.gossip(6, &Gossip::Holding { roots: None, blocks, state_bytes: None });
-        for number in [shown, 6] {
-            meet_peer_at(&mut joiner, &mut chain, number);
-            assert_keeps(&joiner, &last);
-            let distrust = joiner.engine.chain().distrust(joiner.unix_ms);
-            assert!(matches!(distrust, Some(Distrust::Equivocated(_))), "{shown}");
-            joiner.validators = Some(joiner.engine.chain().validators().to_record());
-            joiner.crash();
-        }
-    }
-}
-
-/// All were refused for their dates, and anybody can show them.
+/// None has a child, and anybody can show them.
 #[test]
 fn strays_do_not_pass_for_a_second_chain() {
-    let (mut joiner, mut chain) = left_behind();
-    (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
+    let (mut joiner, mut chain) = at_block(4, false);
     (joiner.unix_ms, chain.unix_ms) = (900_000, 900_000);
     for (number, timestamp_ms) in [(2, 900_000), (4, 1), (4, 900_001), (4, 2_000_000)] {
         hear_of(
@@ -118,6 +274,7 @@ fn strays_do_not_pass_for_a_second_chain() {
             &chain,
             &chain.sign(Header { timestamp_ms, ..*chain.headers[number] }),
         );
+        assert_keeps(&joiner, &chain.headers[4]);
     }
     chain.change_every(5);
     meet_peer_at(&mut joiner, &mut chain, 5);
@@ -125,7 +282,7 @@ fn strays_do_not_pass_for_a_second_chain() {
 }
 
 #[test]
-fn a_header_with_a_made_up_number_is_given_up_when_the_chain_goes_on_below_it() {
+fn a_header_with_a_made_up_number_is_left_only_once_the_operator_gives_it_up() {
     let (mut joiner, mut chain) = left_behind();
     let stray = chain.sign(Header { number: 5_000, ..*chain.headers[0] });
     hear_of(&mut joiner, &chain, &stray);
@@ -133,73 +290,28 @@ fn a_header_with_a_made_up_number_is_given_up_when_the_chain_goes_on_below_it() 
     joiner.unix_ms = 900_000;
     date(&mut chain, &[900_000; 2]);
     meet_peer_at(&mut joiner, &mut chain, 2);
-    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[2]));
-}
-
-/// It takes its own chain for the loser of two headers, or sees no link between the two at all.
-#[test]
-fn known_issue_a_follower_that_was_away_until_the_second_chain_was_longer_keeps_its_blocks() {
-    let (mut joiner, mut chain) = left_behind();
-    (1..=3).for_each(|number| follow(&mut joiner, &chain, number));
-    joiner.unix_ms = 900_000;
-    date(&mut chain, &[900_000; 4]);
-    meet_peer_at(&mut joiner, &mut chain, 4);
-    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
-    assert!(reported(&joiner).is_some());
-}
-
-/// A header with a made-up number looks the same. Peers show four headers if they have them.
-#[test]
-fn known_issue_a_follower_that_was_shown_no_parent_of_its_block_keeps_it_when_validators_go_back() {
-    let (mut joiner, mut chain) = left_behind();
-    meet_peer_at(&mut joiner, &mut chain, 4);
-    joiner.disconnect(5);
-    joiner.unix_ms = 900_000;
-    date(&mut chain, &[900_000; 2]);
+    assert_eq!((joiner.store().head().as_ref(), joiner.synced_at()), (Some(&stray), None));
+    joiner.give_up(&stray);
     meet_peer_at(&mut joiner, &mut chain, 2);
     assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[2]));
 }
 
-/// Nothing links the head to the base, or parts it from that.
 #[test]
-fn known_issue_a_follower_that_saw_the_validators_go_back_does_not_heal_to_their_second_chain() {
+fn a_start_with_the_clock_past_the_trust_period_does_not_forget_the_confirmed_block() {
     let (mut joiner, mut chain) = left_behind();
-    (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
-    go_back(&mut joiner, &mut chain, |_| {});
-    chain.unix_ms = 900_000;
-    chain.change_every(5);
-    chain.change_every(7);
-    meet_peer_at(&mut joiner, &mut chain, 6);
-    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
-    assert!(reported(&joiner).is_some());
-}
-
-/// Its base then counts as a misdated header by retired validators.
-#[test]
-fn known_issue_a_handover_in_the_second_chain_does_not_cost_a_follower_its_block() {
-    let (mut joiner, mut chain) = left_behind();
-    chain.network.trust_period = Some(Duration::from_secs(1_000_000));
+    chain.network.trust_period = Some(Duration::from_secs(1_000));
     joiner.config.network = chain.network.clone().into();
     joiner.crash();
-    (1..=4).for_each(|number| follow(&mut joiner, &chain, number));
-    let last = go_back(&mut joiner, &mut chain, |_| {});
-    assert!(!joiner.engine.chain().is_abandoned(&last));
-    let heirs = vec![address_of(&chain.validator)];
-    let signed = SignedHeader::sign_handover(*chain.headers[3], heirs, &[chain.validator]);
-    hear_of(&mut joiner, &chain, &chain.network.trust(signed).unwrap());
-    assert!(joiner.engine.chain().is_abandoned(&last));
-}
-
-/// The first chain's head is dated before its base, and so counts as misdated.
-#[test]
-fn known_issue_a_node_that_has_begun_a_second_chain_is_behind_a_peer_with_the_first() {
-    let (mut joiner, mut chain) = left_behind();
-    joiner.unix_ms = 900_000;
-    date(&mut chain, &[900_000]);
     submit_real(&mut joiner, &chain, 1).unwrap();
-    joiner.config.named_peers = 1;
-    joiner.unix_ms = 1_000_000;
+    joiner.unix_ms = 2_000_000;
     joiner.crash();
-    meet_peer_at(&mut joiner, &mut chain, 4);
-    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &Gossip::Holding { roots: Some(0..=0), blocks: None, state_bytes: None });
+    joiner.turn(&chain, |_| false);
+    joiner.unix_ms = 0;
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.engine.unshared_block(), Some(*chain.headers[1]));
+    connect_at_head(&mut joiner, &chain);
+    joiner.run_for(&chain, Duration::from_secs(30), without_links);
+    assert_keeps(&joiner, &chain.headers[1]);
 }

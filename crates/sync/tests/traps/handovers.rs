@@ -176,21 +176,20 @@ fn synced(chain: &Chain) -> Joiner {
 }
 
 #[test]
-fn a_header_with_an_impossible_time_does_not_make_the_next_handover_a_second_history() {
-    for timestamp_ms in [0, u64::MAX] {
-        let chain = Chain::new();
-        let (mut joiner, head) = (synced(&chain), **chain.head());
-        joiner.unix_ms = 100_000;
-        let stray = Header { number: 5_000, timestamp_ms, ..head };
-        hear(&mut joiner, &chain, SignedHeader::sign(stray, &[key(1)]));
+fn a_header_from_the_future_does_not_make_the_next_handover_a_second_history() {
+    let timestamp_ms = u64::MAX;
+    let chain = Chain::new();
+    let (mut joiner, head) = (synced(&chain), **chain.head());
+    joiner.unix_ms = 100_000;
+    let stray = Header { number: 5_000, timestamp_ms, ..head };
+    hear(&mut joiner, &chain, SignedHeader::sign(stray, &[key(1)]));
 
-        let (end, heir) = (head.child(100_000, head.root, &[]), vec![address_of(&key(2))]);
-        let handover = SignedHeader::sign_handover(end, heir, &[key(1)]);
-        let next = handover.header.child(100_001, head.root, &[]);
-        hear(&mut joiner, &chain, handover);
-        hear(&mut joiner, &chain, SignedHeader::sign(next, &[key(2)]));
-        joiner.run(&chain, |_| true, |joiner| joiner.synced_at().is_some_and(|at| *at == next));
-    }
+    let (end, heir) = (head.child(100_000, head.root, &[]), vec![address_of(&key(2))]);
+    let handover = SignedHeader::sign_handover(end, heir, &[key(1)]);
+    let next = handover.header.child(100_001, head.root, &[]);
+    hear(&mut joiner, &chain, handover);
+    hear(&mut joiner, &chain, SignedHeader::sign(next, &[key(2)]));
+    joiner.run(&chain, |_| true, |joiner| joiner.synced_at().is_some_and(|at| *at == next));
 }
 
 #[test]
@@ -218,11 +217,16 @@ fn a_set_that_dates_its_handover_in_the_future_is_followed_and_is_not_trusted_fo
 }
 
 #[test]
-fn a_store_of_a_history_that_the_network_file_rules_out_is_no_conflict_whenever_it_is_opened() {
+fn a_store_of_a_history_that_a_restart_has_given_up_is_no_conflict_whenever_it_is_opened() {
     let chain = Chain::new();
     let joiner = synced(&chain);
     let chosen = Header { root: hashed(1), ..**chain.head() };
-    let epoch = Epoch { number: 1, handover: chosen.hash(), timestamp_ms: 0, restarted_from: None };
+    let epoch = Epoch {
+        number: 1,
+        handover: chosen.hash(),
+        timestamp_ms: 0,
+        restarted_from: Some(chosen.hash()),
+    };
     let network = Network { epoch: Some(epoch), ..chain.network.clone() };
     let header = Header { epoch: 1, handover: chosen.hash(), ..chosen.child(0, chosen.root, &[]) };
     let header = network.trust(SignedHeader::sign(header, &[key(1)])).unwrap();
@@ -313,7 +317,7 @@ fn a_node_that_was_away_takes_the_fresh_blocks_before_a_handover_that_is_dated_f
 }
 
 #[test]
-fn without_a_later_head_those_blocks_are_fetched_once_and_applied_only_when_they_are_stale() {
+fn blocks_that_a_misdated_handover_links_to_are_fetched_once_and_applied_without_a_later_head() {
     let (chain, mut joiner, blocks) = away_during_a_misdated_handover();
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![blocks[2].0.clone()]));
@@ -326,9 +330,6 @@ fn without_a_later_head_those_blocks_are_fetched_once_and_applied_only_when_they
         }
         is_sent
     };
-    joiner.run_for(&chain, Duration::from_secs(2), &mut send);
-    assert_eq!(joiner.store().base().unwrap().number, 0);
-    joiner.unix_ms += joiner.config.max_age().as_millis() as u64;
     joiner.run_for(&chain, Duration::from_secs(2), &mut send);
     assert_eq!(joiner.store().base().unwrap().number, 2);
     assert_eq!((copies, joiner.synced_at()), (2, None));

@@ -49,26 +49,22 @@ fn a_header_from_long_ago_or_from_the_future_does_not_displace_a_fresh_one() {
 }
 
 #[test]
-fn a_fresh_header_displaces_one_with_an_impossible_time_that_came_first_and_was_even_declared() {
-    for restarts in [false, true] {
-        let mut chain = Chain::new();
-        let mut joiner = synced(&chain);
-        let from_the_future = Header { number: 5_000, timestamp_ms: u64::MAX, ..**chain.head() };
-        // Only a node whose own clock is as wrong leaves its root for such a header.
-        joiner.unix_ms = from_the_future.timestamp_ms;
-        let wrong = hear(&mut joiner, &chain, from_the_future);
-        joiner.run(&chain, |_| true, |joiner| joiner.store().head().as_ref() == Some(&wrong));
-        joiner.unix_ms = LATER_MS;
-        if restarts {
-            joiner.crash();
-        }
-        joiner.unix_ms = NOW_MS;
-        chain.change_every(5);
-        joiner.finish(&chain);
-        joiner.turn(&chain, |_| true);
-        assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
-        assert!(restarts || joiner.announced.contains(&(CARRIER, **chain.head())));
-    }
+fn a_declared_header_with_an_impossible_time_gives_way_to_a_fresh_one_once_it_is_given_up() {
+    let mut chain = Chain::new();
+    let mut joiner = synced(&chain);
+    let from_the_future = Header { number: 5_000, timestamp_ms: u64::MAX, ..**chain.head() };
+    // Only a node whose own clock is as wrong leaves its root for such a header.
+    joiner.unix_ms = from_the_future.timestamp_ms;
+    let wrong = hear(&mut joiner, &chain, from_the_future);
+    joiner.run(&chain, |_| true, |joiner| joiner.store().head().as_ref() == Some(&wrong));
+    joiner.unix_ms = NOW_MS;
+    chain.change_every(5);
+    joiner.run_for(&chain, std::time::Duration::from_secs(20), |_| true);
+    assert_eq!((joiner.store().head().as_ref(), joiner.synced_at()), (Some(&wrong), None));
+    joiner.give_up(&wrong);
+    joiner.finish(&chain);
+    joiner.turn(&chain, |_| true);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
 
 #[test]

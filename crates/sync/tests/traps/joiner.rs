@@ -195,6 +195,22 @@ impl Joiner {
         self.restart(|disk| disk.open_store(options).unwrap());
     }
 
+    /// Crashes once it has saved its history of validators, which has any proof of two chains.
+    pub(crate) fn crash_with_its_history(&mut self) {
+        self.validators = Some(self.engine.chain().validators().to_record());
+        self.crash();
+    }
+
+    /// Starts again with its operator's word that `block` is given up.
+    pub(crate) fn give_up(&mut self, block: &TrustedHeader) {
+        self.config.give_up_block = Some(block.hash());
+        self.crash_with_its_history();
+    }
+
+    pub(crate) fn is_halted(&self) -> bool {
+        self.engine.chain().validators().equivocation().is_some()
+    }
+
     /// Starts again after a clean stop.
     pub(crate) fn stop_and_start(&mut self) {
         self.store.take().unwrap().close().unwrap();

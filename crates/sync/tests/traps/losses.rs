@@ -99,7 +99,8 @@ fn assert_does_not_go_back(
 ) {
     (0..2).for_each(|peer| joiner.disconnect(peer));
     lose_the_end_of_the_log(joiner, kept);
-    assert_eq!(joiner.store().lost_base().map(|it| it.number), Some(confirmed));
+    assert!(joiner.store().lost_base().is_some_and(|lost| lost.number >= confirmed));
+    assert!(joiner.store().submitted().unwrap().is_some_and(|it| it.header.number >= confirmed));
     meet_peer_at(joiner, chain, 0);
     assert!(joiner.synced_at().is_none_or(|synced| synced.number >= confirmed));
 }
@@ -163,7 +164,7 @@ fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_
     assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[3]));
 }
 
-/// A node that has confirmed the blocks up to `confirmed`, has had a block 2, and has left that for another.
+/// A node that has confirmed the blocks up to `confirmed`, has had a block 2, and has been told to leave that for another.
 /// With it come the files of the log from before block 1.
 fn past_a_loser(confirmed: usize) -> (Joiner, Chain, Vec<PathBuf>) {
     let (mut joiner, mut chain) = left_behind();
@@ -172,6 +173,9 @@ fn past_a_loser(confirmed: usize) -> (Joiner, Chain, Vec<PathBuf>) {
     (1..=confirmed).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     let winner = chain.sign(Header { timestamp_ms: 100_000, ..*chain.headers[2] });
     for (unix_ms, header) in [(0, chain.headers[2].clone()), (100_000, winner)] {
+        if header != chain.headers[2] {
+            joiner.give_up(&chain.headers[2]);
+        }
         (joiner.unix_ms, chain.headers[2]) = (unix_ms, header);
         meet_peer_at(&mut joiner, &mut chain, 2);
         assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
@@ -215,6 +219,7 @@ fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_numb
     let loser = chain.headers[2].clone();
     let winner = chain.sign(Header { timestamp_ms: 100_000, ..*loser });
     (joiner.unix_ms, chain.headers[2]) = (100_000, winner.clone());
+    joiner.give_up(&loser);
     let (_, disks) = joiner.disk.clone().record(|| meet_peer_at(&mut joiner, &mut chain, 2));
     joiner.disconnect(5);
 

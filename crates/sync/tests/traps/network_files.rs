@@ -90,7 +90,8 @@ fn the_blocks_of_an_earlier_restart_from_the_same_block_count_for_nothing() {
 }
 
 #[test]
-fn a_root_that_only_another_files_validators_signed_is_neither_read_nor_announced_nor_a_floor() {
+fn a_root_that_only_another_files_validators_signed_is_neither_read_nor_announced_and_is_kept_until_given_up()
+ {
     for number in [1, 3] {
         let (mut joiner, mut chain) = left_behind();
         (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
@@ -100,6 +101,15 @@ fn a_root_that_only_another_files_validators_signed_is_neither_read_nor_announce
         let real = sign(&network, Header { number, ..*chain.headers[4] });
         hear(&mut joiner, &chain, &real);
         chain.window = 4..=4;
+        joiner.run_for(&chain, Duration::from_secs(20), |_| true);
+        assert_eq!(
+            (joiner.store().head().as_ref(), joiner.synced_at()),
+            (Some(&chain.headers[3]), None)
+        );
+        assert!(joiner.announced.iter().all(|(_, header)| *header == *real));
+        joiner.give_up(&chain.headers[3]);
+        joiner.connect_quietly(5);
+        hear(&mut joiner, &chain, &real);
         joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&real));
         assert_eq!(joiner.engine.chain().equivocations().count(), 0);
         assert!(joiner.announced.iter().all(|(_, header)| *header == *real));

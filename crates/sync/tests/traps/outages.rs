@@ -83,11 +83,12 @@ fn a_kept_block_that_does_not_lead_to_the_nodes_root_is_not_passed_on() {
 }
 
 /// A node that has applied a block, from a peer or a validator, and the chain so many `blocks` after another of that number.
+/// It has halted, and its operator has given that block up.
 fn on_a_loser(is_submitted: bool, blocks: u64) -> (Chain, Joiner) {
     let (mut chain, mut joiner) = follower(2);
     joiner.unix_ms = extend(&mut chain, 1);
     let loser = chain.sign(Header { timestamp_ms: joiner.unix_ms - 1, ..**chain.head() });
-    let winner = std::mem::replace(&mut chain.headers[3], loser);
+    let winner = std::mem::replace(&mut chain.headers[3], loser.clone());
     if is_submitted {
         submit_real(&mut joiner, &chain, 3).unwrap();
     } else {
@@ -95,6 +96,8 @@ fn on_a_loser(is_submitted: bool, blocks: u64) -> (Chain, Joiner) {
     }
     chain.headers[3] = winner;
     joiner.unix_ms = extend(&mut chain, blocks);
+    joiner.run(&chain, |_| true, Joiner::is_halted);
+    joiner.give_up(&loser);
     (chain, joiner)
 }
 

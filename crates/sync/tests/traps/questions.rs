@@ -90,8 +90,13 @@ fn a_node_that_is_behind_confirms_no_early_second_block_if_any_witness_has_the_r
     joiner.connect_quietly(4);
     joiner.gossip(4, &COMPLETE);
     joiner.answers_per_turn = 1;
-    let only_5_knows =
-        |it: &mut Exchange| it.show_header(if it.peer == 5 { &chain.headers } else { &[] });
+    let only_5_knows = |it: &mut Exchange| match &mut it.response {
+        Response::Ancestors(headers) => {
+            headers.retain(|_| it.peer == 5);
+            true
+        }
+        _ => it.show_header(if it.peer == 5 { &chain.headers } else { &[] }),
+    };
     let second = chain.sign(Header { timestamp_ms: 1_500, ..*chain.headers[1] });
     for _ in 0..2 {
         assert!(submit_among(&mut joiner, &chain, &second, only_5_knows).is_err());
@@ -102,10 +107,11 @@ fn a_node_that_is_behind_confirms_no_early_second_block_if_any_witness_has_the_r
 }
 
 #[test]
-fn a_witness_that_never_answers_holds_up_only_the_first_block_of_a_replay() {
+fn a_witness_that_never_answers_holds_up_no_replay_whose_headers_are_handed_over() {
     let (mut joiner, chain) = far_behind();
-    assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[1]), Ok(()));
-    for header in &chain.headers[2..] {
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[1]), Err(Rejection::Behind(4)));
+    crate::blocks::hand_over_headers(&mut joiner, &chain);
+    for header in &chain.headers[1..] {
         assert_eq!(submit(&mut joiner, &chain, header.clone()), Ok(()));
     }
 }

@@ -168,20 +168,6 @@ fn a_source_that_falls_back_to_an_old_block_stops_reads_and_costs_no_state() {
 }
 
 #[test]
-fn a_node_that_restarts_beside_a_source_that_lags_keeps_its_state() {
-    let chain = chain();
-    let (a5, a3) = (block(&chain, 0xa5, 0xa4, 5), block(&chain, 0xa3, 0xa2, 3));
-    let mut joiner = at_a1(&chain);
-    reach(&mut joiner, &chain, &a5);
-    joiner.crash();
-    tell(&mut joiner, &chain, &a3);
-    joiner.run_for(&chain, A_WHILE, |_| true);
-    assert_eq!((joiner.store().head(), joiner.synced_at()), (Some(a5), None));
-    // It has the number of A5's parent, and another hash.
-    reach(&mut joiner, &chain, &block(&chain, 0xb4, 0xa3, 4));
-}
-
-#[test]
 fn a_download_that_restarts_beside_a_source_at_its_first_block_is_kept() {
     let mut state = State::new();
     let mut chain = Chain::with(|first| state = std::mem::take(first));

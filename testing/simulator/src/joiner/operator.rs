@@ -38,7 +38,8 @@ impl Operator {
         env: &mut Env<'_>,
     ) -> Result<bool, Violation> {
         let (trust, known) = (process.trust(), process.engine().chain());
-        let is_of_handovers = |it: &&Equivocation| it.first.is_handover() && it.second.is_handover();
+        let is_of_handovers =
+            |it: &&Equivocation| it.first.is_handover() && it.second.is_handover();
         if let Some(proof) = known.validators().equivocation().filter(|it| !is_of_handovers(it)) {
             return self.give_up_block(proof, process, env);
         }
@@ -90,7 +91,9 @@ impl Operator {
         promise(4, are_conflicting(proof, chain) && is_second_chain, || {
             format!("it halts on {} and {}", name(first), name(second))
         })?;
-        let Some(store) = process.store().filter(|_| !process.has_writes()) else { return Ok(false) };
+        let Some(store) = process.store().filter(|_| !process.has_writes()) else {
+            return Ok(false);
+        };
         self.given_up = store.lost_base().or(store.base()).map(|own| own.hash());
         env.time.count("blocks given up after a halt", 1);
         Ok(true)

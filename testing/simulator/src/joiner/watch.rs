@@ -94,7 +94,12 @@ impl Watch {
 
     /// Promise 3: it never goes back behind a root that it has held, running or after a stop. Only a root source
     /// may take it back, from a header that another has replaced, and its operator.
-    fn is_not_back(&self, base: Option<&TrustedHeader>, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+    fn is_not_back(
+        &self,
+        base: Option<&TrustedHeader>,
+        it: &Subject<'_>,
+        env: &Env<'_>,
+    ) -> Verdict {
         let is_left = |own: &TrustedHeader| {
             it.given_up == Some(own.hash()) || (env.setup.root_source && env.chain.is_replaced(own))
         };
@@ -105,7 +110,8 @@ impl Watch {
         promise(3, is_kept, || {
             format!("it is back from {} at {:?}", name(confirmed), base.map(name))
         })?;
-        base.filter(|_| !env.setup.root_source).map_or(Ok(()), |base| descends(confirmed, base, it, env))
+        base.filter(|_| !env.setup.root_source)
+            .map_or(Ok(()), |base| descends(confirmed, base, it, env))
     }
 
     /// Promise 1: the newest root that it holds is on its disk.
@@ -255,11 +261,22 @@ impl Watch {
 
 /// Promise 3: its floor is replaced only by a header that descends from it. The one exception is a node that has
 /// confirmed nothing, and has found no peer with the headers between.
-fn descends(floor: &TrustedHeader, next: &TrustedHeader, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+fn descends(
+    floor: &TrustedHeader,
+    next: &TrustedHeader,
+    it: &Subject<'_>,
+    env: &Env<'_>,
+) -> Verdict {
     let has_crossed_a_gap = || {
-        !it.has_confirmed && next.number > floor.number && it.known.hash_at(floor.number, next).is_none()
+        !it.has_confirmed
+            && next.number > floor.number
+            && it.known.hash_at(floor.number, next).is_none()
     };
     promise(3, env.chain.leads_to(floor, next) || has_crossed_a_gap(), || {
-        format!("its floor, {}, is replaced by {}, which does not descend from it", name(floor), name(next))
+        format!(
+            "its floor, {}, is replaced by {}, which does not descend from it",
+            name(floor),
+            name(next)
+        )
     })
 }

@@ -121,7 +121,8 @@ impl Chain {
 
     /// Keeps the links of `headers`, which anybody may have made up.
     pub(crate) fn note_links(&mut self, headers: &[Header]) {
-        for run in headers.chunk_by(|parent, child| child.parent_ref() == Some(parent.block_ref())) {
+        for run in headers.chunk_by(|parent, child| child.parent_ref() == Some(parent.block_ref()))
+        {
             self.add_links(run, run[run.len() - 1].block_ref());
         }
     }

@@ -111,7 +111,12 @@ impl Syncer {
     }
 
     /// The pivot to fetch by hash, from `floor` on, unless the votes have given one that is fresh or is served.
-    fn unserved_pivot(&mut self, floor: Option<u64>, headers: &Headers, context: Context<'_>) -> Option<Pivot> {
+    fn unserved_pivot(
+        &mut self,
+        floor: Option<u64>,
+        headers: &Headers,
+        context: Context<'_>,
+    ) -> Option<Pivot> {
         let Context { chain, peers, now, unix_ms, .. } = context;
         let is_enough = |pivot: Pivot| {
             headers.get(pivot.number).is_some_and(|it| self.freshness.admits(it, unix_ms))

@@ -107,10 +107,12 @@ impl Syncer {
         let tip = base.filter(|base| self.follower.tip() == Some(base));
         let known = chain.headers().window().rev().filter(|header| header.root == root);
         let own = chain.own_headers().filter(|it| self.snap.pivot() == Some(Pivot::of(it)));
-        let mut headers =
-            known.chain(tip).chain(self.expired_pivot(chain)).cloned().chain(own);
+        let mut headers = known.chain(tip).chain(self.expired_pivot(chain)).cloned().chain(own);
         let header = headers.find(|header| {
-            header.root == root && header.number >= lowest && !chain.is_abandoned(header) && chain.may_declare(header)
+            header.root == root
+                && header.number >= lowest
+                && !chain.is_abandoned(header)
+                && chain.may_declare(header)
         })?;
         // A heal's first writes may change nothing. To declare the base again would only end that heal.
         let is_leaving = self.follower.tip() == Some(&header)

@@ -239,16 +239,18 @@ fn a_node_that_remembers_the_head_over_a_crash_in_a_large_heal_is_made_whole_by_
     }
 }
 
-/// The stray is declared, since the store is at its root. The next block shows which of the two is the chain's.
+/// The stray is declared, since the store is at its root. The next block shows that it is not the chain's.
 #[test]
-fn the_real_blocks_replace_a_stray_with_the_right_root_that_has_ended_a_large_heal() {
+fn a_stray_with_the_right_root_that_has_ended_a_large_heal_halts_the_node_until_it_is_given_up() {
     let (mut joiner, chain) = remembering_the_head(true);
     assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
+    let stray = joiner.store().head().unwrap();
     assert!(matches!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Equivocation(_))));
-    for number in 2..=4 {
-        assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[number]), Ok(()));
-    }
-    assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+    assert!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]).is_err());
+    assert!(joiner.is_halted());
+    joiner.give_up(&stray);
+    joiner.connect(0);
+    joiner.finish(&chain);
 }
 
 /// Submits, as block 1, one that has the right root and changes nothing.
@@ -393,7 +395,7 @@ fn replayed_wrongly() -> (Joiner, Chain) {
     chain.blocks[3] = chain.blocks[1].clone();
     chain.headers[3] = chain.sign(chain.headers[3].with_block(&chain.blocks[3]));
     chain.headers[4] = chain.sign(Header { parent: chain.headers[3].hash(), ..*chain.headers[4] });
-    joiner.crash();
+    joiner.crash_and_forget_the_head();
     joiner.connect(0);
     joiner.run_for(&chain, Duration::from_millis(100), |_| false);
     // It cannot tell which block is wrong, so it confirms none and blames none.

@@ -36,11 +36,20 @@ fn submit_block(
     answer.try_recv().expect("it is answered once the disk has done its work")
 }
 
+/// Hands over the chain's headers, as `larkspur submit` does for several files.
+pub(crate) fn hand_over_headers(joiner: &mut Joiner, chain: &Chain) {
+    joiner.handle(Event::Links(chain.headers.iter().map(|header| **header).collect()));
+}
+
+/// Submits one of the chain's blocks. A node that is behind is given the headers first.
 pub(crate) fn submit_real(
     joiner: &mut Joiner,
     chain: &Chain,
     number: usize,
 ) -> Result<(), Rejection> {
+    if joiner.engine.catch_up().is_none_or(|it| matches!(it, larkspur_sync::CatchUp::Behind(_))) {
+        hand_over_headers(joiner, chain);
+    }
     submit(joiner, chain, chain.headers[number].clone())
 }
 

@@ -35,29 +35,28 @@ fn a_node_whose_peers_have_no_blocks_waits_for_one_only_once_until_it_gets_one()
 }
 
 #[test]
-fn a_misdated_header_while_no_root_is_fresh_does_not_make_a_node_refuse_the_next_block() {
-    for timestamp_ms in [0, u64::MAX] {
-        let chain = Chain::new();
-        let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-        let extend = |joiner: &mut Joiner, parent: &Header| {
-            let block = Block::default().encode();
-            let header = chain.sign(parent.child(joiner.unix_ms, parent.root, &block));
-            let (submission, answer) = Submission::new(header.clone(), block).unwrap();
-            joiner.handle(Event::Submitted(submission));
-            joiner.turn(&chain, |_| false);
-            assert_eq!(answer.try_recv(), Ok(Ok(())));
-            assert_eq!(joiner.synced_at().as_ref(), Some(&header));
-            header
-        };
-        joiner.unix_ms = 1_000;
-        let last = extend(&mut joiner, chain.head());
+fn a_header_from_the_future_while_no_root_is_fresh_does_not_make_a_node_refuse_the_next_block() {
+    let timestamp_ms = u64::MAX;
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    let extend = |joiner: &mut Joiner, parent: &Header| {
+        let block = Block::default().encode();
+        let header = chain.sign(parent.child(joiner.unix_ms, parent.root, &block));
+        let (submission, answer) = Submission::new(header.clone(), block).unwrap();
+        joiner.handle(Event::Submitted(submission));
+        joiner.turn(&chain, |_| false);
+        assert_eq!(answer.try_recv(), Ok(Ok(())));
+        assert_eq!(joiner.synced_at().as_ref(), Some(&header));
+        header
+    };
+    joiner.unix_ms = 1_000;
+    let last = extend(&mut joiner, chain.head());
 
-        joiner.unix_ms = 100_000;
-        let stray = chain.sign(Header { number: 5_000, timestamp_ms, ..*last });
-        joiner.gossip(0, &Gossip::Headers(vec![stray.signed().clone()]));
-        joiner.run_for(&chain, Duration::from_secs(10), |_| true);
-        extend(&mut joiner, &last);
-    }
+    joiner.unix_ms = 100_000;
+    let stray = chain.sign(Header { number: 5_000, timestamp_ms, ..*last });
+    joiner.gossip(0, &Gossip::Headers(vec![stray.signed().clone()]));
+    joiner.run_for(&chain, Duration::from_secs(10), |_| true);
+    extend(&mut joiner, &last);
 }
 
 #[test]
@@ -106,8 +105,6 @@ fn a_block_that_is_not_applied_is_refused_with_the_reason_and_is_not_passed_on()
     let (first, other) = (*chain.headers[1], B256::repeat_byte(1));
     for (header, rejection) in [
         (Header { root: other, ..first }, Rejection::WrongRoot),
-        (Header { parent: other, ..first }, Rejection::WrongParent(first.parent)),
-        (Header { timestamp_ms: u64::MAX, ..first }, Rejection::ImpossibleTime),
         (Header { block_bytes: 1, ..first }, Rejection::Malformed),
         (*chain.headers[2], Rejection::MissingParent(0)),
     ] {
@@ -127,6 +124,13 @@ fn a_block_that_is_not_applied_is_refused_with_the_reason_and_is_not_passed_on()
     let too_large = Bytes::from(vec![0; MAX_BLOCK_BYTES + 1]);
     let refused = Submission::new(chain.sign(first.with_block(&too_large)), too_large);
     assert_eq!(refused.err(), Some(Rejection::TooLarge(MAX_BLOCK_BYTES + 1)));
+
+    let of_second_chain = chain.sign(Header { parent: other, ..*chain.headers[2] });
+    assert_eq!(
+        submit(&mut joiner, &chain, of_second_chain),
+        Err(Rejection::WrongParent(first.hash()))
+    );
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::Halted));
 }
 
 #[test]

@@ -187,15 +187,15 @@ fn a_fresh_block_that_is_sent_again_is_not_read_by_a_node_that_has_not_heard_or_
 }
 
 #[test]
-fn a_misdated_header_bars_no_vote() {
-    for timestamp_ms in [0, 900_000] {
+fn a_higher_header_bars_a_vote_however_old_it_is_unless_it_is_from_the_future() {
+    for (timestamp_ms, verdict) in [(0, CatchUp::Behind(4)), (900_000, CatchUp::CaughtUp)] {
         let (mut joiner, mut chain) = left_behind();
         date(&mut chain, &[100_000, 200_000]);
         joiner.unix_ms = 200_000;
         submit_real(&mut joiner, &chain, 1).unwrap();
         hear_of(&mut joiner, &chain, &chain.sign(Header { timestamp_ms, ..**chain.head() }));
-        assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
-        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+        assert_eq!(joiner.engine.catch_up(), Some(verdict));
+        assert_eq!(submit_real(&mut joiner, &chain, 2).is_ok(), verdict == CatchUp::CaughtUp);
     }
 }
 
@@ -254,7 +254,11 @@ fn a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written
     let retired = chain.sign(Header { parent: handover.hash(), ..*chain.headers[2] });
     assert_eq!(submit(&mut joiner, &chain, retired), Err(Rejection::OutOfOffice));
     let next = handover.child(joiner.unix_ms, chain.headers[2].root, &chain.blocks[2]);
-    assert_eq!(submit(&mut joiner, &chain, trusted(SignedHeader::sign(next, &[heir]))), Ok(()));
+    assert_eq!(
+        submit(&mut joiner, &chain, trusted(SignedHeader::sign(next, &[heir]))),
+        Err(Rejection::Halted)
+    );
+    assert_eq!(joiner.store().head(), Some(handover));
 }
 
 #[test]
@@ -272,17 +276,16 @@ fn a_block_from_before_the_start_is_confirmed_only_once_the_node_has_heard_from_
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
 }
 
-/// With no peer to ask, nothing tells it from the real one, which the node must be able to take. A later date is refused.
 #[test]
-fn known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head() {
+fn a_node_that_is_far_behind_confirms_no_second_block_whatever_its_date() {
     let (mut joiner, mut chain) = left_behind();
     date(&mut chain, &[1_000, 2_000, 3_000, 4_000]);
     joiner.unix_ms = 4_000;
     hear_of(&mut joiner, &chain, chain.head());
     come_back(&mut joiner, &chain);
-    for (timestamp_ms, answer) in [(4_001, Err(Rejection::Behind(4))), (1_500, Ok(()))] {
+    for timestamp_ms in [4_001, 1_500] {
         let second = chain.sign(Header { timestamp_ms, ..*chain.headers[1] });
-        assert_eq!(submit_and_wait(&mut joiner, &chain, &second), answer);
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &second), Err(Rejection::Behind(4)));
     }
 }
 

@@ -250,8 +250,11 @@ fn a_saved_handover_is_no_word_from_a_peer() {
     joiner.config.named_peers = 1;
     for _ in 0..2 {
         come_back(&mut joiner, &chain);
-        let early = chain.sign(Header { timestamp_ms: 899_999, ..*chain.headers[2] });
-        assert_eq!(submit_and_wait(&mut joiner, &chain, &early), Err(Rejection::NotHeard(1)));
+        crate::blocks::hand_over_headers(&mut joiner, &chain);
+        assert_eq!(
+            submit_and_wait(&mut joiner, &chain, &chain.headers[2]),
+            Err(Rejection::NotHeard(1))
+        );
     }
     meet(&mut joiner, &chain, &chain.headers[1]);
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));

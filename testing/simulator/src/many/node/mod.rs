@@ -129,8 +129,12 @@ impl Node {
         let (place, (engine_seed, peers_seed)) = (self.place, env.time.rng().random());
         env.trace(place, format_args!("starts"));
         let setup = env.plan.setup_of(&env.plan.machines[place], engine_seed);
-        let settings =
-            Settings { network: env.chain.network.clone(), give_up_block: None, id: env.ids[place], peers_seed };
+        let settings = Settings {
+            network: env.chain.network.clone(),
+            give_up_block: None,
+            id: env.ids[place],
+            peers_seed,
+        };
         let mut process = Process::start(&self.disk, &setup, settings, env.time.now())?;
         process.network_mut().set_own_contact(env.plan.contact(place));
         Ok(Running {
