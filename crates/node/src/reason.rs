@@ -49,7 +49,7 @@ pub enum Reason {
     NoTrustPeriod,
     /// The validators have signed two headers that cannot both be in one chain.
     Equivocation(Equivocation),
-    /// No peer has the headers that link this block, the node's own, to the fresh head. The node has confirmed blocks.
+    /// No peer has the headers that link this block, the node's own, to the fresh head, or the network file rules it out.
     Unlinked(BlockRef),
     /// No fresh root is known, and peers send headers by validators from after this epoch.
     UnknownValidators(u64),

@@ -122,6 +122,7 @@ impl ValidatorHistory {
     /// Forgets that proof, since the operator has given up the node's own side of it.
     pub fn forget_two_chains(&mut self) {
         self.known.equivocation = None;
+        self.known.latest = None;
     }
 
     /// The conflicting headers that [`Self::record_conflict`] has kept, for as long as either is fresh.

@@ -83,6 +83,12 @@ impl Chain {
         self.shown_hash(header.number) == Some(header.hash())
     }
 
+    /// The same, if that highest header was not only submitted.
+    pub(crate) fn is_shown_by_peers(&self, header: &TrustedHeader) -> bool {
+        self.highest().is_some_and(|it| it.heard_number == it.header.number)
+            && self.is_shown(header)
+    }
+
     /// Whether `header` is higher than any that has been taken in, and is trusted as evidence.
     pub(super) fn is_above_top(&self, header: &Header) -> bool {
         !self.is_from_future(header)
@@ -95,11 +101,15 @@ impl Chain {
         }
     }
 
-    /// Whether the node has no word from its peers, and knows only from a submitted block or a saved handover that the
-    /// validators have got as far as `header`. That may be of a second chain.
-    pub(crate) fn lacks_word_for(&self, header: &Header) -> bool {
-        let is_past_the_heard = |it: Highest| it.heard_number.max(self.floor()) < header.number;
-        self.witnesses.word() != Word::Current && self.highest().is_some_and(is_past_the_heard)
+    /// Whether the node knows only from a submitted block or a saved handover that the validators have got as far as
+    /// `header`. That may be of a second chain.
+    pub(crate) fn is_past_the_heard(&self, header: &Header) -> bool {
+        self.highest().is_some_and(|it| it.heard_number.max(self.floor()) < header.number)
+    }
+
+    /// Whether it has word from its peers of where the network is, or needs none.
+    pub(crate) fn has_word(&self) -> bool {
+        self.witnesses.word() == Word::Current
     }
 
     /// For how long the store has been open without a word from a peer, if one is needed.
@@ -213,7 +223,7 @@ impl Chain {
         if self.hearing.wrong == Some(header.parent) {
             self.hearing.wrong = Some(header.hash());
         } else {
-            self.raise_highest(Highest::refused(header));
+            self.raise_highest(Highest::heard(header));
             self.check_against_anchor(header);
         }
     }

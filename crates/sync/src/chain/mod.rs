@@ -346,7 +346,7 @@ impl Chain {
             if let Some(parent) = parent {
                 self.known.headers.insert_signed(parent, unix_ms);
             }
-            self.blocks.retain(|header| !self.is_abandoned(header) && !self.is_impossible(header));
+            self.blocks.retain(|header| !self.has_lost(header) && !self.is_impossible(header));
         }
         self.reader.publish(self.known.clone());
         is_sound

@@ -66,10 +66,12 @@ impl Chain {
         })
     }
 
-    /// The anchor, if the node waits there for headers that no peer has, and may not cross that gap.
+    /// The anchor, if only a person can get the node further: the network file rules that block out, or the node has
+    /// confirmed blocks and no peer links it to the fresh head.
     pub(crate) fn unlinked_anchor(&self) -> Option<BlockRef> {
-        let anchor = self.known.anchor().filter(|_| self.has_confirmed)?;
-        self.unfillable_head(anchor).map(|_| anchor.block_ref())
+        let anchor = self.known.anchor()?;
+        let waits_at_a_gap = self.has_confirmed && self.unfillable_head(anchor).is_some();
+        (waits_at_a_gap || self.known.is_ruled_out(anchor)).then(|| anchor.block_ref())
     }
 
     /// The header that a block of this `number` must lead to: the anchor if damage has set the store back below that,
@@ -117,10 +119,15 @@ impl Chain {
                 && self.relate_to_goal(header) == Some(Relation::Conflict))
     }
 
+    /// Whether `header` is abandoned, or the next header names another parent.
+    pub(super) fn has_lost(&self, header: &TrustedHeader) -> bool {
+        self.is_abandoned(header) || self.headers().has_other_child(header, self.known.unix_ms)
+    }
+
     /// Whether a heal may go toward `header`.
     fn may_heal_to(&self, header: &TrustedHeader) -> bool {
         let is_reachable = match self.known.relate_to_anchor(header) {
-            None => true,
+            None => !self.has_lost(header),
             Some(Relation::Same) => return true,
             Some(Relation::Descendant) => true,
             Some(Relation::Unlinked(_)) => self.is_crossing,

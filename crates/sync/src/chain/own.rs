@@ -10,7 +10,7 @@ use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
-use super::{Chain, SavedNotes, Standing};
+use super::{Chain, Equivocations, SavedNotes, Standing};
 use crate::resume::Resume;
 
 impl Chain {
@@ -33,10 +33,12 @@ impl Chain {
         let judged = |own: &TrustedHeader| (own.clone(), self.known.validators.verdict(own));
         self.known.standing.base = resume.held.position.base().map(judged);
         self.known.standing.lost = resume.lost.as_ref().map(judged);
-        let Standing { given_up, .. } = self.known.standing;
-        if self.known.standing.declared().next().is_some_and(|(it, _)| Some(it.hash()) == given_up)
-        {
+        let highest = self.known.standing.declared().next().map(|(highest, _)| highest.hash());
+        // What the node knows of the chain that is given up goes with it.
+        let is_given_up = highest.is_some() && highest == self.known.standing.given_up;
+        if is_given_up {
             self.known.validators.forget_two_chains();
+            self.known.equivocations = Equivocations::default();
             self.unannounced.clear();
         }
         self.resume_links(resume);
@@ -54,7 +56,7 @@ impl Chain {
             self.restore_block(saved.clone());
         }
         self.restore_lost_blocks(next_blocks);
-        self.resume_hearing(resume.notes.highest);
+        self.resume_hearing(resume.notes.highest.filter(|_| !is_given_up));
         self.has_confirmed = resume.submitted.is_some();
         // Who is trusted today has no say in what was confirmed.
         if let Some(Submitted { header, block }) = resume.submitted.clone()
@@ -226,7 +228,7 @@ impl Chain {
     fn restore_block(&mut self, SavedBlock { signed, block }: SavedBlock) {
         if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
             && header.names_block(&block)
-            && !self.is_abandoned(&header)
+            && !self.has_lost(&header)
         {
             self.insert_own(header, block);
         }

@@ -44,7 +44,9 @@ impl Chain {
         let Some(anchor) = self.known.anchor().cloned() else { return };
         let is_second_chain =
             |parent| self.known.relate_to(parent, &anchor, anchor.hash()) == Relation::Conflict;
+        // A peer would take a header that its network file rules out for a lie.
         if !self.is_halted()
+            && !self.known.is_ruled_out(&anchor)
             && !self.is_from_future(header)
             && self.known.relate_to_anchor(header) == Some(Relation::Conflict)
             && (header.number > anchor.number

@@ -119,19 +119,15 @@ impl Snapshot {
         if self.is_ruled_out(header) {
             return true;
         }
-        if self.anchor().is_some_and(|anchor| anchor.hash() == header.hash()) {
-            return false;
-        }
         // Only the highest header can show whether a block from before a restart is still in the chain.
-        if self.is_released(header) && header.epoch < head.epoch {
-            return header.number >= head.number
-                || self.relate_to(header.block_ref(), head, head.hash()) == Relation::Conflict;
-        }
-        self.headers.has_other_child(header, self.unix_ms)
+        self.is_released(header)
+            && header.epoch < head.epoch
+            && (header.number >= head.number
+                || self.relate_to(header.block_ref(), head, head.hash()) == Relation::Conflict)
     }
 
     /// Whether `header` is not of this node's chain, whatever peers show.
-    fn is_ruled_out(&self, header: &TrustedHeader) -> bool {
+    pub(super) fn is_ruled_out(&self, header: &TrustedHeader) -> bool {
         let is_apart_from_lost = self.standing.lost.is_some()
             && self.is_base(header)
             && match self.relate_to_anchor(header) {

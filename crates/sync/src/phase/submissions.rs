@@ -170,8 +170,12 @@ impl Submission {
         let base = target.base.number;
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
         let is_shown = chain.is_shown(&self.header);
+        let lacks_word = || {
+            chain.is_past_the_heard(&self.header)
+                && (!chain.has_word() || chain.lacks_an_answer(question, may_wait))
+        };
         match chain.catch_up() {
-            _ if is_shown && target.has_base && chain.lacks_word_for(&self.header) => unheard,
+            _ if is_shown && target.has_base && lacks_word() => unheard,
             _ if is_shown => Vote::Write,
             CatchUp::CaughtUp if !chain.lacks_an_answer(question, may_wait) => Vote::Write,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
@@ -179,7 +183,7 @@ impl Submission {
             CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
             CatchUp::Behind(number) => {
                 let may_hear_soon = is_coming
-                    || chain.awaits_link(&self.header)
+                    || (chain.awaits_link(&self.header) && chain.is_fetching_links())
                     || chain.expects_an_answer(question)
                     || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
                 if may_wait && may_hear_soon {
@@ -231,7 +235,7 @@ impl Submission {
         let number = self.header.number;
         let base = target.base;
         let known = chain.headers().get(number).filter(|known| known.is_signed());
-        let known = known.filter(|_| !chain.is_shown(header));
+        let known = known.filter(|_| !chain.is_shown_by_peers(header));
         let known = chain.hash_at(number, base).or(known.map(TrustedHeader::hash));
         let parent = target.parent_of(header);
         let is_next = base.number.checked_add(1) == Some(number);

@@ -20,7 +20,7 @@ pub struct Report {
     pub rejected_header: Option<Untrusted>,
     /// How many peers have sent a header by validators whose handover we have not seen.
     pub unknown_validators: usize,
-    /// The node's own highest block, if it has confirmed blocks and no peer links that one to the fresh head.
+    /// The node's own highest block, if nothing links that to the network's chain and the node may not leave it.
     pub unlinked_anchor: Option<BlockRef>,
     /// How long ago a peer last sent something that verified or a fair part of a long reply, or else the engine started.
     pub served_ago: Duration,

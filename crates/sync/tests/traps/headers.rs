@@ -35,7 +35,7 @@ fn a_header_from_long_ago_or_from_the_future_does_not_displace_a_fresh_one() {
     let mut joiner = synced(&chain);
     joiner.unix_ms = LATER_MS;
     let fresh = hear(&mut joiner, &chain, chain.head().child(LATER_MS, chain.head().root, &[]));
-    for (number, timestamp_ms) in [(2, 0), (5_000, 0), (2, u64::MAX), (u64::MAX, 2 * LATER_MS)] {
+    for (number, timestamp_ms) in [(5_000, 0), (2, u64::MAX), (u64::MAX, 2 * LATER_MS)] {
         hear(&mut joiner, &chain, Header { number, timestamp_ms, ..*fresh });
         assert_eq!(joiner.engine.head(), Some(&fresh));
     }

@@ -239,7 +239,7 @@ fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_numb
             was_between = true;
             let between = joiner.disk.copy();
             joiner.turn(&chain, |_| true);
-            assert_eq!(joiner.store().head().as_ref(), Some(&loser));
+            assert_eq!(joiner.store().head().as_ref(), Some(&winner), "it has that state already");
             assert_eq!(joiner.synced_at(), None);
             meet_peer_at(&mut joiner, &mut chain, 2);
             assert_eq!(joiner.synced_at().as_ref(), Some(&winner));

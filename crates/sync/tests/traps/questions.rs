@@ -90,6 +90,9 @@ fn a_node_that_is_behind_confirms_no_early_second_block_if_any_witness_has_the_r
     joiner.connect_quietly(4);
     joiner.gossip(4, &COMPLETE);
     joiner.answers_per_turn = 1;
+    joiner.disconnect(5);
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &COMPLETE);
     let only_5_knows = |it: &mut Exchange| match &mut it.response {
         Response::Ancestors(headers) => {
             headers.retain(|_| it.peer == 5);

@@ -120,8 +120,8 @@ fn a_node_whose_heal_has_replaced_its_root_becomes_whole_after_a_block_with_a_wr
         for (wrong, crashes) in (1..=4).flat_map(|wrong| [(wrong, false), (wrong, true)]) {
             let (mut joiner, chain) = restarted_without_its_root(head);
             (1..wrong).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
-            // Header 4 shows the hashes of blocks 3 and 4.
-            let is_refused = head == Head::Remembered && wrong >= 3;
+            // The headers that came with block 1 link header 4 to the others.
+            let is_refused = head == Head::Remembered && wrong >= 2;
             let expected = if is_refused {
                 Rejection::Superseded(chain.headers[wrong].hash())
             } else {
@@ -242,13 +242,15 @@ fn a_node_that_remembers_the_head_over_a_crash_in_a_large_heal_is_made_whole_by_
 /// The stray is declared, since the store is at its root. The next block shows that it is not the chain's.
 #[test]
 fn a_stray_with_the_right_root_that_has_ended_a_large_heal_halts_the_node_until_it_is_given_up() {
-    let (mut joiner, chain) = remembering_the_head(true);
+    let (mut joiner, mut chain) = restarted_without_its_root(Head::Forgotten);
+    stop_at_the_end_of_a_heal(Head::Forgotten, &mut joiner, &mut chain);
     assert_eq!(submit_empty(&mut joiner, &chain), Err(Rejection::Unchecked(2)));
     let stray = joiner.store().head().unwrap();
     assert!(matches!(submit_real(&mut joiner, &chain, 1), Err(Rejection::Equivocation(_))));
     assert!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]).is_err());
     assert!(joiner.is_halted());
     joiner.give_up(&stray);
+    chain.window = 4..=4;
     joiner.connect(0);
     joiner.finish(&chain);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Engine, Event, Rejection, Submission, Voting};
-use larkspur_wire::{Gossip, Have, Request, Response};
+use larkspur_wire::{Gossip, Have};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
