@@ -87,6 +87,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### The chain
 
+- [Parent hashes choose the chain, from one anchor](the-anchor.md)
 - [Catching up before voting](catching-up-before-voting.md)
 - [Asking before voting](asking-before-voting.md)
 - [No answer, no vote](no-answer-no-vote.md)

@@ -9,14 +9,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 | bug | test |
 |---|---|
-| [A clock that was once ahead lengthens trust](trust/clock-once-ahead.md) | `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` |
 | [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md) | `known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete` |
-| [A failed round can need a person's word](blocks/last-number-signed-again.md#one-rule-instead) | `known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_person` |
 | [A slow witness is taken for a cut](../asking-before-voting.md#before-the-write-and-not-beside-it) | `known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer` |
-| [Gaps in what a node does when validators go back](blocks/gaps-in-going-back.md) | `known_issue_a_follower_that_was_away_until_the_second_chain_was_longer_keeps_its_blocks`, `known_issue_a_follower_that_saw_the_validators_go_back_does_not_heal_to_their_second_chain`, `known_issue_a_handover_in_the_second_chain_does_not_cost_a_follower_its_block`, `known_issue_a_node_that_has_begun_a_second_chain_is_behind_a_peer_with_the_first`, `known_issue_a_follower_that_was_shown_no_parent_of_its_block_keeps_it_when_validators_go_back` |
-| [A handover that is dated ahead hides a second chain](trust/clock-once-ahead-hides-two-chains.md) | `known_issue_a_handover_that_was_dated_ahead_hides_no_second_chain_that_has_stopped` |
-| [A submitted rival of a handover stops no reads](trust/refused-handover-halts.md#two-promises-that-contradict-each-other) | `known_issue_a_second_handover_that_is_only_submitted_stops_reads` |
-| [A stray handover from a peer can halt a node](trust/refused-handover-halts.md) | `known_issue_a_stray_handover_that_a_peer_shows_once_its_date_has_come_halts_nothing` |
 | [Two damaged nodes do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |

@@ -68,6 +68,7 @@ type chain struct {
 	signsChunks func(number uint64) bool // if it is set, whose list of chunks the validators sign
 	halt        sync.Mutex               // held while it stands still
 	restarts    sync.Map                 // the epoch that a restart began, by the hash of the header that it went on from
+	aheadMs     atomic.Uint64            // by how much its validators' clock is ahead
 	strays      sync.Map                 // the numbers of misdated headers that its validators have signed
 	sets        sync.Map                 // the validators' keys, by epoch
 	blobs       *sync.Map                // trie nodes and code, or a function that makes it, by hash
@@ -297,7 +298,7 @@ type restartedEpoch struct {
 // child starts the header after parent. The last header of an epoch hands over to the next set.
 func (c *chain) child(parent header) header {
 	h := parent
-	h.Number, h.Parent, h.TimeMs, h.Next = parent.Number+1, parent.hash(), uint64(now()), hash{}
+	h.Number, h.Parent, h.TimeMs, h.Next = parent.Number+1, parent.hash(), uint64(now())+c.aheadMs.Load(), hash{}
 	if parent.Next != (hash{}) {
 		h.Epoch, h.Handover = parent.Epoch+1, parent.hash()
 	}

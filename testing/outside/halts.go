@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -66,11 +68,11 @@ func allGoOn(c *chain, nodes []*node, claim, after string) {
 	}
 }
 
-// misdate has the validators sign a block of next year, and headers with impossible times far above their
+// misdate has the validators sign a block of next year, and headers from the future far above their
 // handover, both before and after it. The first come while no root is fresh, so that there is none to prefer.
 func misdate(c *chain, nodes []*node) {
 	stray := func(like header) {
-		for i, timeMs := range []uint64{0, uint64(now()) + 3_600_000, math.MaxUint64} {
+		for i, timeMs := range []uint64{uint64(now()) + 3_600_000, math.MaxUint64} {
 			h := like
 			h.Number, h.TimeMs, h.Next = like.Number+5000+uint64(i), timeMs, hash{}
 			c.strays.Store(h.Number, true)
@@ -86,10 +88,13 @@ func misdate(c *chain, nodes []*node) {
 	for _, n := range nodes {
 		n.stuck("no_fresh_root")
 	}
-	empty := encode([]any{}, []any{})
-	early := c.child(c.head().header)
-	early.TimeMs, early.Block, early.Size = early.TimeMs+365*86_400_000, keccak(empty), uint64(len(empty))
-	nodes[0].expect("misdated", nodes[0].submit(c.sign(early), empty).Result == nil, "a block of next year is refused")
+	c.aheadMs.Store(365 * 86_400_000)
+	early := c.extend(1)
+	c.aheadMs.Store(0)
+	for _, n := range nodes {
+		n.until("misdated", "it applies a block of next year", func(s status) bool { return number(s) == early.Number })
+		n.expect("misdated", n.call("eth_getBalance", address(0), "latest").Result == nil, "a block of next year is not read")
+	}
 	stray(c.head().header)
 	c.halt.Unlock()
 	allGoOn(c, nodes, "misdated", "misdated headers")
@@ -208,7 +213,8 @@ func keepProof(name string, equivocate func(*chain) []any) {
 	stop(late)
 }
 
-// holdTheLoser gives a node that is cut off a second block for one number, at its operator's word. The chain goes on from the first.
+// holdTheLoser gives a node that is cut off a second block for one number, at its operator's word. The chain goes on from the first,
+// so the node halts until its operator gives that block up.
 func holdTheLoser() {
 	c, genesis := newChain("loser.toml", time.Hour, 300, 0)
 	l, server := newJoiner(c, "loser"), founder(c, genesis, "loser-server", nil)
@@ -218,6 +224,7 @@ func holdTheLoser() {
 	n.begin("equivocation")
 	n.start()
 	n.load()
+	flags := n.flags
 	for _, meanwhile := range []func(){func() {}, n.restart} {
 		n.recovers(c, "two headers for one number")
 		for standStill(c, []*node{n}); (c.head().Number+1)%epochSize == 0; standStill(c, []*node{n}) { // a second handover would be a second history
@@ -236,7 +243,14 @@ func holdTheLoser() {
 		c.halt.Unlock()
 		meanwhile()
 		r.isDown.Store(false)
-		allGoOn(c, []*node{n}, "twice", "it held the block that lost")
+		n.until("twice", "it halts at its own block", func(s status) bool {
+			return s.Code == "equivocation" && strings.Contains(s.Reason, second.hash().Hex()) && number(s) == second.Number
+		})
+		n.refuses(c, "equivocation")
+		n.audit(loser, second.Number)
+		n.flags = append(slices.Clone(flags), "--give-up-block", second.hash().Hex())
+		n.restart()
+		allGoOn(c, []*node{n}, "twice", "its operator gave up the block that lost")
 		n.mustFollow(c, 0)
 	}
 	c.halt.Lock()

@@ -1,5 +1,7 @@
 # Gaps in what a node does when validators go back
 
+**Closed by [the anchor](../../the-anchor.md):** parent hashes now choose the chain, and the rules below that go by dates are gone.
+
 Fixed in part: see [what is left](#what-is-left). A tester of [the first fix](follower-erases-its-chain.md) showed each gap on real nodes.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # A clock that was once ahead hid a second chain
 
+**Closed by [the anchor](../../the-anchor.md):** parent hashes now choose the chain, and the rules below that go by dates are gone.
+
 Fixed, unless the handover was dated ahead and the second chain has stopped. A tester of leads found it.
 
 ## How it showed

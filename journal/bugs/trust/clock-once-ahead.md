@@ -1,5 +1,7 @@
 # A clock that was once ahead lengthened trust, and spoiled `network current`
 
+**Closed by [the anchor](../../the-anchor.md):** parent hashes now choose the chain, and the rules below that go by dates are gone.
+
 Fixed for `network current`. Open for the trust: the first fix was undone. On a validator's machine a header's date comes from that same clock, so a fresh header does not show that the clock is right. Its tester set the clock back for one block, and the node lost all trust for good, at once or at a restart weeks later. `one_block_under_a_clock_that_is_behind_shortens_no_trust` guards against that.
 
 A tester of validators found it.

@@ -1,5 +1,7 @@
 # A refused handover that was sent again halted the network
 
+**Overturned by [the anchor](../../the-anchor.md):** parent hashes now choose the chain, and the rules below that go by dates are gone.
+
 Fixed for a handover that is submitted, and in part for one from a peer. It was known, and a tester of validators showed it.
 
 ## How it showed

@@ -169,6 +169,21 @@ fn a_new_handover_is_saved_before_a_write_and_any_other_write_costs_no_save() {
     assert_eq!(disk.calls(), calls);
 }
 
+#[test]
+fn a_store_takes_no_write_after_a_handover_that_could_not_be_saved() {
+    let (validators, disk, failing) = (changing_validators(), SimFs::default(), SimFs::default());
+    let network = validators.network().clone();
+    let (trust, mut history) =
+        Trust::open(Arc::new(failing.clone()), VALIDATORS.into(), network.clone(), false);
+    let handover = validators.next(&validators.first(B256::ZERO), 1, B256::ZERO, &[]);
+    assert!(history.record(&handover, 1, Duration::ZERO));
+    let engine = Engine::with_validators(history, Config::new(network));
+    let (mut supervisor, access) = start(&disk);
+    failing.set_full(true);
+    supervisor.save_handovers(&trust, engine.chain());
+    assert_eq!((access.is_open(), access.failure()), (false, Some(Error::Full)));
+}
+
 fn flip_a_bit(disk: &SimFs, at: usize) {
     let mut bytes = disk.read(VALIDATORS.as_ref());
     bytes[at] ^= 1;

@@ -212,6 +212,9 @@ impl Backend for Node {
     ) -> Result<(), SubmitError> {
         let chain = &self.shared.chain;
         let named = header.header;
+        if chain.validators().equivocation().is_some() {
+            return Err(SubmitError::Undecided(Rejection::Halted.to_string()));
+        }
         let passed = || chain.passed(&named);
         let is_out_of_reach =
             || chain.validators().signers(&named, Now::unix_ms()).is_err_and(|why| !why.is_lie());

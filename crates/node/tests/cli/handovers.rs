@@ -271,6 +271,13 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
         first.enode()
     );
     let loser = place.start(&line);
+    extend(&place, "data", "ab", None);
+    let lost_hash = lost.as_str().unwrap();
+    let is_halted = |status: &Value| status["last_equivocation"]["numbers"] == json!([1, 2]);
+    let status = loser.wait_until("the halt", |it| is_halted(it) && it["reason_code"] == "equivocation");
+    assert!(status["reason"].as_str().unwrap().contains(lost_hash), "{status}");
+    loser.stop();
+    let loser = place.start(&format!("{line} --give-up-block {lost_hash}"));
     let read = |block| loser.call("eth_getBalance", json!([KEPT, block]));
     // The chain goes on until the node, which waits out the two headers, has answered in earnest.
     let answers = (0..400).find_map(|_| {
@@ -288,7 +295,7 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
 }
 
 #[test]
-fn a_history_that_a_new_network_file_rules_out_is_left_though_it_is_the_longer_one() {
+fn a_longer_history_is_kept_under_the_other_ones_current_file_and_is_left_under_a_restart() {
     let (place, first) = network();
     place.output("backup --datadir data --to loser");
     let loser = place.start(&format!("{RUN} --datadir loser"));
@@ -301,6 +308,15 @@ fn a_history_that_a_new_network_file_rules_out_is_left_though_it_is_the_longer_o
 
     place.write("current.toml", &place.output("network current --datadir data"));
     let loser = join(&place, "loser", "current.toml", &first);
-    assert_eq!(loser.wait_for("following")["number"], 2);
+    loser.wait_for("equivocation");
+    assert!(place.output("verify --datadir loser").contains("block 4"));
+    drop((first, loser));
+
+    place.output("network restart --network current.toml --datadir data --to current.toml");
+    crate::validating::make_block(&place, &json!([]), "--network current.toml --key c.key");
+    let first = place.start(&format!("{RUN} --network current.toml"));
+    place.output(crate::validating::SUBMIT);
+    let loser = join(&place, "loser", "current.toml", &first);
+    assert_eq!(loser.wait_for("following")["number"], 3);
     assert_eq!(loser.call("eth_getBalance", json!([KEPT]))["result"], "0x5");
 }

@@ -202,12 +202,15 @@ fn a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off() {
 }
 
 #[test]
-fn a_block_from_the_future_is_refused_also_when_no_root_is_fresh() {
+fn a_block_from_the_future_is_applied_and_not_read_and_the_next_goes_on_from_it() {
     let (mut chain, block) = (Chain::new(), Block::default().encode());
     let early = chain.head.child(Now::unix_ms() + 630_000, chain.head.root, &block);
     let reply = chain.node.submit(&SignedHeader::sign(early, &[common::validator()]), &block);
-    assert!(reply["error"]["message"].as_str().unwrap().contains("in the future"), "{reply}");
-    assert_eq!(chain.step(0)["number"], 1);
+    assert!(reply.get("error").is_none(), "{reply}");
+    let status = chain.node.wait_until("block 1", |status| status["number"] == 1);
+    assert_eq!(status["state"], "syncing");
+    chain.head = early;
+    assert_eq!(chain.step(0)["number"], 2);
 }
 
 #[test]

@@ -473,9 +473,8 @@ fn a_failed_round_is_replaced_by_other_changes_only_at_a_persons_word() {
     place.output(&place.with_consent(&format!("{BLOCK} --key a.key"), "--instead-of"));
 }
 
-/// It cannot tell that from a clock which has gone back with its disk.
 #[test]
-fn known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_person() {
+fn a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_person() {
     let (place, node) = network();
     make_block(&place, &json!([]), "");
     let file: Value = serde_json::from_slice(&fs::read(place.path("block.json")).unwrap()).unwrap();
@@ -486,11 +485,11 @@ fn known_issue_a_signer_whose_clock_was_ahead_for_one_round_goes_on_without_a_pe
 
     let round = format!("{BLOCK} --key a.key --key b.key");
     place.write("block.json", &place.output(&round));
-    place.refuses(SUBMIT, 1, &["its timestamp"]);
-    change_the_changes(&place);
-    place.write("block.json", &place.output(&place.with_consent(&round, "--instead-of")));
     place.output(SUBMIT);
-    node.wait_for_block(1);
+    change_the_changes(&place);
+    place.write("block.json", &place.output(&round));
+    place.output(SUBMIT);
+    node.wait_for_block(2);
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Store {
         let is_given_up = |declared: &TrustedHeader| {
             let is_replaced = header.number <= declared.number && self.lost_base().is_none();
             header.hash() != declared.hash()
-                && header.parent != declared.hash()
+                && header.parent_ref() != Some(declared.block_ref())
                 && (is_replaced || self.may_give_up == Some(declared.hash()))
         };
         if anchor.declared.as_ref().is_some_and(is_given_up) {

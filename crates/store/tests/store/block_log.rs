@@ -304,7 +304,11 @@ fn the_floor_and_the_blocks_of_a_chain_that_was_left_do_not_come_back() {
     let other = chain.fork(3, 3, 1);
     other.follow(&mut store, 3).unwrap();
     let store = without_unsynced(&disk).open_store(options()).unwrap();
-    assert_eq!((store.lost_base(), confirmed(&store)), (None, None));
+    assert_eq!(
+        (store.lost_base(), confirmed(&store)),
+        (None, Some(3)),
+        "it has still confirmed blocks"
+    );
     assert!(store.saved_blocks(2..).unwrap() == other.blocks(2..=3));
 }
 

@@ -83,7 +83,7 @@ impl Chain {
         self.shown_hash(header.number) == Some(header.hash())
     }
 
-    /// The same, if that highest header was not only submitted.
+    /// The same, unless that highest header was only submitted or is a saved handover. Those may be of a second chain.
     pub(crate) fn is_shown_by_peers(&self, header: &TrustedHeader) -> bool {
         self.highest().is_some_and(|it| it.heard_number == it.header.number)
             && self.is_shown(header)
@@ -99,12 +99,6 @@ impl Chain {
         if self.is_above_top(header) {
             self.hearing.top = Some(header.clone());
         }
-    }
-
-    /// Whether the node knows only from a submitted block or a saved handover that the validators have got as far as
-    /// `header`. That may be of a second chain.
-    pub(crate) fn is_past_the_heard(&self, header: &Header) -> bool {
-        self.highest().is_some_and(|it| it.heard_number.max(self.floor()) < header.number)
     }
 
     /// Whether it has word from its peers of where the network is, or needs none.

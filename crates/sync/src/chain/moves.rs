@@ -18,10 +18,11 @@ use super::{Chain, Headers};
 impl Chain {
     /// Has the links above the anchor fetched, and acts on what they show. Call it at each step.
     pub(crate) fn review_anchor(&mut self) {
-        if let Some(base) = self.base()
-            && let Some(goal) = self.goal_above(base.number)
-        {
-            self.want_link_to(base.block_ref(), &goal);
+        if let Some(base) = self.base() {
+            let highest = self.highest().map(|highest| highest.header);
+            for goal in self.goal_above(base.number).into_iter().chain(highest) {
+                self.want_link_to(base.block_ref(), &goal);
+            }
         }
         let Some(anchor) = self.known.anchor().cloned() else { return };
         let newest = self.headers().window().rfind(|it| !self.is_from_future(it)).cloned();
@@ -75,22 +76,30 @@ impl Chain {
     }
 
     /// The header that a block of this `number` must lead to: the anchor if damage has set the store back below that,
-    /// and otherwise the highest header.
+    /// and otherwise the `highest` header.
+    fn goal(&self, number: u64, highest: Option<Header>) -> Option<Header> {
+        let anchor = self.known.anchor().filter(|it| it.number >= number && !self.is_base(it));
+        anchor.map(|anchor| **anchor).or(highest.filter(|highest| highest.number > number))
+    }
+
+    /// The goal of what peers bring. A header that was only submitted may be of a draft, and must not bar their chain.
     fn goal_above(&self, number: u64) -> Option<Header> {
-        let anchor = self.known.anchor().filter(|anchor| anchor.number >= number);
-        let anchor = anchor.filter(|anchor| !self.is_base(anchor)).map(|anchor| **anchor);
-        anchor.or_else(|| Some(self.highest()?.header).filter(|highest| highest.number > number))
+        let heard = self.highest().and_then(|highest| match highest.is_refused {
+            true => self.hearing.top.as_deref().copied(),
+            false => Some(highest.header),
+        });
+        self.goal(number, heard)
     }
 
     /// What `header` is to its [goal](Self::goal_above), if it has one.
-    pub(crate) fn relate_to_goal(&self, header: &TrustedHeader) -> Option<Relation> {
+    fn relate_to_goal(&self, header: &TrustedHeader) -> Option<Relation> {
         let goal = self.goal_above(header.number)?;
         Some(self.known.relate_to(header.block_ref(), &goal, goal.hash()))
     }
 
     /// The hash that parent hashes lead to at `number`, from the goal of a block with that number.
     pub(crate) fn shown_hash(&self, number: u64) -> Option<B256> {
-        let Some(goal) = self.goal_above(number) else {
+        let Some(goal) = self.goal(number, self.highest().map(|it| it.header)) else {
             let highest = self.highest().filter(|it| !it.is_refused && it.header.number == number);
             return highest.map(|highest| highest.header.hash());
         };
@@ -102,7 +111,7 @@ impl Chain {
     }
 
     /// Whether the link from `header` to its goal is missing, and a peer may yet bring it.
-    pub(crate) fn awaits_link(&self, header: &TrustedHeader) -> bool {
+    fn awaits_link(&self, header: &TrustedHeader) -> bool {
         let (Some(base), Some(goal)) = (self.base(), self.goal_above(header.number)) else {
             return false;
         };

@@ -134,10 +134,6 @@ impl Engine {
                 unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {
-                // A later header may be all that vouches for an earlier one.
-                if blocks.len() > 1 {
-                    self.chain.note_links(&Vec::from_iter(blocks.iter().map(|(it, _)| **it)));
-                }
                 for (header, block) in blocks {
                     syncer.on_block(&header, self.clock.now());
                     self.chain.insert_block(header, block);

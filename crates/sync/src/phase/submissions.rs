@@ -171,7 +171,8 @@ impl Submission {
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
         let is_shown = chain.is_shown(&self.header);
         let lacks_word = || {
-            chain.is_past_the_heard(&self.header)
+            self.header.number > chain.floor()
+                && !chain.is_shown_by_peers(&self.header)
                 && (!chain.has_word() || chain.lacks_an_answer(question, may_wait))
         };
         match chain.catch_up() {
@@ -183,7 +184,7 @@ impl Submission {
             CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
             CatchUp::Behind(number) => {
                 let may_hear_soon = is_coming
-                    || (chain.awaits_link(&self.header) && chain.is_fetching_links())
+                    || chain.is_fetching_links()
                     || chain.expects_an_answer(question)
                     || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
                 if may_wait && may_hear_soon {
