@@ -228,8 +228,11 @@ impl Chain {
         self.states.iter().rev().chain(self.replaced.iter().map(|(_, state)| state))
     }
 
-    /// Whether `later` builds on `header`, however many blocks on. Nothing builds on a replaced one.
+    /// Whether `later` builds on `header`, however many blocks on. A root source builds on no replaced one.
     pub(crate) fn is_ancestor(&self, header: &TrustedHeader, later: &TrustedHeader) -> bool {
+        if !self.is_vouched {
+            return header.number < later.number && self.leads_to(header, later);
+        }
         let mut newest_first = self.headers.iter().rev();
         let real = newest_first.find(|real| real.hash() == header.hash());
         real.is_some_and(|real| real.number == 0 || self.made_ms(real) < self.made_ms(later))

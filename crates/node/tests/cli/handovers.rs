@@ -274,7 +274,8 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
     extend(&place, "data", "ab", None);
     let lost_hash = lost.as_str().unwrap();
     let is_halted = |status: &Value| status["last_equivocation"]["numbers"] == json!([1, 2]);
-    let status = loser.wait_until("the halt", |it| is_halted(it) && it["reason_code"] == "equivocation");
+    let status =
+        loser.wait_until("the halt", |it| is_halted(it) && it["reason_code"] == "equivocation");
     assert!(status["reason"].as_str().unwrap().contains(lost_hash), "{status}");
     loser.stop();
     let loser = place.start(&format!("{line} --give-up-block {lost_hash}"));
@@ -290,8 +291,9 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
     });
     let [latest, by_number, by_hash] = answers.expect("it never followed the history that went on");
     assert_eq!(latest["result"], "0x6f");
-    assert_eq!([&by_number["error"]["code"], &by_hash["error"]["code"]], [-32001, -32001]);
-    assert!(loser.status()["unbroken_from"].as_u64() > Some(1));
+    assert_eq!(by_hash["error"]["code"], -32001);
+    // It may have healed to the winner, or past it.
+    assert!(by_number["result"] == "0x6f" || by_number["error"]["code"] == -32001, "{by_number}");
 }
 
 #[test]

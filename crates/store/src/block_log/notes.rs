@@ -88,15 +88,6 @@ impl Highest {
     pub fn number(&self) -> u64 {
         self.header.number.saturating_sub(self.is_refused.into())
     }
-
-    /// The hash that it shows block `number` to have, if any.
-    pub fn hash_at(&self, number: u64) -> Option<B256> {
-        match self.header.number.checked_sub(number)? {
-            0 if !self.is_refused => Some(self.header.hash()),
-            1 => Some(self.header.parent),
-            _ => None,
-        }
-    }
 }
 
 #[test]

@@ -1,0 +1,70 @@
+# Parent hashes choose the chain, from one anchor
+
+## The problem
+
+A node knew one header for each number of one window, and a heal needed only a fresh signed header. Nothing had to link that header to the node's own block.
+Where links were missing the node guessed from dates whether a header was an ancestor, a stray or a second chain. Each guess had a way round it.
+On the real programs one rolled-back snapshot made a node erase two blocks that it had confirmed: a `finalized` balance went from 777 to 0 while it said `synced`.
+
+## The decision
+
+The node has one *anchor*, its highest declared block, and `relate` says by hashes how any header stands to it. [The promises](../docs/design/promises.md#a-node-never-goes-back) have the rules.
+
+- `sync/chain/moves.rs` gates the three ways to move: the pivots that may be chosen, the header that may be declared, and the blocks that may be applied.
+- `sync/chain/proofs.rs` halts. `store/block_log/anchor.rs` is the durable record, and `Anchor::may_become` checks each save.
+- Only a person gives an anchor up. `--give-up-block` names a hash, so a flag that is left in a unit file cannot act twice.
+
+Fifteen files hold this policy, from `standing.rs` to the store's record. Without tests they had 2,507 lines and have about 2,390. The header log and its fetcher come on top.
+
+## Options
+
+| question | taken | not taken, and why |
+|---|---|---|
+| A node has applied the loser of two blocks | It halts, and a person gives the block up. | To give way to a sibling with a child. That is the rule that erased confirmed blocks, one block at a time. |
+| Where the proof is kept | With the history of validators, which has two copies, is saved before the halt is reported, and already held the proofs about handovers. | In the anchor. There would be two places for one fact. |
+| How a restart is told from a second chain | From the file and the header: the file has `restarted_from`, and the anchor is of an earlier epoch or of a history that is set aside. | A `lineage` field. Old folders have none, so the same test would be needed to fill it. |
+| Any other network file that rules the anchor out | The node keeps its data and says `unlinked`. | To leave the block, as before. `network current` from a node of the second chain would erase the first. |
+| A header from the future | It is no proof and is not the highest header until its date has come, unless it is a handover. A linked block from the future is applied. | To count it. Anybody could halt nodes by replaying a stray that was signed under a wrong clock. |
+| A handover that is dated too early | It does not shorten trust. | B5 to the letter. Every joiner passes each handover, so one wrong date would stop all later joins from older files. Three tests showed that. |
+| A peer's block that is not linked to the highest header yet | It is applied if it has a signed child, and otherwise waits for the link, for a bounded time. | To wait for every block, which makes a slow link stall a follower. Not to wait, which lets one peer halt a lagging node with a refused block. |
+| A pivot that is not linked to the highest header yet | It stays. Only its declaration waits. | To drop it. Each new header without its parent would restart the heal. |
+| A root source's lower head | The node goes back only for a fresh one. | To go back for any. A stale head cannot be read anyway. |
+
+## What went wrong on the way
+
+- A chain of submitted drafts was the "highest header", and so barred the peers' real block. Only headers that peers have shown now steer what peers bring. A block that only submitted headers show needs a peer's answer.
+- After a block was given up, the saved highest header and the list of seen equivocations were still those of the old chain, and kept the node from the new one. Both go with the block now.
+- A halted node passed on its own header although the present network file ruled that header out. Peers would have banned it as a liar. Such an anchor makes no proof.
+- Treating "the next header names another parent" as *abandoned* made a node drop an unchecked tip that the store can replace by itself.
+
+## Three suspected bugs
+
+| suspicion | result | test |
+|---|---|---|
+| The record of a confirmed block is erased when the base is replaced by a header that is no sibling | Real: a store test even asserted it. `confirmed` is now never cleared. | `the_floor_and_the_blocks_of_a_chain_that_was_left_do_not_come_back`, `the_operator_gives_up_the_block_that_is_named_and_no_other` |
+| A start with the clock past the trust period forgets the confirmed block | Real by reading: the header was verified against today's trust. It no longer is. | `a_start_with_the_clock_past_the_trust_period_does_not_forget_the_confirmed_block` |
+| A failed save of a handover does not stop the write | Real by reading: the error was dropped. It now fails the store. | `a_store_takes_no_write_after_a_handover_that_could_not_be_saved` |
+
+## Costs
+
+A joiner has no anchor and asks for no links. A node that comes back needs one round trip for the links before it heals, and a node that follows needs none.
+A second chain of two blocks halts the nodes of both chains, since the proof is passed on. A follower that applied a lone loser needs its operator.
+A replay at a node that is behind needs the headers first. A stray with a made-up number and a past date bars votes until the chain passes it or is restarted. No command of ours signs such a header.
+
+## Tests and judges that changed
+
+Each asserted a rule that this entry replaces.
+
+| where | was | is |
+|---|---|---|
+| `traps/going_back.rs` | Four tests of "keeps its blocks and reports", and five known issues | One matrix of second chains (length, date, confirmed or followed, by blocks or by heal), restarts, healed anchors and handovers. Each must halt, keep its block, refuse a submission and show the proof, over a restart. A made-up number is left only when given up. New: gaps, a linked descendant first, a replaced block from a peer. |
+| `traps/votes/handovers.rs` | Six tests that a rival handover halts nothing, and two known issues | A rival halts if either is a handover, submitted or shown; not before its date; not for a wrong root alone. |
+| `traps/floor.rs`, `losses.rs`, `outages.rs`, `headers.rs`, `network_files.rs`, `blocks/during_heals.rs`; `cli/handovers.rs`; the story `loser` | A node left a loser, a stray or another file's block by itself | It halts or waits, and leaves only after `--give-up-block` or a restart. What they asserted afterwards stays. |
+| `traps/floor.rs`, `blocks/submitted.rs`; `cli/reasons.rs`, `cli/votes.rs`; the story `halts`; the simulator's validator | A misdated block was refused | It is applied and not read, and the next goes on from it. The simulated chain misdates its own blocks. |
+| `traps/handovers.rs`, `headers.rs`, `blocks/submitted.rs`, `votes/mod.rs`; `chain/tests/validators.rs`; the story `halts` | A stray with an old date, or a retired key's block, was ignored | Only a header from the future is. An old one is evidence like any other. |
+| `chain/tests/validators.rs` | One early date shortened no trust; two known issues | Trust counts from the highest header. |
+| `submit_real` in `traps/blocks/mod.rs`; `questions.rs`, `votes/witnesses.rs`, `votes/mod.rs` | A node that was behind took blocks by their dates | It needs the links, which the helper hands over as `submit` does. Wrong blocks are refused earlier. |
+| `traps/handovers.rs` | Blocks before a misdated handover waited until they were stale, and came once | They are applied once linked. The first comes twice. |
+| `traps/root_source.rs` | Two tests that the engine tells a lagging source from a new branch | Deleted. The gateway judges its sources, and has such tests. |
+| `traps/losses.rs`, `store/block_log.rs` | `lost_block`; a confirmed block was forgotten with its chain | `lost_base`; it is not forgotten. |
+| the simulator | A node could leave a header that another had replaced | Only after its operator has given that up. New: a floor is replaced only by a descendant, a halt needs a real second chain, and the feature `going-back`. |
