@@ -28,7 +28,7 @@ enum Input {
 
 fn chain() -> Vec<Header> {
     let next = |parent: &Header| {
-        let next_validators = B256::repeat_byte(u8::from(parent.number % 5 == 0));
+        let next_validators = B256::repeat_byte(u8::from(parent.number.is_multiple_of(5)));
         Some(Header { next_validators, ..parent.child(parent.number, parent.hash(), &[]) })
     };
     std::iter::successors(Some(Header::default()), next).take(HEADERS).collect()
