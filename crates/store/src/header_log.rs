@@ -18,23 +18,23 @@ use twox_hash::XxHash3_64;
 use crate::Result;
 use crate::files::{File, Folder, Name, SECTOR_BYTES, read_either_way};
 
-/// So many fill a sector, with room for three handovers.
+/// So many fill a sector, with room for three handovers. A page with more, or with gaps, spills into a sector of a
+/// second file. What does not fit there either is left out.
 const PAGE_HEADERS: u64 = 50;
 
-/// A file has this many pages, and after them a second sector for each. Only a page with more handovers or gaps
-/// writes that.
+/// A file has this many pages, which take 4 MiB.
 const FILE_PAGES: u64 = 1024;
 
 /// How many numbers have their headers in one file of the header log.
 pub const HEADER_FILE_NUMBERS: u64 = PAGE_HEADERS * FILE_PAGES;
 
-/// A page begins with the checksum of its packed headers, and their length.
+/// A sector begins with the checksum of its packed headers, and their length.
 const HEADING_BYTES: usize = 8 + 2;
 
 /// A store's header log. Any thread may use it.
 pub(crate) struct HeaderLog {
     folder: Folder,
-    /// The files that have been written since they were last synced. Writers take turns by this lock.
+    /// The numbers of the files that have been written since they were last synced. Writers take turns by this lock.
     unsynced: Mutex<BTreeSet<u64>>,
 }
 
@@ -78,13 +78,13 @@ impl HeaderLog {
 
     /// Makes what has been written durable, as far as the disk allows.
     pub(crate) fn sync(&self) {
-        let files = std::mem::take(&mut *self.unsynced.lock());
-        for number in &files {
-            if let Ok(Some(file)) = self.folder.open(Name::Headers(*number)) {
+        let numbers = std::mem::take(&mut *self.unsynced.lock());
+        for name in numbers.iter().flat_map(|number| names(*number)) {
+            if let Ok(Some(file)) = self.folder.open(name) {
                 file.sync().ok();
             }
         }
-        if !files.is_empty() {
+        if !numbers.is_empty() {
             self.folder.sync().ok();
         }
     }
@@ -93,48 +93,44 @@ impl HeaderLog {
     /// so does the file before it.
     pub(crate) fn expire(&self, unix_ms: u64, base: BlockRef) {
         let kept = (base.number / HEADER_FILE_NUMBERS).saturating_sub(1);
-        for file in self.files().unwrap_or_default().into_iter().filter(|file| *file < kept) {
+        let number = |name| if let Name::Headers(number) = name { Some(number) } else { None };
+        let files = self.folder.names().unwrap_or_default().into_iter().filter_map(number);
+        for &file in BTreeSet::from_iter(files).range(..kept) {
             let mut pages = (file * FILE_PAGES..(file + 1) * FILE_PAGES).rev();
-            let newest = pages.find_map(|page| self.read_page(page).ok()?.pop());
-            if newest.is_some_and(|newest| newest.timestamp_ms >= unix_ms) {
+            let Some(newest) = pages.find_map(|page| self.read_page(page).ok()?.pop()) else {
+                continue;
+            };
+            if newest.timestamp_ms >= unix_ms {
                 break;
             }
-            if newest.is_some() {
-                self.folder.remove(Name::Headers(file)).ok();
+            for name in names(file).into_iter().rev() {
+                self.folder.remove(name).ok();
             }
         }
     }
 
-    /// Gives the store in `clone` a copy of every page that can be read. A link would share later writes.
+    /// Gives the store in `clone` a copy. A link would share later writes.
     pub(crate) fn clone_to(&self, clone: &Folder) -> Result<()> {
-        for number in self.files()? {
-            let first = number * FILE_PAGES;
-            let Some(file) = self.folder.open(Name::Headers(number))? else { continue };
-            let copy = clone.create(Name::Headers(number))?;
-            for page in first..first + FILE_PAGES.min(file.size()?.div_ceil(SECTOR_BYTES as u64)) {
-                let headers = read_page(&*file, page).unwrap_or_default();
-                if !headers.is_empty() {
-                    write_page(&*copy, page, &headers)?;
-                }
+        for name in self.folder.names()? {
+            if matches!(name, Name::Headers(_) | Name::SpilledHeaders(_))
+                && let Some(file) = self.folder.open(name)?
+            {
+                copy(&*file, clone, name)?.sync()?;
             }
-            copy.sync()?;
         }
         clone.sync()
     }
 
-    fn files(&self) -> Result<Vec<u64>> {
-        let number = |name| if let Name::Headers(number) = name { Some(number) } else { None };
-        let mut numbers = Vec::from_iter(self.folder.names()?.into_iter().filter_map(number));
-        numbers.retain(|number| *number <= u64::MAX / HEADER_FILE_NUMBERS);
-        numbers.sort_unstable();
-        Ok(numbers)
-    }
-
+    /// The headers of `page`, ascending.
     fn read_page(&self, page: u64) -> Result<Vec<Header>> {
-        match self.folder.open(Name::Headers(page / FILE_PAGES))? {
-            Some(file) => read_page(&*file, page),
-            None => Ok(Vec::new()),
+        let mut headers = BTreeMap::new();
+        // What was spilled once may have been displaced since.
+        for name in names(page / FILE_PAGES).into_iter().rev() {
+            if let Some(file) = self.folder.open(name)? {
+                headers.extend(read_sector(&*file, page)?.into_iter().map(|it| (it.number, it)));
+            }
         }
+        Ok(headers.into_values().collect())
     }
 
     /// A page that cannot be read is left as it is, since the error may pass.
@@ -145,67 +141,74 @@ impl HeaderLog {
         if headers.iter().all(|header| old.contains(header)) {
             return Ok(());
         }
-        let by_number = BTreeMap::from_iter(old.iter().chain(headers).map(|it| (it.number, *it)));
-
-        let name = Name::Headers(page / FILE_PAGES);
-        let file = match self.folder.open_to_overwrite(name)? {
-            // A person has copied the folder by hard links. The two copies must not write one file.
-            Some(shared) if shared.links()? > 1 => self.unshare(name, &*shared)?,
-            Some(file) => file,
-            None => self.folder.create(name)?,
-        };
         unsynced.insert(page / FILE_PAGES);
-        write_page(&*file, page, &Vec::from_iter(by_number.into_values()))
-    }
-
-    fn unshare(&self, name: Name, shared: &dyn File) -> Result<Arc<dyn File>> {
-        let mut bytes = vec![0; shared.size()?.min(2 * FILE_PAGES * SECTOR_BYTES as u64) as usize];
-        for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((0..).step_by(SECTOR_BYTES)) {
-            read_either_way(shared, sector, offset).ok();
+        let by_number = BTreeMap::from_iter(old.iter().chain(headers).map(|it| (it.number, *it)));
+        let mut left = &Vec::from_iter(by_number.into_values())[..];
+        for name in names(page / FILE_PAGES) {
+            if !left.is_empty() {
+                let (sector, count) = encode_sector(left);
+                self.open_to_write(name)?.write_at(&sector, offset(page))?;
+                left = &left[count..];
+            }
         }
-        let own = self.folder.create(name)?;
-        own.write_at(&bytes, 0)?;
-        Ok(own)
+        Ok(())
+    }
+
+    fn open_to_write(&self, name: Name) -> Result<Arc<dyn File>> {
+        match self.folder.open_to_overwrite(name)? {
+            // A person has copied the folder by hard links. The two copies must not write one file.
+            Some(shared) if shared.links()? > 1 => copy(&*shared, &self.folder, name),
+            Some(file) => Ok(file),
+            None => self.folder.create(name),
+        }
     }
 }
 
-/// Where the two sectors of `page` are in its file.
-fn offsets(page: u64) -> [u64; 2] {
-    let first = page % FILE_PAGES;
-    [first, first + FILE_PAGES].map(|sector| sector * SECTOR_BYTES as u64)
+/// The file with this `number`, and the file for the headers that its sectors have no room for.
+fn names(number: u64) -> [Name; 2] {
+    [Name::Headers(number), Name::SpilledHeaders(number)]
 }
 
-/// Writes the one or two sectors of `page`. If even two have no room for all `headers`, the oldest are left out.
-fn write_page(file: &dyn File, page: u64, headers: &[Header]) -> Result<()> {
+/// Where the sector of `page` is in either file.
+fn offset(page: u64) -> u64 {
+    page % FILE_PAGES * SECTOR_BYTES as u64
+}
+
+/// Gives `folder` a new file of this `name`, with the sectors of `file` that can be read and are not empty.
+fn copy(file: &dyn File, folder: &Folder, name: Name) -> Result<Arc<dyn File>> {
+    let copy = folder.create(name)?;
+    let mut sector = [0; SECTOR_BYTES];
+    for at in (0..FILE_PAGES.min(file.size()? / SECTOR_BYTES as u64)).map(offset) {
+        if read_either_way(file, &mut sector, at).is_ok() && sector != [0; SECTOR_BYTES] {
+            copy.write_at(&sector, at)?;
+        }
+    }
+    Ok(copy)
+}
+
+/// A sector with as many of the first `headers` as fit, and their count.
+fn encode_sector(headers: &[Header]) -> (Vec<u8>, usize) {
     let mut packed = Vec::new();
     pack_headers(headers, &mut packed);
-    if HEADING_BYTES + packed.len() > 2 * SECTOR_BYTES {
-        return write_page(file, page, &headers[1..]);
+    if HEADING_BYTES + packed.len() > SECTOR_BYTES {
+        return encode_sector(&headers[..headers.len() - 1]);
     }
     let checksum = XxHash3_64::oneshot(&packed).to_le_bytes();
-    let mut bytes = [&checksum[..], &(packed.len() as u16).to_le_bytes(), &packed].concat();
-    bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES), 0);
-    for (sector, offset) in bytes.chunks(SECTOR_BYTES).zip(offsets(page)) {
-        file.write_at(sector, offset)?;
-    }
-    Ok(())
+    let mut sector = [&checksum[..], &(packed.len() as u16).to_le_bytes(), &packed].concat();
+    sector.resize(SECTOR_BYTES, 0);
+    (sector, headers.len())
 }
 
-/// The headers of `page`, ascending. One that is missing, torn or garbled has none.
-fn read_page(file: &dyn File, page: u64) -> Result<Vec<Header>> {
-    let mut bytes = [0; 2 * SECTOR_BYTES];
-    let mut end = HEADING_BYTES;
-    for (sector, offset) in [0, SECTOR_BYTES].into_iter().zip(offsets(page)) {
-        if sector < end {
-            match read_either_way(file, &mut bytes[sector..][..SECTOR_BYTES], offset) {
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(Vec::new()),
-                read => read?,
-            }
-            end = HEADING_BYTES + usize::from(u16::from_le_bytes([bytes[8], bytes[9]]));
-        }
+/// The headers that `file` has of `page`. A sector that is missing, torn or garbled has none.
+fn read_sector(file: &dyn File, page: u64) -> Result<Vec<Header>> {
+    let mut sector = [0; SECTOR_BYTES];
+    match read_either_way(file, &mut sector, offset(page)) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(Vec::new()),
+        read => read?,
     }
-    let is_sound = |packed: &&[u8]| XxHash3_64::oneshot(packed).to_le_bytes() == bytes[..8];
-    let packed = bytes.get(HEADING_BYTES..end).filter(is_sound);
+    let end = HEADING_BYTES + usize::from(u16::from_le_bytes([sector[8], sector[9]]));
+    let is_sound = |packed: &&[u8]| XxHash3_64::oneshot(packed).to_le_bytes() == sector[..8];
+    let packed = sector.get(HEADING_BYTES..end).filter(is_sound);
     let mut headers =
         packed.and_then(|packed| unpack_headers(packed, PAGE_HEADERS as usize)).unwrap_or_default();
     headers.retain(|header| header.number / PAGE_HEADERS == page);

@@ -39,6 +39,8 @@ pub(crate) enum Name {
     Undo(u32),
     /// A part of the header log. Numbers start at zero.
     Headers(u64),
+    /// The headers that the sectors of that part have no room for.
+    SpilledHeaders(u64),
     /// The trie nodes of the proof log.
     Proofs,
     OlderProofs,
@@ -91,6 +93,9 @@ impl Name {
                 ("applied", place) => Self::Applied(place.parse().ok()?),
                 ("blocks", number) if number.len() >= 8 => Self::BlockLog(number.parse().ok()?),
                 ("undo", number) if number.len() >= 8 => Self::Undo(number.parse().ok()?),
+                ("headers", rest) if let Some(number) = rest.strip_prefix("spilled.") => {
+                    Self::SpilledHeaders(number.parse().ok()?)
+                }
                 ("headers", number) if number.len() >= 8 => Self::Headers(number.parse().ok()?),
                 _ => Self::Log(log_number(name)?),
             },
@@ -116,6 +121,7 @@ impl fmt::Display for Name {
             Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
             Self::Undo(number) => write!(f, "undo.{number:08}"),
             Self::Headers(number) => write!(f, "headers.{number:08}"),
+            Self::SpilledHeaders(number) => write!(f, "headers.spilled.{number:08}"),
             Self::Blocks => f.write_str("blocks"),
             Self::BlocksDraft => f.write_str("blocks.draft"),
             Self::Submitted => f.write_str("submitted"),

@@ -119,7 +119,11 @@ fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
     for name in folder.names()? {
         let is_wanted = matches!(
             name,
-            Name::BlockLog(_) | Name::Headers(_) | Name::Submitted | Name::Applied(_)
+            Name::BlockLog(_)
+                | Name::Headers(_)
+                | Name::SpilledHeaders(_)
+                | Name::Submitted
+                | Name::Applied(_)
         );
         if is_wanted && let Some(file) = folder.open(name)? {
             files.insert(folder.path(name), file);

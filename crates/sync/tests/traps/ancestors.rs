@@ -229,3 +229,22 @@ fn a_header_of_another_chain_from_a_released_peer_is_no_lie_and_no_link() {
     assert!(joiner.answered.iter().any(is_for_headers) && !joiner.has_judged(Reputation::Liar));
     assert!(served(&joiner, &chain, chain.head()) < 40);
 }
+
+/// The links of so many blocks do not all stay in memory.
+#[test]
+fn a_node_comes_back_by_twenty_thousand_blocks_and_asks_peers_for_each_header_once() {
+    let (mut joiner, mut chain) = away_for(1);
+    chain.offers_blocks = true;
+    chain.add_empty_blocks(20_000);
+    joiner.claims.insert(0, 2..=chain.head().number);
+    chain.window = 2..=2;
+    joiner.config.max_request_bytes = usize::MAX;
+    joiner.crash();
+    joiner.connect(0);
+    let is_back = |joiner: &Joiner| joiner.store().head().as_ref() == Some(chain.head());
+    joiner.run(&chain, |exchange| exchange.request.root().is_none(), is_back);
+    let asked =
+        joiner.answered.iter().filter(|it| matches!(it.request, Request::GetAncestors { .. }));
+    assert!(asked.count() <= 2);
+    assert_eq!(served(&joiner, &chain, chain.head()), 20_002);
+}

@@ -15,7 +15,7 @@ use larkspur_simfs::SimFs;
 use larkspur_store::Options;
 use twox_hash::XxHash3_64;
 
-/// Two pages, of which the first needs its second sector.
+/// Two pages, of which the first spills into the second file.
 const HEADERS: usize = 70;
 
 #[derive(Arbitrary, Debug)]

@@ -37,8 +37,18 @@ pub(super) fn is_within_bound(
     setup: &Setup,
     states: usize,
     flat_bytes: usize,
+    head: u64,
 ) -> Verdict {
-    let files = files_in(disk, SimFs::STORE);
+    let is_header_log = |file: &PathBuf| file.to_string_lossy().contains("/headers.");
+    let (header_log, files): (Vec<_>, Vec<_>) =
+        files_in(disk, SimFs::STORE).into_iter().partition(is_header_log);
+    // It comes on top, with a sector for each 50 blocks in each of its two files.
+    let header_bytes: usize = header_log.iter().map(|file| disk.size(file)).sum();
+    if header_bytes > 2 * 4096 * (head as usize / 50 + 1) {
+        return Err(Violation::Bound(format!(
+            "its header log has {header_bytes} bytes at block {head}"
+        )));
+    }
     let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
     let limit = states * (setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
     if bytes > limit + limit * setup.excess_percent / 100 {

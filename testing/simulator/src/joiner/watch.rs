@@ -212,11 +212,11 @@ impl Watch {
     fn is_within_limit(&self, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
         let flat_bytes = env.chain.peak_flat_bytes.filter(|_| env.setup.has_tight_disk());
         let Some(flat_bytes) = flat_bytes else { return Ok(()) };
-        let verdict = is_within_bound(it.disk, env.setup, 1, flat_bytes);
+        let verdict = is_within_bound(it.disk, env.setup, 1, flat_bytes, env.chain.head().number);
         if verdict.is_ok() || !self.overdraft.is_allowed() {
             return verdict;
         }
-        is_within_bound(it.disk, env.setup, 2, flat_bytes)?;
+        is_within_bound(it.disk, env.setup, 2, flat_bytes, env.chain.head().number)?;
         // A store that takes the room for a root must have that root.
         let says_so = it.store.reader().disk_use().is_some_and(|it| it.kept_root.is_some());
         match it.store.base().filter(|_| says_so && it.is_sound) {

@@ -43,7 +43,7 @@ impl Chain {
         }
     }
 
-    /// Whether the two are not related, though every peer that could link them has had its chance since they were
+    /// Whether headers between the two are missing, though every peer that could send them has had its chance since they were
     /// [wanted](Self::want_link). The fetcher goes on trying.
     pub(crate) fn is_link_unfillable(&self, lower: BlockRef, upper: BlockRef) -> bool {
         self.gap(lower, upper).is_some_and(|gap| {
@@ -51,9 +51,19 @@ impl Chain {
         })
     }
 
+    /// The headers that are missing between the two. The block after the lower is needed too, since the node goes there
+    /// next, and a long line that was thinned out may lack it.
     fn gap(&self, block: BlockRef, other: BlockRef) -> Option<Gap> {
-        let Relation::Unlinked(top) = self.relate(block, other) else { return None };
-        let lower = block.number.min(other.number);
+        let (lower, upper) = (block.min(other), block.max(other));
+        let relation = match self.relate(lower, upper) {
+            // Whether a block is unlinked does not depend on its hash.
+            Relation::Ancestor => {
+                self.relate(BlockRef { number: lower.number + 1, ..lower }, upper)
+            }
+            relation => relation,
+        };
+        let Relation::Unlinked(top) = relation else { return None };
+        let lower = lower.number;
         Some(Gap { top, lower, is_recent: lower + 1 >= self.headers().oldest_number() })
     }
 
