@@ -124,8 +124,9 @@ impl Chain {
         if !self.known.lines.has_parent_of(header.block_ref()) {
             self.add_links(&[**header], header.block_ref());
         }
-        if self.base().is_none_or(|base| header.number > base.number) {
-            self.links.logging.on_heard(header.block_ref(), **header);
+        let base = self.base().map(|base| base.number);
+        if Some(header.number) > base {
+            self.links.logging.on_heard(header.block_ref(), **header, base.is_some());
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The store logs the header of each block that it applies. So a node that follows has no job here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use larkspur_chain::{BlockRef, Header};
@@ -11,8 +11,8 @@ use larkspur_wire::MAX_ANCESTORS;
 use super::asks::{Gap, HEDGE_AFTER};
 use crate::jobs::HeaderLogJob;
 
-/// The headers that were heard of above the base are written once there are this many.
-const MAX_HEARD: usize = 1024;
+/// The headers that were heard of above the base are written once there are more than this.
+const MAX_HEARD: usize = 128;
 
 /// Peers are asked for no more while so many wait to be written, which take 5 MB.
 const MAX_UNSAVED: usize = 2 * MAX_ANCESTORS;
@@ -38,13 +38,21 @@ impl Logging {
         self.lacked.clear();
     }
 
-    pub(super) fn on_heard(&mut self, block: BlockRef, header: Header) {
+    /// A node that `has_joined` keeps every header. Any other needs only the newest.
+    pub(super) fn on_heard(&mut self, block: BlockRef, header: Header, has_joined: bool) {
         self.heard.insert(block, header);
-        if self.heard.len() >= MAX_HEARD && !self.is_full() {
-            self.next.save.extend(std::mem::take(&mut self.heard).into_values());
-        } else if self.heard.len() > MAX_HEARD {
-            self.heard.pop_first();
+        if self.heard.len() <= MAX_HEARD {
+            return;
         }
+        if !has_joined || self.is_full() {
+            self.heard.pop_first();
+            return;
+        }
+        // Of two headers for one number, the one that has a child is written last, and stays.
+        let parents = BTreeSet::from_iter(self.heard.values().map(|header| header.parent));
+        let mut heard = Vec::from_iter(std::mem::take(&mut self.heard));
+        heard.sort_by_key(|(block, _)| (block.number, parents.contains(&block.hash)));
+        self.save(heard.into_iter().map(|(_, header)| header));
     }
 
     /// Forgets the headers that were heard of up to the new `base`, and saves those that it has `passed_over`.
