@@ -72,4 +72,5 @@ All are in `node/tests/cli/` unless a path is given.
 | `tags.rs` | Has its own blocks. A chain that starts again no longer takes `finalized` back, and the floor and its flag have a test. |
 | `forks.rs`: eleven tests of probes and of forks that only the source knew, one of them for a backup | Replaced by four with a list: a missed fork (was a `known_issue_`), a fork that the list lacks, a missed postponement, and the price of blob gas. |
 | `bad_input.rs` | A second source is no longer refused. A second source that is no URL is. |
+| `testing/outside/branches.go`, `grow` | A branch that is not longer than the one it replaces is made in a later second. `going-back` made a sibling in the same second, held the chain still, and expected it to be followed, which rule 1 forbids. No judge changed. |
 | `testing/interop/calls_test.go` | The Prague chain gets its file from `network from-source`. |

@@ -170,6 +170,10 @@ func (b *branches) grow(c *chain, count int) {
 		b.servers[c], b.spare = b.spare[0], b.spare[1:]
 		b.servers[c].mustFollow(c, 0)
 	}
+	// A node leaves its head only for a newer one, and a source's dates are whole seconds.
+	if left := b.source.branch.Load().head(); c.head().Number+uint64(count) <= left.Number {
+		time.Sleep(time.Until(time.Unix(int64(left.TimeMs/1000+1), 0)))
+	}
 	c.extend(count)
 	b.servers[c].hand(c, b.servers[c].held()+1)
 	b.source.branch.Store(c)
