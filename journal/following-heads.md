@@ -49,7 +49,8 @@ The tests on real processes found two more. A failed check of the chain id was r
 ## What is left
 
 - An orphan that is newer than the head is `latest` until the next block. Release 0.3.0 caught some of those by asking three more times.
-- Without a floor, a balancer's backend of another chain can give the head, if another backend gives the chain id.
+- Without a floor, a balancer's backend of another chain can give the head, if another backend gives the chain id. That takes a start, or every poll for a root interval.
+  The first version took any such head at once, and lost the held roots each time. Waiting until the source stops naming our head applies only once peers have served our chain's state, or a foreign first head could never be left.
 - A fork that changes no header field, and that neither the list, the schedule nor any backend knows of, cannot be seen.
 - A walk to the floor is not saved, so a restart begins it again. It was not timed against a real provider.
 - A head from the future stops reads until its date. `--forget-finalized` does not clear that.

@@ -246,6 +246,10 @@ impl Follower {
             }
         }
         let walk = source.walk.take()?;
+        // Nothing shows that a head with a gap is of our chain, since another backend may have given the chain id.
+        if self.own.would_lose_its_chain(&walk) && source.has_just_agreed(&self.config) {
+            return None;
+        }
         Some(self.take(place, walk))
     }
 

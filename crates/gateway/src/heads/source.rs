@@ -56,6 +56,8 @@ pub(super) struct Source {
     pub complaint: Option<SourceError>,
     /// The last head that it named.
     pub named: Option<B256>,
+    /// When it was last asked and gave our head.
+    agreed_at: Option<Duration>,
     late_since: Option<Duration>,
     late_polls: u32,
     pub walk: Option<Walk>,
@@ -85,6 +87,7 @@ impl Source {
             checked_stance: stance,
             complaint: None,
             named: None,
+            agreed_at: None,
             late_since: None,
             late_polls: 0,
             walk: None,
@@ -148,8 +151,14 @@ impl Source {
         self.checked_stance = Stance::Agrees;
         self.named = Some(head.hash());
         self.complaint = None;
+        self.agreed_at = Some(self.asked_at);
         self.late_since = None;
         self.late_polls = 0;
+    }
+
+    /// Whether it named our head less than a root interval before the head of its last walk.
+    pub(super) fn has_just_agreed(&self, config: &FollowerConfig) -> bool {
+        self.agreed_at.is_some_and(|at| self.walk_began_at < at + config.patience())
     }
 
     /// Drops what it has named before our new `head`.

@@ -44,6 +44,13 @@ impl Own {
         follows_given || follows_held
     }
 
+    /// Whether nothing links `walk` to our chain, though peers have served that chain's state.
+    pub(super) fn would_lose_its_chain(&self, walk: &Walk) -> bool {
+        self.canonical.floor().is_none()
+            && !self.canonical.has(walk.lowest)
+            && self.held.iter().any(|it| self.canonical.has(BlockRef::of(it)))
+    }
+
     /// Moves to the head of `walk`, and returns the headers that the node lacks, oldest first.
     pub(super) fn take(&mut self, walk: Walk) -> Vec<TrustedHeader> {
         let mut branch = walk.branch;

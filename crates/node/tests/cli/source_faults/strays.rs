@@ -1,6 +1,7 @@
 //! One backend is late or of another chain, at a moment when the node has little to compare it with.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use alloy_primitives::B256;
 use larkspur_sync::Now;
@@ -166,6 +167,24 @@ fn a_head_of_another_chain_neither_stops_reads_nor_outlasts_a_stop() {
     it.node.stop();
     it.source.set_fault(|_, _| None);
     Sourced::run(&it.place, &it.source).wait_for_block(1);
+}
+
+#[test]
+fn a_far_head_is_followed_only_once_no_backend_names_ours() {
+    let it = Sourced::start();
+    let mut far = dated(&it, 0xf9, 0xf8, Now::unix_ms() / 1_000 + 5);
+    far["number"] = json!("0x100000");
+    let polls = Arc::<AtomicUsize>::default();
+    let (counted, reply) = (polls.clone(), json!({ "result": far }));
+    it.source.set_fault(move |_, params| {
+        (params[0] == "latest" && counted.fetch_add(1, SeqCst) % 3 == 1).then(|| reply.clone())
+    });
+    it.node.wait_until("the polls", |status| {
+        assert_eq!(status["head"], 1);
+        polls.load(SeqCst) > 30
+    });
+    it.name_as_latest(&far, 0);
+    it.node.wait_for_block(0x10_0000);
 }
 
 #[test]
