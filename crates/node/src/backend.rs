@@ -14,6 +14,9 @@ use crate::{Forks, HeadLog, OperatorsWord, Reason, Status, Voting, WordRefused};
 /// How the answer to a block ends if it names the block to submit next.
 pub const GO_ON: &str = "Go on with that one";
 
+/// The most headers in one call of `larkspur_submitHeaders`.
+pub const MAX_SUBMITTED_HEADERS: usize = 64;
+
 /// Why a submitted block is not confirmed.
 #[derive(Debug, thiserror::Error)]
 pub enum SubmitError {
@@ -150,6 +153,10 @@ pub trait Backend: Send + Sync {
     ) -> Result<(), SubmitError> {
         self.submit(header, block)
     }
+
+    /// Takes the headers of blocks that are about to be submitted, so that a node which is behind can link those to
+    /// the highest header that it knows. It ignores any that it cannot trust.
+    fn submit_headers(&self, _headers: Vec<SignedHeader>) {}
 
     /// The ticket that the next [`OperatorsWord`] must name.
     fn go_on_ticket(&self) -> Option<B64> {

@@ -30,7 +30,7 @@ mod vote_lock;
 
 pub use address::parse_address;
 pub use advertised::Advertised;
-pub use backend::{Backend, GO_ON, Passed, SubmitError, TagError};
+pub use backend::{Backend, GO_ON, MAX_SUBMITTED_HEADERS, Passed, SubmitError, TagError};
 pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};
 pub use disk_probe::Probing;
 pub use equivocation::Equivocation;

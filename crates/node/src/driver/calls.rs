@@ -260,6 +260,14 @@ impl Backend for Node {
         }
     }
 
+    fn submit_headers(&self, headers: Vec<SignedHeader>) {
+        // The store may have the handovers that they need.
+        self.wait_for_store().ok();
+        let validators = self.shared.chain.validators();
+        let trusted = headers.into_iter().flat_map(|it| validators.verify(it, Now::unix_ms()));
+        self.shared.tell(Event::Links(trusted.map(|header| *header).collect()));
+    }
+
     fn go_on_ticket(&self) -> Option<B64> {
         Some(self.tickets.current())
     }

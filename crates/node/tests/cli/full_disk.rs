@@ -7,8 +7,10 @@ use std::process::{Child, Command, Stdio};
 
 use larkspur_chain::Network;
 
+use crate::handovers::extend;
 use crate::harness::Place;
 use crate::source::Source;
+use crate::validating::network;
 use crate::{RUN, common};
 
 /// A small file system, which a place has as `disk`. It is mounted in a namespace of its own, and
@@ -87,6 +89,37 @@ fn a_node_whose_store_is_closed_for_lack_of_room_keeps_its_folder_to_itself() {
     second.kill().and_then(|()| second.wait()).unwrap();
     assert!(first_line.contains("disk/data is locked"), "{first_line}");
     assert!(place.output("status --datadir disk/data").contains(&node.enode()));
+}
+
+#[test]
+fn a_proof_of_two_chains_that_is_found_on_a_full_disk_outlasts_a_restart() {
+    let (place, first) = network();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    place.output("backup --datadir data --to disk/data");
+    (0..2).for_each(|_| extend(&place, "data", "ab", None));
+    fs::rename(place.path("block.json"), place.path("second-chain.json")).unwrap();
+    first.stop();
+    place.forget_what_was_signed();
+    let line = format!("{RUN} --datadir disk/data");
+    let node = place.start(&line);
+    extend(&place, "disk/data", "ab", Some("c"));
+    extend(&place, "disk/data", "c", None);
+    node.wait_for_block(2);
+
+    fill_disk(&place);
+    assert!(
+        !place
+            .command("submit second-chain.json --datadir disk/data")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    node.wait_for("equivocation");
+    node.stop();
+    fs::remove_file(place.path("disk/filler")).unwrap();
+    let status = place.start(&line).wait_until("its start", |it| it["reason_code"] != "starting");
+    assert_eq!(status["reason_code"], "equivocation");
 }
 
 #[test]

@@ -248,6 +248,10 @@ fn two_headers_for_one_number_are_in_the_log_status_and_metrics_of_every_node() 
         assert!(status["warnings"].to_string().contains("equivocated"));
         assert!(node.metrics().contains("larkspur_equivocations_total 1"));
     }
+    second.stop();
+    let second = join(&place, "second", "network.toml", &first);
+    second.wait_for("equivocation");
+    assert_eq!(second.call("eth_getBalance", json!([KEPT]))["error"]["code"], -32002);
 }
 
 #[test]

@@ -74,6 +74,22 @@ fn two_fresh_headers_for_one_number_stop_reads_also_after_a_crash() {
 }
 
 #[test]
+fn a_rival_of_an_earlier_block_stops_reads_though_the_node_has_restarted_and_has_no_peer() {
+    let (place, node) = network();
+    make_block(&place, &json!([{ "address": KEPT, "nonce": 7 }]), "--key a.key --key b.key");
+    fs::rename(place.path("block.json"), place.path("rival.json")).unwrap();
+    place.forget_what_was_signed();
+    (0..2).for_each(|_| extend(&place, "data", "ab", None));
+    node.stop();
+
+    let node = place.start(RUN);
+    place.refuses("submit rival.json --datadir data", 1, &["already signed another header"]);
+    node.wait_until("the count", |status| status["equivocations"] == 1);
+    node.wait_for("equivocation");
+    assert_eq!(node.call("eth_getBalance", json!([KEPT]))["error"]["code"], -32002);
+}
+
+#[test]
 fn a_node_that_has_said_equivocation_says_so_after_a_crash_with_or_without_a_trust_period() {
     let (place, first) = network();
     place.output("backup --datadir data --to thief");

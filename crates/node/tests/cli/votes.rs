@@ -503,3 +503,23 @@ fn an_old_preview_gives_its_date_to_no_block() {
     place.write(name, &note.to_string());
     assert_ne!(place.output(BLOCK), preview);
 }
+
+#[test]
+fn a_node_that_is_far_behind_and_has_no_peer_takes_the_missing_blocks_from_one_submit() {
+    let (place, node) = network();
+    place.output("backup --datadir data --to copy");
+    let files = Vec::from_iter((1..=70).map(|number| format!("{number}.json")));
+    for (wei, file) in (1..).zip(&files) {
+        set_balance(&place, "data", KEPT, wei);
+        fs::rename(place.path("block.json"), place.path(file)).unwrap();
+    }
+    node.stop();
+    let behind = place.start(&format!("{RUN} --datadir copy"));
+    place.refuses("submit 70.json --datadir copy", 1, &["its parent is missing"]);
+    place.refuses("submit 1.json --datadir copy", 1, &["this node is behind"]);
+    place.refuses("submit 1.json genesis.json --datadir copy", 1, &["genesis.json"]);
+    let backwards = Vec::from_iter(files.into_iter().rev()).join(" ");
+    let said = place.output(&format!("submit {backwards} --datadir copy"));
+    assert_eq!(said.matches("the node took block").count(), 70);
+    behind.wait_for_block(70);
+}

@@ -102,7 +102,7 @@ enum Command {
     Block(block::Args),
     /// Add a validator's signature to a block
     Sign(sign::Args),
-    /// Hand a signed block to a running node
+    /// Hand signed blocks to a running node
     Submit(submit::Args),
     /// Let a running node confirm blocks while none of its peers answers
     GoOn(go_on::Args),

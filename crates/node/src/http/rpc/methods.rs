@@ -110,7 +110,7 @@ const FILTER_METHODS: [Method<Filters>; 3] = [
 ];
 
 /// The methods that need a running node.
-const NODE_METHODS: [Method<Site>; 11] = [
+const NODE_METHODS: [Method<Site>; 12] = [
     ("eth_syncing", Waits::No, node::syncing),
     ("net_listening", Waits::No, |_, _| Ok(json!(true))),
     ("net_peerCount", Waits::No, node::peer_count),
@@ -122,6 +122,7 @@ const NODE_METHODS: [Method<Site>; 11] = [
     ("larkspur_handovers", Waits::No, admin::handovers),
     ("larkspur_networkFile", Waits::No, admin::network_file),
     ("larkspur_submitBlock", Waits::ForEngine, admin::submit_block),
+    ("larkspur_submitHeaders", Waits::ForEngine, admin::submit_headers),
 ];
 
 type Run = dyn Fn(&mut Params) -> Result<Answer, Error> + Send + Sync;
