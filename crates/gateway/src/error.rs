@@ -27,16 +27,10 @@ pub enum SourceError {
     LacksLogs,
     #[error("does not have this block {0} on its chain: it is behind, or on another branch")]
     OtherBranch(u64),
-    #[error("leaves out what block {0} is known to have: it is behind, or has pruned that")]
-    Incomplete(u64),
-    #[error(
-        "has a backend that is {0} blocks behind, and nothing shows that this answer is another's"
-    )]
-    Unproven(u64),
-    #[error("calls a transaction pending whose nonce is used at block {0}: it is behind")]
-    StalePool(u64),
     #[error("has not answered so many calls in the time of one request: ask again")]
     OutOfTime,
+    #[error("limits its calls, and this client has used its share: ask again later")]
+    OverShare,
     #[error("has yet to give all headers that lead to block {0}: ask again")]
     SlowToLink(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]
@@ -60,28 +54,4 @@ pub enum SourceError {
     OtherGenesis,
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
-}
-
-impl SourceError {
-    /// Whether a search that has fewer results may succeed.
-    pub fn may_be_of_size(&self) -> bool {
-        match self {
-            Self::Objects { .. } => !self.may_be_late(),
-            _ => matches!(self, Self::TooLarge(_) | Self::TimedOut(_) | Self::Refused(..)),
-        }
-    }
-
-    /// Whether a backend that is not late may answer otherwise.
-    pub fn may_be_late(&self) -> bool {
-        matches!(
-            self,
-            Self::Lacks(_)
-                | Self::OtherBranch(_)
-                | Self::LacksLogs
-                | Self::Incomplete(_)
-                | Self::Unproven(_)
-                | Self::StalePool(_)
-                | Self::Objects { words: "unknown block" | "block range", .. }
-        )
-    }
 }

@@ -23,7 +23,9 @@ struct Named {
 /// They do not if the source has altered one, or if the chain's headers have fields that Ethereum's lack.
 pub fn hashed_header(block: &Value) -> Option<Sealed<EthHeader>> {
     let named = B256::deserialize(block.get("hash")?).ok()?;
-    let header = EthHeader::deserialize(block).ok()?.seal_slow();
+    // The encoding has no names, so JSON that gives a value to a later optional field has the same hash.
+    let encoded = alloy_rlp::encode(EthHeader::deserialize(block).ok()?);
+    let header = alloy_rlp::decode_exact::<EthHeader>(encoded).ok()?.seal_slow();
     (header.hash() == named).then_some(header)
 }
 

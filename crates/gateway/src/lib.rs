@@ -3,6 +3,7 @@
 //! A root source is trusted for its head alone. Every other answer is proved against headers that hashes link to
 //! that head, or it is an error. Nothing here has a clock, a thread or a socket.
 
+pub mod answers;
 mod error;
 mod forks;
 mod handshake;

@@ -2,6 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::SourceError;
 
@@ -14,6 +15,12 @@ pub trait Upstream {
     /// The results of several calls, in their order. They may be made at the same time.
     fn call_all(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Value, SourceError>> {
         calls.into_iter().map(|(method, params)| self.call(method, params)).collect()
+    }
+
+    /// The same as text. A large result takes tens of times less memory in that form.
+    fn texts(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Box<RawValue>, SourceError>> {
+        let text = |value: Value| to_raw_value(&value).expect("all keys are strings");
+        self.call_all(calls).into_iter().map(|result| result.map(text)).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use serde::de::{DeserializeOwned, Error as _, IgnoredAny};
+use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -58,24 +58,6 @@ impl CallError {
     pub(crate) fn paused() -> Self {
         Self::Unreachable(ureq::Error::StatusCode(StatusCode::TOO_MANY_REQUESTS.into()))
     }
-
-    /// Whether it is about the caller, the moment or the answer's size, and so says nothing against the request's form.
-    pub(crate) fn is_passing(&self) -> bool {
-        match self {
-            Self::Unreachable(ureq::Error::StatusCode(status)) => {
-                PASSING_STATUSES.iter().any(|passing| passing == status)
-            }
-            Self::Unreachable(ureq::Error::Timeout(_)) | Self::TooLarge(_) => true,
-            _ => false,
-        }
-    }
-}
-
-type Outcome<T> = Result<T, CallError>;
-
-#[derive(Deserialize)]
-struct Id {
-    id: u64,
 }
 
 #[derive(Deserialize)]
@@ -149,35 +131,14 @@ impl RpcClient {
         method: &'static str,
         params: Value,
     ) -> Result<T, CallError> {
-        result_in(&self.send(method, &call_json(1, method, params))?, method)
-    }
-
-    /// Makes two calls in one batch, and returns the outcome of each.
-    pub(crate) fn call_both<A: DeserializeOwned, B: DeserializeOwned>(
-        &self,
-        (first, first_params): (&'static str, Value),
-        (second, second_params): (&'static str, Value),
-    ) -> Result<(Outcome<A>, Outcome<B>), CallError> {
-        let calls = json!([call_json(1, first, first_params), call_json(2, second, second_params)]);
-        let body = self.send(second, &calls)?;
-        let replies: Vec<&RawValue> = serde_json::from_slice(&body).or_else(|why| {
-            result_in::<IgnoredAny>(&body, second)?;
-            Err(CallError::Malformed(second, why))
-        })?;
-        // They may come in any order.
-        let reply_to = |id| {
-            let has_id = |reply: &&str| serde_json::from_str(reply).is_ok_and(|it: Id| it.id == id);
-            let reply = replies.iter().map(|reply| reply.get()).find(has_id).map(str::as_bytes);
-            reply.ok_or(CallError::Malformed(second, serde_json::Error::missing_field("id")))
-        };
-        let outcomes = (result_in(reply_to(1)?, first), result_in(reply_to(2)?, second));
-        // One HTTP status cannot speak for both, so a provider gives its 429 as the code of a call.
-        for failure in [outcomes.0.as_ref().err(), outcomes.1.as_ref().err()] {
-            if let Some(CallError::Refused { code: Some(429), .. }) = failure {
-                return Err(CallError::Unreachable(self.pause(MIN_PAUSE)));
+        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
+        match result_in(&self.send(method, &call)?, method) {
+            // Some providers give their 429 as the code of the call.
+            Err(CallError::Refused { code: Some(429), .. }) => {
+                Err(CallError::Unreachable(self.pause(MIN_PAUSE)))
             }
+            outcome => outcome,
         }
-        Ok(outcomes)
     }
 
     fn send(&self, method: &'static str, request: &Value) -> Result<Vec<u8>, CallError> {
@@ -229,11 +190,7 @@ impl RpcClient {
     }
 }
 
-fn call_json(id: u64, method: &str, params: Value) -> Value {
-    json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params })
-}
-
-fn result_in<T: DeserializeOwned>(reply: &[u8], method: &'static str) -> Outcome<T> {
+fn result_in<T: DeserializeOwned>(reply: &[u8], method: &'static str) -> Result<T, CallError> {
     let malformed = |why| CallError::Malformed(method, why);
     let Reply { result, error } = serde_json::from_slice(reply).map_err(malformed)?;
     if !error.is_null() {
@@ -246,11 +203,7 @@ fn result_in<T: DeserializeOwned>(reply: &[u8], method: &'static str) -> Outcome
 }
 
 fn is_refusal(body: &[u8]) -> bool {
-    let refuses = |reply: &Reply| reply.error["code"].is_i64();
-    match serde_json::from_slice::<Vec<Reply>>(body) {
-        Ok(batch) => batch.iter().any(refuses),
-        Err(_) => serde_json::from_slice(body).is_ok_and(|reply| refuses(&reply)),
-    }
+    serde_json::from_slice(body).is_ok_and(|reply: Reply| reply.error["code"].is_i64())
 }
 
 /// The pause that a `reply` asks for, in seconds or by a date.

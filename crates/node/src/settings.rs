@@ -55,6 +55,10 @@ pub struct Settings {
     #[arg(long, value_name = "HASH")]
     pub forget_finalized: Option<alloy_primitives::B256>,
 
+    /// What clients may have of the root source.
+    #[command(flatten)]
+    pub source: SourceSettings,
+
     /// The most peers to keep, those that join from us included
     #[arg(long, value_name = "N", default_value = "150")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
@@ -130,6 +134,26 @@ pub struct Settings {
     /// How calls are run.
     #[command(flatten)]
     pub calls: CallSettings,
+}
+
+/// What clients may have of a root source, through a node or a pinned backup.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SourceSettings {
+    /// State that each root source URL is one machine that you trust. Its answers are then passed on
+    /// where no proof exists: unknown hashes, old blocks, wide searches for logs, and chains with
+    /// encodings of their own
+    #[arg(long)]
+    pub trust_root_source: bool,
+
+    /// The most calls a second that all clients together may cause at the root source. Following the
+    /// chain comes on top [default: no limit until the source answers with HTTP 429]
+    #[arg(long, value_name = "CALLS", value_parser = parse_rate)]
+    pub root_source_rate: Option<f64>,
+}
+
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    let rate = text.parse::<f64>().ok().filter(|it| it.is_finite() && *it > 0.0);
+    rate.ok_or("it must be a number above 0, such as 20 or 0.5")
 }
 
 /// How calls are run, by a node or on a pinned backup.

@@ -62,7 +62,10 @@ const ROOM_BYTES: u64 = 128 << 20;
 /// A part of the memory that is shared out. The shares leave room for the HTTP bodies, and as much again is
 /// taken off first: calls are copied while they are parsed, and so are answers while they are built.
 fn share(settings: &Settings, divisor: u64) -> u64 {
-    let unshared_bytes = PROCESS_BYTES + http::bodies_bytes(settings.memory_bytes);
+    let mut unshared_bytes = PROCESS_BYTES + http::bodies_bytes(settings.memory_bytes);
+    if !settings.root_source.is_empty() {
+        unshared_bytes += http::proved_bytes(settings.memory_bytes);
+    }
     settings.memory_bytes.saturating_sub(unshared_bytes) / divisor
 }
 

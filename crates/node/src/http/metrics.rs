@@ -31,6 +31,7 @@ fn encode(
 ) -> Result<String> {
     let registry = Registry::new();
     rpc.register(&registry)?;
+    registry.register(Box::new(crate::root_sources::CALLS.clone()))?;
     let build = named("build_info", "1, with the program's version and commit.")
         .const_label("version", env!("CARGO_PKG_VERSION"))
         .const_label("commit", commit);

@@ -58,6 +58,15 @@ pub(crate) fn bodies_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes / BODIES_DIVISOR).min(MAX_BUFFERED_BYTES)
 }
 
+/// Proved blocks and receipts take `--memory` divided by this, up to a default window of mainnet's, twice over.
+const PROVED_DIVISOR: u64 = 32;
+const MAX_PROVED_BYTES: u64 = 128 << 20;
+
+/// What those may take of `--memory`, under a root source.
+pub(crate) fn proved_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / PROVED_DIVISOR).min(MAX_PROVED_BYTES)
+}
+
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,

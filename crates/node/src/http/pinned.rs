@@ -5,22 +5,23 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256, keccak256};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::Fork;
+use larkspur_evm::{Fork, Header};
+use larkspur_gateway::answers::Known;
 use larkspur_gateway::{BlockRef, Canonical, Tag, Upstream};
 use larkspur_store::{Reader, View};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
-use super::{Extras, metrics};
-use crate::source_client::{OwnChain, SourceClient, recorded_hash};
-use crate::{RootSources, TagError, VERSION};
+use super::rpc::{BlockId, Error, Gateway, Rpc, RpcMetrics, StateSource, recorded_hash};
+use super::{Extras, MAX_PROVED_BYTES, metrics};
+use crate::{Forks, RootSources, SourceSettings, TagError, VERSION};
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
 
@@ -44,9 +45,9 @@ pub struct Pinned {
     header: TrustedHeader,
     state: View,
     extras: Extras,
-    root_source: Option<SourceClient>,
-    root_sources: Option<RootSources>,
     canonical: Mutex<Canonical>,
+    gateway: Gateway,
+    forks: Forks,
     evm_fork: Option<Fork>,
     commit: &'static str,
 }
@@ -57,27 +58,24 @@ impl Pinned {
     /// built from.
     pub fn new(
         reader: Reader,
-        extras: Extras,
+        mut extras: Extras,
         root_source: Option<RootSources>,
+        settings: &SourceSettings,
         evm_fork: Option<Fork>,
         commit: &'static str,
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        let own = PinnedChain { header: header.clone(), state: state.clone() };
         let canonical = Mutex::new(Canonical::ending_at(&header));
-        let root_sources = root_source.clone();
-        let root_source = root_source.map(|client| SourceClient::new(client, header.network, own));
-        Some(Self {
-            reader,
-            header,
-            state,
-            extras,
-            root_source,
-            root_sources,
-            canonical,
-            evm_fork,
-            commit,
-        })
+        let forks = Forks::default();
+        let transactions = std::mem::take(&mut extras.transactions);
+        let known = KnownToBackup {
+            header: header.clone(),
+            state: state.clone(),
+            forks: forks.clone(),
+            transactions,
+        };
+        let gateway = Gateway::new(header.network, known, root_source, settings, MAX_PROVED_BYTES);
+        Some(Self { reader, header, state, extras, canonical, gateway, forks, evm_fork, commit })
     }
 
     pub(super) fn routes(self) -> Router {
@@ -104,19 +102,41 @@ fn page() -> Response {
 }
 
 /// A backup may hold older roots too, but only this one has been verified.
-/// What a backup knows of its chain.
-struct PinnedChain {
+struct KnownToBackup {
     header: TrustedHeader,
     state: View,
+    forks: Forks,
+    /// Those that were saved with it. They are of another block if a node has run on the backup since.
+    transactions: Vec<Value>,
 }
 
-impl OwnChain for PinnedChain {
+impl Known for KnownToBackup {
     fn header(&self, hash: B256) -> Option<TrustedHeader> {
         (self.header.hash() == hash).then(|| self.header.clone())
     }
 
-    fn recorded_hash(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
-        recorded_hash(&self.state, &self.header(head.hash())?, number).ok()?
+    fn hash_at(&self, number: u64, head: &TrustedHeader) -> Option<B256> {
+        let recorded = || recorded_hash(&self.state, &self.header(head.hash())?, number).ok()?;
+        head.hash_at(number).or_else(recorded)
+    }
+
+    fn nonce(&self, address: Address, head: &TrustedHeader) -> Option<u64> {
+        self.header(head.hash())?;
+        Some(self.state.account(&keccak256(address)).ok()?.map_or(0, |it| it.nonce))
+    }
+
+    fn blob_fraction(&self, header: &Header) -> Option<u64> {
+        self.forks.blob_fraction(self.header.network, header)
+    }
+
+    fn whole_block(&self, hash: B256) -> Option<String> {
+        let mut block: Value = serde_json::from_slice(&self.header(hash)?.source_json()?).ok()?;
+        let is_here = |it: &&Value| it["blockHash"].is_null() || it["blockHash"] == json!(hash);
+        let hashes =
+            Value::from_iter(self.transactions.iter().filter(is_here).map(|it| it["hash"].clone()));
+        let listed = block.get_mut("transactions").filter(|listed| **listed == hashes)?;
+        *listed = json!(self.transactions);
+        Some(block.to_string())
     }
 }
 
@@ -140,12 +160,8 @@ impl StateSource for Pinned {
         Ok(self.reader.clone())
     }
 
-    fn root_source(&self) -> Option<SourceClient> {
-        self.root_source.clone()
-    }
-
-    fn root_sources(&self) -> Option<RootSources> {
-        self.root_sources.clone()
+    fn gateway(&self) -> &Gateway {
+        &self.gateway
     }
 
     fn tagged_block(
@@ -154,6 +170,10 @@ impl StateSource for Pinned {
         upstream: &dyn Upstream,
     ) -> Result<Option<BlockRef>, TagError> {
         Ok(larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?)
+    }
+
+    fn forks(&self) -> Forks {
+        self.forks.clone()
     }
 
     fn extras(&self) -> Option<&Extras> {

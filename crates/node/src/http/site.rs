@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_evm::Fork;
 
-use crate::{Backend, Monitor, RootSources};
+use crate::{Backend, Monitor, RootSources, SourceSettings};
 
 /// The node that is served.
 pub struct Site {
@@ -18,6 +18,8 @@ pub struct Site {
     pub memory_bytes: u64,
     /// Its root sources, if it has any, which are asked for a block's transactions.
     pub root_source: Option<RootSources>,
+    /// What its clients may have of those sources.
+    pub source_settings: SourceSettings,
     /// Its `--evm-fork`.
     pub evm_fork: Option<Fork>,
 }

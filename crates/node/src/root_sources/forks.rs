@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_chain::EthFork;
+use larkspur_evm::Header;
 use larkspur_gateway::{Description, ForkList};
 use parking_lot::Mutex;
 
@@ -17,6 +18,13 @@ pub struct Forks {
 impl Forks {
     pub(crate) fn new(listed: Vec<EthFork>) -> Self {
         Self { list: Arc::new(Mutex::new(ForkList::new(listed))), description: Arc::default() }
+    }
+
+    /// The constant with which the price of blob gas is worked out at `header`, if its fork is known.
+    pub(crate) fn blob_fraction(&self, chain_id: u64, header: &Header) -> Option<u64> {
+        let rules =
+            self.list.lock().rules(chain_id, (header, header.hash_slow()), header.timestamp, None);
+        Some(rules.ok()?.blob_fraction)
     }
 
     /// Adds what the node that this one replaces was told. A source describes no fork that has ended.

@@ -3,7 +3,9 @@
 //! A source's URL may hold a key, which its refusals may quote in any form. So a source is named by its place in the
 //! list, and no error here repeats a word of what the source sent, nor any part of the URL.
 
+mod clients;
 mod forks;
+mod metrics;
 mod refusals;
 
 use std::sync::Arc;
@@ -13,10 +15,14 @@ use std::time::Duration;
 
 use larkspur_gateway::{SourceError, Upstream};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
+use serde_json::value::RawValue;
 use ureq::http::Uri;
 
+pub(crate) use self::clients::{ClientCalls, SharedSources};
 pub use self::forks::Forks;
+pub(crate) use self::metrics::CALLS;
 use self::refusals::refusal;
 use crate::{CallError, RpcClient};
 
@@ -26,7 +32,7 @@ const CALLS_AT_ONCE: usize = 16;
 /// How long clients are told to wait while the node itself needs the source's quota.
 const FOLLOWERS_TURN: Duration = Duration::from_millis(100);
 
-/// A node's root sources. As an [`Upstream`] it makes clients' calls, at the source that the node follows.
+/// A node's root sources. Clients' calls go to the source that the node follows.
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct RootSources {
@@ -65,25 +71,22 @@ impl RootSources {
     }
 
     /// For how much longer a client's call would fail without reaching the source.
-    #[allow(dead_code)]
     pub(crate) fn pause_left(&self) -> Duration {
         let source = self.in_use();
         let least = if source.is_reserved.load(SeqCst) { FOLLOWERS_TURN } else { Duration::ZERO };
         source.client.pause_left().max(least)
     }
-}
 
-impl Upstream for RootSources {
-    fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
+    fn call_for_client(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<Box<RawValue>, SourceError> {
         let source = self.at(self.in_use.lock().clone()?);
         if source.is_reserved.load(SeqCst) {
             return Err(source.explain(CallError::paused()));
         }
-        source.call(method, params)
-    }
-
-    fn call_all(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Value, SourceError>> {
-        call_together(self, calls)
+        source.call_for("clients", method, params)
     }
 }
 
@@ -99,6 +102,18 @@ impl RootSource {
     /// Keeps clients from it once it has asked for a pause, and for as long after that as the node links its head.
     pub(crate) fn reserve(&self, is_paused: bool, is_linking: bool) {
         self.is_reserved.store(is_paused || (is_linking && self.is_reserved.load(SeqCst)), SeqCst);
+    }
+
+    fn call_for<T: DeserializeOwned>(
+        &self,
+        purpose: &str,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, SourceError> {
+        if self.client.pause_left().is_zero() {
+            CALLS.with_label_values(&[method, purpose]).inc();
+        }
+        self.client.call(method, params).map_err(|failure| self.explain(failure))
     }
 
     pub(crate) fn explain(&self, failure: CallError) -> SourceError {
@@ -126,19 +141,19 @@ impl RootSource {
 
 impl Upstream for RootSource {
     fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
-        self.client.call(method, params).map_err(|failure| self.explain(failure))
+        self.call_for("following", method, params)
     }
 
     fn call_all(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Value, SourceError>> {
-        call_together(self, calls)
+        call_together(|method, params| self.call(method, params), calls)
     }
 }
 
-fn call_together(
-    upstream: &(impl Upstream + Sync),
+fn call_together<T: Send>(
+    call: impl Fn(&'static str, Value) -> Result<T, SourceError> + Sync,
     calls: Vec<(&'static str, Value)>,
-) -> Vec<Result<Value, SourceError>> {
-    let call = |(method, params): &(&'static str, Value)| upstream.call(method, params.clone());
+) -> Vec<Result<T, SourceError>> {
+    let call = |(method, params): &(&'static str, Value)| call(method, params.clone());
     let round = |calls: &[_]| match calls {
         [only] => vec![call(only)],
         _ => thread::scope(|scope| {

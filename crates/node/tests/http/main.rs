@@ -108,6 +108,7 @@ impl Served {
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
         let site = Site {
+            source_settings: Default::default(),
             evm_fork: None,
             node: node.clone(),
             monitor,

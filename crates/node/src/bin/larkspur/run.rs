@@ -242,6 +242,7 @@ impl Launcher {
             network: network.id,
             memory_bytes: self.settings.memory_bytes,
             root_source: node.root_sources(),
+            source_settings: self.settings.source.clone(),
             evm_fork: self.settings.calls.evm_fork,
         };
         self.starting.serve(site);

@@ -5,6 +5,7 @@
 
 use std::thread;
 
+use larkspur_gateway::answers::SoFar;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::sync::oneshot;
@@ -13,10 +14,9 @@ use super::error::Error;
 use super::params::BlockId;
 use crate::allocator::release_spare_memory;
 use crate::http::listener::{AnswerSize, Caller, Turn};
-use crate::source_client::SourceError;
 
 /// Blocking calls to the root source.
-pub(super) struct Question<T = String> {
+pub(super) struct Question<T = SoFar> {
     size: AnswerSize,
     ask: Box<dyn FnOnce() -> Result<T, Error> + Send>,
 }
@@ -39,30 +39,6 @@ pub(super) enum Answer {
         newest: u64,
     },
     PassedOn(Question),
-    /// The same, where the source may know of a block that would change the answer.
-    PassedOnSoFar(Question<SoFar>),
-}
-
-/// A result as of our newest block.
-pub(super) struct SoFar {
-    pub json: String,
-    /// The later block that will change it, if that is to be waited for.
-    pub until: Option<u64>,
-}
-
-impl From<Question> for Question<SoFar> {
-    fn from(Question { size, ask }: Question) -> Self {
-        Self::new(size, || Ok(SoFar { json: ask()?, until: None }))
-    }
-}
-
-impl Answer {
-    /// What the root source says of one block or transaction.
-    pub(super) fn passed_on<T: Serialize>(
-        ask: impl FnOnce() -> Result<T, SourceError> + Send + 'static,
-    ) -> Self {
-        Self::PassedOn(Question::new(AnswerSize::Small, || Ok(to_json(&ask()?))))
-    }
 }
 
 impl From<Value> for Answer {

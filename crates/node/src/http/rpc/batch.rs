@@ -15,17 +15,19 @@ use jsonrpsee_types::error::{
 };
 use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
 use larkspur_evm::Failure;
+use larkspur_gateway::SourceError;
+use larkspur_gateway::answers::{AnswerError, SoFar};
 
-use super::answer::{Answer, Question, SoFar, pass_on};
+use super::answer::{Answer, Question, pass_on};
 use super::error::Error;
 use super::methods::{Waits, is_read_of_chain, is_send};
+use super::pace::Pace;
 use super::params::{BlockId, Params};
 use super::request::{Call, Request, refusal, write_reply};
 use super::tags::Tags;
 use super::transactions::block_of;
 use super::{MAX_REQUEST_BYTES, Rpc};
 use crate::http::listener::Caller;
-use crate::source_client::{Pace, SourceError};
 
 /// Room for the largest code in hex, and for the largest `eth_getProof`: a thousand proofs, ten nodes
 /// deep.
@@ -38,6 +40,15 @@ const SLICE: Duration = Duration::from_millis(2);
 /// hear of a 12 s block up to 1.2 s apart.
 const ARRIVAL_TIME: Duration = Duration::from_secs(2);
 
+/// The waits of one request for a transaction or a block that the root source does not know. One that was sent
+/// to another node of the chain reaches the source within a second or two.
+const HOLDS: [Duration; 4] = [
+    Duration::from_millis(250),
+    Duration::from_millis(500),
+    Duration::from_secs(1),
+    Duration::from_secs(2),
+];
+
 /// ethers reads the block number as it sends a transaction, and goes by that for this long.
 const ETHERS_CACHE_TIME: Duration = Duration::from_millis(250);
 
@@ -48,11 +59,11 @@ const CLOSING_TIME: Duration = Duration::from_secs(1);
 type Place = usize;
 
 /// The questions of some later calls.
-type Others = Vec<(Place, Question<SoFar>)>;
+type Others = Vec<(Place, Question)>;
 
 /// What a call needs before it can be answered.
 enum Need {
-    Source(Question<SoFar>, Others),
+    Source(Question, Others),
     /// The block that the root source has under this name.
     Tag(BlockId),
     /// A block that is about to come.
@@ -68,6 +79,8 @@ pub(super) struct Batch {
     started: Instant,
     tags: Tags,
     arrival_time_left: Duration,
+    /// The rest of [`HOLDS`].
+    holds: std::array::IntoIter<Duration, { HOLDS.len() }>,
     /// When the root source is given up, so that the client gets the answers that there are.
     deadline: Instant,
     /// Whether the root source has answered one of the calls since its last pause.
@@ -99,6 +112,7 @@ impl Batch {
             started: Instant::now(),
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
+            holds: HOLDS.into_iter(),
             deadline: deadline - CLOSING_TIME,
             has_source_answered: false,
             pace: Pace::default(),
@@ -188,8 +202,7 @@ impl Batch {
         let width = self.pace.width(calls.clone().filter(is_open).count(), time_left);
         let before_send = calls.take_while(|(_, call)| !is_send(call));
         let question = |(place, call)| match self.run(call) {
-            Ok(Answer::PassedOn(question)) => Some((place, question.into())),
-            Ok(Answer::PassedOnSoFar(question)) => Some((place, question)),
+            Ok(Answer::PassedOn(question)) => Some((place, question)),
             _ => None,
         };
         before_send.skip(1).filter(is_open).take(width - 1).filter_map(question).collect()
@@ -218,7 +231,7 @@ impl Batch {
         if let Ok(Answer::NotYet { block, newest }) | Err(Error::NotHeld { block, newest, .. }) =
             answer
         {
-            if matches!(block, BlockId::Safe | BlockId::Finalized) && source.root_source().is_some()
+            if matches!(block, BlockId::Safe | BlockId::Finalized) && source.gateway().has_source()
             {
                 return Some(Need::Tag(block));
             }
@@ -237,15 +250,10 @@ impl Batch {
             source.read_failed(error);
         }
         match answer {
-            Ok(Answer::PassedOn(_) | Answer::PassedOnSoFar(_))
-                if Instant::now() >= self.deadline =>
-            {
+            Ok(Answer::PassedOn(_)) if Instant::now() >= self.deadline => {
                 self.finish_call(Err(SourceError::OutOfTime.into()));
             }
-            Ok(Answer::PassedOn(question)) => {
-                return Some(Need::Source(question.into(), Vec::new()));
-            }
-            Ok(Answer::PassedOnSoFar(question)) => return Some(Need::Source(question, Vec::new())),
+            Ok(Answer::PassedOn(question)) => return Some(Need::Source(question, Vec::new())),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
             Err(error) => self.finish_call(Err(error)),
@@ -258,7 +266,11 @@ impl Batch {
             Need::Source(question, others) => {
                 let answer = self.ask_in_time(question, others).await;
                 let pause = answer.as_ref().err().and_then(|error| self.pause_to_wait_out(error));
-                let later = answer.as_ref().ok().and_then(|it| it.until);
+                let later = match &answer {
+                    Ok(so_far) => so_far.until,
+                    Err(Error::Gateway(AnswerError::NotReached(number))) => Some(*number),
+                    Err(_) => None,
+                };
                 let later = later.filter(|number| self.may_wait_for(*number));
                 self.has_source_answered = answer.is_ok() && later.is_none();
                 match (pause, later) {
@@ -295,13 +307,12 @@ impl Batch {
     /// A chain that mines on demand has mined a `transaction` by the time that its sender hears of it. So we get that
     /// block first. ethers misses one that comes while it begins to watch, and no other would follow.
     async fn wait_if_mined(&mut self, transaction: B256) {
-        let Some(root_source) = self.rpc.source.root_source() else { return };
-        if self.rpc.source.open(BlockId::Latest).is_err() {
+        let Ok(question) = block_of(&*self.rpc.source, transaction, self.caller.client) else {
             return;
-        }
+        };
         let since = Instant::now();
         let arrival = async {
-            let block = pass_on(block_of(root_source, transaction), &self.caller).await;
+            let block = pass_on(question, &self.caller).await;
             if let Ok(Some(number)) = block {
                 self.rpc.heads.wait_for(BlockId::Number(number)).await;
                 tokio::time::sleep_until((self.started + ETHERS_CACHE_TIME).into()).await;
@@ -322,16 +333,12 @@ impl Batch {
         Err(SourceError::OutOfTime.into())
     }
 
-    async fn ask_in_time(
-        &mut self,
-        question: Question<SoFar>,
-        others: Others,
-    ) -> Result<SoFar, Error> {
+    async fn ask_in_time(&mut self, question: Question, others: Others) -> Result<SoFar, Error> {
         let deadline = self.deadline.into();
         match tokio::time::timeout_at(deadline, self.ask_together(question, others)).await {
             Ok(answer) => answer,
             Err(_) if self.calls.front().is_some_and(is_send) => {
-                Err(Error::MaybeSent(SourceError::OutOfTime))
+                Err(AnswerError::MaybeSent(SourceError::OutOfTime).into())
             }
             Err(_) => Err(SourceError::OutOfTime.into()),
         }
@@ -339,11 +346,7 @@ impl Batch {
 
     /// The answer to `question`. Those to the `others` are kept, but one that has failed, or that a later block will
     /// change, is asked again.
-    async fn ask_together(
-        &mut self,
-        question: Question<SoFar>,
-        others: Others,
-    ) -> Result<SoFar, Error> {
+    async fn ask_together(&mut self, question: Question, others: Others) -> Result<SoFar, Error> {
         let start = Instant::now();
         let caller = &self.caller;
         let others = others.into_iter().map(|(place, question)| async move {
@@ -380,10 +383,15 @@ impl Batch {
         self.arrival_time_left = self.arrival_time_left.saturating_sub(since.elapsed());
     }
 
+    /// How long to wait before the call that met this `error` is run again.
+    ///
     /// A batch that has run into the root source's rate limit goes on at the pace of that, for as long as it gains. Any
     /// other call waits no longer than for a block, since a WebSocket answers nothing else meanwhile.
     fn pause_to_wait_out(&mut self, error: &Error) -> Option<Duration> {
-        let pause = self.rpc.source.root_source()?.pause_left();
+        if matches!(error, Error::Gateway(error) if error.may_pass_soon()) {
+            return self.holds.next().filter(|hold| Instant::now() + *hold < self.deadline);
+        }
+        let pause = self.rpc.source.gateway().pause_left();
         if pause.is_zero() || !matches!(error, Error::RootSource(SourceError::Unreachable(_))) {
             return None;
         }

@@ -1,29 +1,25 @@
 //! Blocks, as Ethereum's clients expect to see them.
 //!
-//! A block from a root source is returned as the source gave it. A block of Larkspur's own has no
+//! A block of an Ethereum chain is proved by the gateway. A block of Larkspur's own has no
 //! transactions, so it is shown as an empty Ethereum block with our number, hash, parent, time and
 //! state root. Clients refuse a block that lacks any of the other fields.
 
-use std::sync::Arc;
-
 use alloy_primitives::{Address, B64, B256, Bloom, U64, b256};
 use larkspur_chain::TrustedHeader;
+use larkspur_gateway::answers::{self, AnswerError, BlockRef, Chain};
 use larkspur_store::Error::Damaged;
 use larkspur_trie::EMPTY_ROOT;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
-use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::answer::Answer;
 use super::error::Error;
-use super::object::Object;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::head_log::BODY_FIELDS;
-use crate::source_client::{Outline, SourceChain, SourceError};
+use crate::http::listener::AnswerSize;
 
-const BY_HASH: &str = "eth_getBlockByHash";
+/// The fields for which a root source's head is trusted, even if it cannot be hashed.
+const FOLLOWED_FIELDS: [&str; 5] = ["number", "hash", "parentHash", "stateRoot", "timestamp"];
 
 /// No block is executed here, but estimates and forks take this as their limit. It is mainnet's at Osaka.
 const GAS_LIMIT: u64 = 60_000_000;
@@ -46,66 +42,55 @@ pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<A
     block(source, BlockId::Hash(params.hash()?), params)
 }
 
-/// A block, or `null` for a number that has not come yet and for a hash that is not known.
+/// A block, or `null` for one that is not on our chain.
 fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<Answer, Error> {
-    let full_transactions = params.flag("the second parameter")?;
-    let header = match find(source, id)? {
-        Found::Held(header) => header,
-        Found::Nowhere(null) => return Ok(null),
-        Found::AtSource(block) => {
-            return Ok(Answer::passed_on(move || match block.outline()? {
-                Some(outline) => fetch(&block.chain, &outline, full_transactions).map(Some),
-                None => Ok(None),
-            }));
-        }
-    };
-    let mut block = block_json(&header)?;
-    if full_transactions && !transaction_hashes(&block).is_empty() {
-        let saved = source.extras().map_or(&[][..], |extras| &extras.transactions);
-        let outline = outline(&header)?;
-        let places = saved.iter().map(|it| Placed::deserialize(it).ok()).collect();
-        if !are_transactions_of(places, &outline) {
-            let root_source = source.root_source().ok_or(Error::NoTransactions(header.number))?;
-            // Only the hashes of a block's transactions are stored.
-            return Ok(Answer::passed_on(move || {
-                let whole = fetch(&root_source.through(&header), &outline, true)?;
-                let mut block = Object::deserialize(block).expect("any value can be text");
-                block.set("transactions", &whole.get::<&RawValue>("transactions"));
-                Ok(block)
-            }));
-        }
-        block.insert("transactions".into(), saved.into());
+    let is_full = params.flag("the second parameter")?;
+    let found = find(source, id)?;
+    let gateway = source.gateway();
+    if let Found::Held(header) = &found
+        && !is_full
+        && gateway.trusts_source()
+        && !gateway.has_source()
+    {
+        return Ok(Value::from(block_json(header)?).into());
     }
-    Ok(Value::from(block).into())
-}
-
-fn are_transactions_of(given: Option<Vec<Placed>>, block: &Outline) -> bool {
-    let given = given.unwrap_or_default();
-    given.len() == block.transactions.len()
-        && given.iter().zip(&block.transactions).all(|(it, hash)| it.is(*hash, block))
-}
-
-/// As much of a transaction as places it in the chain.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(super) struct Placed {
-    hash: B256,
-    block_hash: Option<B256>,
-}
-
-impl Placed {
-    /// Whether it is the transaction `hash` of `block`. After a reorganisation, another block may list the same.
-    pub(super) fn is(&self, hash: B256, block: &Outline) -> bool {
-        self.hash == hash && self.block_hash.is_none_or(|it| it == block.hash)
-    }
+    let prove = move |chain: &Chain, block| chain.block(block, is_full);
+    found.answer(source, params, AnswerSize::Small, empty_block, prove)
 }
 
 /// Where a block is to be had.
 pub(super) enum Found {
     Held(TrustedHeader),
-    AtSource(Box<UnheldBlock>),
+    /// Only the root source has this block. The header is our newest.
+    AtSource(TrustedHeader, BlockRef),
     /// It has not come, or is unknown. This is the answer to anything that is asked of it.
     Nowhere(Answer),
+}
+
+impl Found {
+    /// What is `of_own` block of Larkspur's, or what the gateway can `prove` of an Ethereum block.
+    pub(super) fn answer(
+        self,
+        source: &dyn StateSource,
+        params: &Params,
+        size: AnswerSize,
+        of_own: fn(&TrustedHeader) -> Value,
+        prove: impl Fn(&Chain, BlockRef) -> Result<String, AnswerError> + Send + 'static,
+    ) -> Result<Answer, Error> {
+        let (block, head) = match self {
+            Self::Nowhere(null) => return Ok(null),
+            Self::Held(header) if header.source_json().is_none() => {
+                return Ok(of_own(&header).into());
+            }
+            Self::Held(header) => (BlockRef::Number(header.number), header),
+            Self::AtSource(head, block) => (block, head),
+        };
+        let is_pinned = source.is_pinned();
+        source.gateway().answer(head, params.client, size, move |chain| match prove(chain, block) {
+            Err(AnswerError::NotReached(_)) if is_pinned => Ok("null".into()),
+            answer => answer,
+        })
+    }
 }
 
 pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error> {
@@ -113,74 +98,39 @@ pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error
         Err(Error::NotHeld { oldest, newest, .. }) => (oldest, newest),
         opened => return Ok(Found::Held(opened?.0)),
     };
+    let (head, _) = source.open(BlockId::Latest)?;
     // A filter names these too.
-    let mut passed = source.passed(&source.open(BlockId::Latest)?.0).into_iter();
+    let mut passed = source.passed(&head).into_iter();
     if let Some(block) = passed.find(|it| !it.is_skipped && id.names(&it.header)) {
         return Ok(Found::Held(block.header));
     }
     let null = Found::Nowhere(Answer::NotYet { block: id, newest });
     let not_held = Error::NotHeld { block: id, oldest: oldest_held, newest };
-    match (id, source.root_source()) {
-        (BlockId::Number(number), _) if number > newest => Ok(null),
+    let has_source = source.gateway().has_source();
+    match id {
+        BlockId::Number(number) if number > newest => Ok(null),
+        BlockId::Hash(_) if !head.is_from_root_source() => Ok(null),
+        BlockId::Hash(hash) if has_source => Ok(Found::AtSource(head, BlockRef::Hash(hash))),
         // A block that was given above the newest would be null by its number.
-        (BlockId::Exact(number, _), _) if number > newest => Err(not_held),
-        (BlockId::Safe | BlockId::Finalized, _) => Err(not_held),
-        (BlockId::Hash(_), None) => Ok(null),
-        (BlockId::Hash(_), _) if source.is_arriving(id, newest) => Ok(null),
-        (_, Some(root_source)) => {
-            let chain = root_source.through(&source.open(BlockId::Latest)?.0);
-            Ok(Found::AtSource(Box::new(UnheldBlock { chain, id })))
+        BlockId::Number(number) | BlockId::Exact(number, _) if has_source && number <= newest => {
+            Ok(Found::AtSource(head, BlockRef::Number(number)))
         }
-        (_, None) => Err(not_held),
+        _ => Err(not_held),
     }
-}
-
-/// A block that is not held. A receipt that was passed on can name any block of the chain, and null
-/// would say that there is no such block.
-pub(super) struct UnheldBlock {
-    pub chain: SourceChain,
-    id: BlockId,
-}
-
-impl UnheldBlock {
-    /// There is none for a hash that is unknown, is of a branch that the chain has left, or has not come yet.
-    pub(super) fn outline(&self) -> Result<Option<Arc<Outline>>, SourceError> {
-        let chain = &self.chain;
-        let number = match self.id {
-            BlockId::Hash(hash) => return chain.find(hash),
-            BlockId::Number(number) | BlockId::Exact(number, _) => number,
-            BlockId::Latest | BlockId::Safe | BlockId::Finalized => chain.head.number,
-        };
-        let block = chain.source.outline(chain.hash_at(number)?)?;
-        block.ok_or(SourceError::Lacks(number)).map(Some)
-    }
-}
-
-/// All that the root source has of one of our blocks.
-fn fetch(
-    chain: &SourceChain,
-    outline: &Outline,
-    full_transactions: bool,
-) -> Result<Object, SourceError> {
-    let params = json!([outline.hash, full_transactions]);
-    chain.ask(BY_HASH, params, |block: Option<Object>| {
-        let block = block.ok_or(SourceError::Lacks(outline.number()))?;
-        let is_whole = if full_transactions {
-            are_transactions_of(block.get("transactions"), outline)
-        } else {
-            block.get::<Vec<IgnoredAny>>("transactions").unwrap_or_default().len()
-                == outline.transactions.len()
-        };
-        if !is_whole || (block.has("hash") && block.get("hash") != Some(outline.hash)) {
-            return Err(SourceError::Incomplete(outline.number()));
-        }
-        Ok(block)
-    })
 }
 
 /// The header alone, as a subscription to `newHeads` gets it.
-pub(super) fn header_json(header: &TrustedHeader) -> Result<Value, Error> {
+pub(super) fn header_json(
+    source: &dyn StateSource,
+    header: &TrustedHeader,
+) -> Result<Value, Error> {
+    if let Some(hashed) = answers::header_json(header) {
+        return Ok(hashed);
+    }
     let mut block = block_json(header)?;
+    if header.is_from_root_source() && !source.gateway().trusts_source() {
+        block.retain(|name, _| FOLLOWED_FIELDS.contains(&name.as_str()));
+    }
     block.retain(|name, _| !BODY_FIELDS.contains(&name.as_str()));
     Ok(block.into())
 }
@@ -191,16 +141,7 @@ pub(super) fn ethereum_header(header: &TrustedHeader) -> Result<larkspur_evm::He
         .map_err(|_| Error::UnknownFork(header.number))
 }
 
-pub(super) fn outline(header: &TrustedHeader) -> Result<Outline, Error> {
-    let outline = serde_json::from_value(block_json(header)?.into());
-    Ok(outline.map_err(|_| SourceError::Malformed(BY_HASH))?)
-}
-
-fn transaction_hashes(block: &Map<String, Value>) -> &[Value] {
-    block.get("transactions").and_then(Value::as_array).map_or(&[], Vec::as_slice)
-}
-
-fn block_json(header: &TrustedHeader) -> Result<Map<String, Value>, Error> {
+pub(super) fn block_json(header: &TrustedHeader) -> Result<Map<String, Value>, Error> {
     let block = match header.source_json() {
         Some(json) => serde_json::from_slice(&json),
         None => serde_json::from_value(empty_block(header)),

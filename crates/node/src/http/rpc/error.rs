@@ -6,10 +6,11 @@ use jsonrpsee_types::error::{
 use jsonrpsee_types::{ErrorCode, ErrorObjectOwned};
 use larkspur_chain::TrustedHeader;
 use larkspur_evm::Failure;
+use larkspur_gateway::SourceError;
+use larkspur_gateway::answers::{AnswerError, Unproved};
 
 use super::params::BlockId;
 use crate::backend::unbroken_from;
-use crate::source_client::SourceError;
 use crate::{Reason, SubmitError, TagError};
 
 #[derive(Debug, thiserror::Error)]
@@ -23,8 +24,6 @@ pub(in crate::http) enum Error {
     NoMethod(String),
     #[error("the root source has no {0} block yet")]
     NoTag(&'static str),
-    #[error("the transaction may have been sent, so send the same one again: the root source {0}")]
-    MaybeSent(SourceError),
     #[error("the node is syncing: {0}")]
     Syncing(Reason),
     #[error("block {block} is not held: this node holds blocks {oldest} to {newest}")]
@@ -38,13 +37,13 @@ pub(in crate::http) enum Error {
     Store(#[from] larkspur_store::Error),
     #[error("this comes from the root source, which {0}")]
     RootSource(#[from] SourceError),
-    #[error("block {0} has transactions, but this backup cannot give what was asked of them")]
-    NoTransactions(u64),
+    #[error(transparent)]
+    Gateway(AnswerError),
     #[error(
-        "a backup cannot tell whether that transaction was mined. To have a node of its chain asked, \
-         start `larkspur pin` with --root-source"
+        "a backup does not have what was asked. To have a node of its chain asked, start `larkspur pin` \
+         with --root-source. With --trust-root-source it gives its own block as the source gave that"
     )]
-    UnknownTransaction,
+    NotInBackup,
     #[error(
         "this backup does not have those fees. To have a node of its chain asked, start `larkspur pin` \
          with --root-source"
@@ -94,19 +93,30 @@ impl Error {
             }
             Self::Syncing(_) => "syncing",
             Self::NotHeld { .. }
-            | Self::NoTransactions(_)
+            | Self::NotInBackup
             | Self::NoTag(_)
-            | Self::UnknownTransaction
             | Self::UnknownBlockHash(_)
             | Self::UnknownFees => "not_held",
             Self::Call(_) => "call_failed",
             Self::RootSource(SourceError::Objects { .. }) => "refused",
-            Self::EvmPanicked(_) | Self::MaybeSent(_) => "failed",
             Self::UnknownFork(_) | Self::NoRules(_) => "unsupported",
+            Self::Gateway(AnswerError::Unproved(_)) => "unproved",
+            Self::Gateway(AnswerError::NotReached(_) | AnswerError::NotOnChain) => "not_held",
+            Self::EvmPanicked(_) | Self::Gateway(_) => "failed",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
             Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
+        }
+    }
+}
+
+impl From<AnswerError> for Error {
+    fn from(error: AnswerError) -> Self {
+        match error {
+            AnswerError::Source(failure) => Self::RootSource(failure),
+            AnswerError::NeedsSource => Self::NotInBackup,
+            error => Self::Gateway(error),
         }
     }
 }
@@ -146,9 +156,8 @@ impl From<Error> for ErrorObjectOwned {
             Error::NoFilter | Error::Call(_) => -32000,
             Error::UnknownFork(_) | Error::NoRules(_) => -32004,
             Error::NotHeld { .. }
-            | Error::NoTransactions(_)
+            | Error::NotInBackup
             | Error::NoTag(_)
-            | Error::UnknownTransaction
             | Error::UnknownBlockHash(_)
             | Error::UnknownFees => -32001,
             Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
@@ -156,10 +165,16 @@ impl From<Error> for ErrorObjectOwned {
             Error::Submit(SubmitError::Refused(_)) => -32003,
             // That list has no code for this.
             Error::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_))
-            | Error::MaybeSent(_) => -32020,
-            Error::Store(_) | Error::RootSource(_) | Error::EvmPanicked(_) | Error::Interrupted => {
-                INTERNAL_ERROR_CODE
-            }
+            | Error::Gateway(AnswerError::MaybeSent(_)) => -32020,
+            Error::RootSource(SourceError::OverShare)
+            | Error::Gateway(AnswerError::Unproved(Unproved::TooWide { .. })) => -32005,
+            Error::Gateway(AnswerError::Unproved(_) | AnswerError::NotReached(_)) => -32001,
+            Error::Gateway(AnswerError::NotOnChain) => -32000,
+            Error::Store(_)
+            | Error::RootSource(_)
+            | Error::Gateway(_)
+            | Error::EvmPanicked(_)
+            | Error::Interrupted => INTERNAL_ERROR_CODE,
             Error::NoMethod(_) | Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => {
                 METHOD_NOT_FOUND_CODE
             }

@@ -1,23 +1,24 @@
 //! The fees that wallets, and forks on their behalf, ask for before they send a transaction.
 //!
 //! A network of Larkspur's own has no transactions, and all its fees are zero. Under a root source the
-//! headers give neither tips nor the next base fee, so the source is asked. A pinned state has
+//! headers give neither tips nor the next base fee, so the source is asked for advice. A pinned state has
 //! what was saved of its own block. Without a source it gives an error for the rest.
 
 use std::iter;
 
 use alloy_primitives::{U64, U256};
 use larkspur_chain::TrustedHeader;
+use larkspur_gateway::SourceError;
+use larkspur_gateway::answers::AnswerError;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::answer::Answer;
-use super::blocks::header_json;
+use super::blocks::block_json;
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
-use crate::source_client::{SourceChain, SourceError};
+use crate::http::listener::AnswerSize;
 
 /// What go-ethereum allows in one `eth_feeHistory`.
 const MAX_BLOCKS: usize = 1_024;
@@ -39,7 +40,7 @@ struct Fees {
 
 impl Fees {
     fn of(header: &TrustedHeader) -> Result<Self, Error> {
-        let fees = Self::deserialize(header_json(header)?);
+        let fees = Self::deserialize(Value::from(block_json(header)?));
         Ok(fees.map_err(|_| SourceError::Malformed("eth_getBlockByNumber"))?)
     }
 
@@ -62,7 +63,7 @@ struct History {
 }
 
 /// The source's `answer`, unless it ends before the last of `blocks`, or differs from them. It may begin later.
-fn judge_history(answer: Value, blocks: &[Fees]) -> Result<Value, SourceError> {
+fn judge_history(answer: Value, blocks: &[Fees]) -> Result<String, AnswerError> {
     let history = History::deserialize(&answer).ok().filter(|_| answer.is_object());
     let history = history.ok_or(SourceError::Malformed("eth_feeHistory"))?;
     let base_fees = history.base_fee_per_gas.unwrap_or_default();
@@ -77,54 +78,45 @@ fn judge_history(answer: Value, blocks: &[Fees]) -> Result<Value, SourceError> {
     let has_same_gas = iter::zip(ours, ratios)
         .all(|(it, ratio)| (it.gas_used_ratio() - ratio).abs() < RATIO_ROUNDING);
     if !(is_same_range && has_same_fees && has_same_gas) {
-        return Err(SourceError::OtherBranch(blocks.last().map_or(0, |it| it.number.to())));
+        return Err(AnswerError::Contradicts("the history of fees"));
     }
-    Ok(answer)
+    Ok(answer.to_string())
 }
 
-pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
+pub(super) fn gas_price(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     let base_fee = Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee();
-    suggest("eth_gasPrice", source, base_fee)
+    suggest("eth_gasPrice", source, params, base_fee)
 }
 
-pub(super) fn tip(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
-    suggest("eth_maxPriorityFeePerGas", source, U256::ZERO)
+pub(super) fn tip(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
+    suggest("eth_maxPriorityFeePerGas", source, params, U256::ZERO)
 }
 
 /// The root source's answer to `method`, or the `least` fee of the newest block if there is no source.
-fn suggest(method: &'static str, source: &dyn StateSource, least: U256) -> Result<Answer, Error> {
+fn suggest(
+    method: &'static str,
+    source: &dyn StateSource,
+    params: &Params,
+    least: U256,
+) -> Result<Answer, Error> {
     let (head, _) = source.open(BlockId::Latest)?;
-    let Some(root_source) = source.root_source() else {
+    if !source.gateway().has_source() {
         if head.is_from_root_source() {
             return Err(Error::UnknownFees);
         }
         return Ok(json!(least).into());
-    };
-    let chain = root_source.through(&head);
+    }
     // A base fee falls by at most an eighth in a block, and the source may be a few blocks ahead of us.
     // A pinned block can be of any age.
     let lowest = if source.is_pinned() { U256::ZERO } else { least / U256::from(2) };
     let judge = move |fee: U256| {
         if fee < lowest {
-            return Err(SourceError::OtherBranch(head.number));
+            return Err(AnswerError::Contradicts("the price of gas"));
         }
-        Ok(json!(fee))
+        Ok(json!(fee).to_string())
     };
-    Ok(ask(chain, method, json!([]), judge))
-}
-
-/// A fork under another chain id may have our block, and pass the probe. Its fees are its own.
-fn ask<T: DeserializeOwned>(
-    chain: SourceChain,
-    method: &'static str,
-    params: Value,
-    judge: impl Fn(T) -> Result<Value, SourceError> + Send + 'static,
-) -> Answer {
-    Answer::passed_on(move || {
-        chain.source.check_chain()?;
-        let fees = chain.ask(method, params, judge)?;
-        chain.ensure_no_failover()?;
-        Ok(fees)
+    source.gateway().answer(head, params.client, AnswerSize::Small, move |chain| {
+        chain.advice(method, json!([]), judge)
     })
 }
 
@@ -144,11 +136,18 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
         if let Some(saved) = saved_history(source, &header, &percentiles) {
             return Ok(saved.into());
         }
-        if let Some(root_source) = source.root_source() {
-            let chain = root_source.through(&header);
-            let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
-            let judge = move |answer| judge_history(answer, &blocks);
-            return Ok(ask(chain, "eth_feeHistory", params, judge));
+        if source.gateway().has_source() {
+            let range = json!([U64::from(blocks.len()), newest.number, percentiles]);
+            return source.gateway().answer(
+                header,
+                params.client,
+                AnswerSize::Small,
+                move |chain| {
+                    chain.advice("eth_feeHistory", range.clone(), |answer| {
+                        judge_history(answer, &blocks)
+                    })
+                },
+            );
         }
         if header.is_from_root_source() {
             return Err(Error::UnknownFees);

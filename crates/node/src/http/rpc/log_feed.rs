@@ -8,16 +8,14 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
+use larkspur_gateway::answers::{AnswerError, Chain, Log, Step};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Rpc;
 use super::answer::ask_on_thread;
-use super::error::Error;
-use super::logs::{self, Filter, Log, Step};
 use super::recent::Recent;
 use crate::head_log::{NewHeads, Place};
 use crate::http::listener::{AnswerSize, Caller, Turn};
-use crate::source_client::SourceClient;
 
 /// How often the root source is asked for a subscriber, and the pause between. A backend that lags soon catches up.
 const ATTEMPTS: usize = 3;
@@ -27,13 +25,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Fetched {
     steps: Recent<(B256, B256), Option<Vec<Step>>>,
-    logs: Recent<B256, Option<AllLogs>>,
+    logs: Recent<B256, Option<Arc<Vec<Log>>>>,
 }
 
-/// Those of one block, unless they are too many.
-type AllLogs = Option<Arc<Vec<Log>>>;
-
-/// Logs of one block, with all that are wanted. If there are none to be had, the connection must end.
+/// All logs of one block. If there are none to be had, the connection must end.
 pub(super) struct Delivery {
     pub subscription: U64,
     pub logs: Option<Arc<Vec<Log>>>,
@@ -42,7 +37,6 @@ pub(super) struct Delivery {
 
 pub(super) struct LogFeed {
     pub subscription: U64,
-    pub filter: Arc<Filter>,
     pub rpc: Arc<Rpc>,
     pub caller: Caller,
     pub deliveries: mpsc::Sender<Delivery>,
@@ -72,11 +66,11 @@ impl LogFeed {
         }
         for head in heads {
             let steps = match last.replace(head.clone()) {
-                Some(last) => self.steps(last, head).await?,
-                None => self.first_steps(head).await?,
+                Some(last) => self.steps(last, head.clone()).await?,
+                None => self.first_steps(head.clone()).await?,
             };
             for step in &steps {
-                self.deliver(step).await?;
+                self.deliver(step, &head).await?;
             }
         }
         Some(())
@@ -96,46 +90,39 @@ impl LogFeed {
         }
         let key = (from.hash(), to.hash());
         let turn = self.caller.take_source_turn(AnswerSize::Small);
-        let make = |turn| ask(&self.rpc, turn, move |source| logs::steps(source, &from, &to));
+        let make = |turn| ask(&self.rpc, turn, to, move |chain| chain.steps_from(&from));
         self.rpc.fetched.steps.get(key, turn, make).await?.as_deref().map(Vec::from)
     }
 
-    async fn deliver(&self, &Step { hash, is_removed }: &Step) -> Option<()> {
+    async fn deliver(&self, &Step { hash, is_removed }: &Step, head: &TrustedHeader) -> Option<()> {
         // Room comes first, so that a client that does not read keeps no more logs in memory.
         let room = self.deliveries.reserve().await.ok().filter(|_| !self.subscriber.is_closed())?;
         let turn = self.caller.take_source_turn(AnswerSize::Small);
-        let make = |turn| ask(&self.rpc, turn, move |source| logs::of_block(source, hash));
-        let logs = match &*self.rpc.fetched.logs.get(hash, turn, make).await? {
-            Some(Some(all)) => Some(all.clone()),
-            Some(None) => {
-                let turn = self.caller.take_source_turn(AnswerSize::Large).await;
-                let filter = self.filter.clone();
-                ask(&self.rpc, turn, move |source| logs::some_of_block(source, hash, &filter))
-                    .await?
-            }
-            None => None,
-        };
+        let prove = move |chain: &Chain| chain.all_logs(hash).map(Arc::new);
+        let make = |turn| ask(&self.rpc, turn, head.clone(), prove);
+        let logs = Option::clone(&*self.rpc.fetched.logs.get(hash, turn, make).await?);
         let has_logs = logs.is_some();
         room.send(Delivery { subscription: self.subscription, logs, is_removed });
         has_logs.then_some(())
     }
 }
 
-/// The root source's answer, which is none if that keeps failing.
+/// What `prove` makes of the chain up to `head`. There is nothing if the root source keeps failing.
 async fn ask<T: Send + 'static>(
     rpc: &Rpc,
     turn: Turn,
-    question: impl Fn(&SourceClient) -> Result<T, Error> + Send + 'static,
+    head: TrustedHeader,
+    prove: impl Fn(&Chain) -> Result<T, AnswerError> + Send + 'static,
 ) -> Option<Option<T>> {
-    let source = rpc.source.root_source()?;
+    let gateway = rpc.source.gateway().clone();
     let keep_asking = move || {
         for _ in 1..ATTEMPTS {
-            if let Ok(answer) = question(&source) {
+            if let Ok(answer) = gateway.with_chain(&head, None, None, &prove) {
                 return Ok(Some(answer));
             }
-            thread::sleep(RETRY_INTERVAL.max(source.pause_left()));
+            thread::sleep(RETRY_INTERVAL.max(gateway.pause_left()));
         }
-        Ok(question(&source).ok())
+        Ok(gateway.with_chain(&head, None, None, &prove).ok())
     };
     ask_on_thread(keep_asking, turn).await.ok()
 }

@@ -27,11 +27,10 @@ pub(super) fn nonce(hot: &Hot, params: &mut Params) -> Result<Answer, Error> {
     let is_pending = params.is_pending();
     let block = params.block()?;
     let account = hot.open(block)?.account(&keccak256(address))?.unwrap_or_default();
-    let nonce = U64::from(account.nonce);
     if is_pending {
-        return Ok(transactions::pending_nonce(&*hot.source, address, nonce));
+        return transactions::pending_nonce(&*hot.source, address, account.nonce, params.client);
     }
-    Ok(json!(nonce).into())
+    Ok(json!(U64::from(account.nonce)).into())
 }
 
 pub(super) fn code(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {

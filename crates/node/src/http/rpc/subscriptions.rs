@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
+use larkspur_gateway::answers::{self, AnswerError, Filter, Unproved};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -18,7 +19,7 @@ use super::blocks::header_json;
 use super::changes::{self, Start};
 use super::error::Error;
 use super::log_feed::{Delivery, LogFeed};
-use super::logs::Filter;
+use super::logs;
 use super::params::{BlockId, Params};
 use super::recent::Recent;
 use super::websocket::Client;
@@ -46,7 +47,7 @@ enum Kind {
     /// It has the head that the client has come to, if that is known.
     Changes(Place, Option<TrustedHeader>),
     Logs {
-        filter: Arc<Filter>,
+        filter: Box<Filter>,
         /// Dropping this ends its [`LogFeed`].
         _feed: oneshot::Receiver<()>,
     },
@@ -68,12 +69,18 @@ impl Subscription {
         let kind = match &*params.plain::<String>(RULE)? {
             "newHeads" => Kind::Heads(place),
             "stateChanges" => Kind::Changes(place, head),
-            "logs" if rpc.source.root_source().is_some() => {
-                let filter = Arc::new(Filter::take(params)?);
+            "logs" if rpc.source.gateway().has_source() => {
+                let filter = Box::new(logs::take_filter(params)?);
+                // The node could prove no log of such a chain, and would close the connection at its next block.
+                if let Some(head) = &head
+                    && !rpc.source.gateway().trusts_source()
+                    && answers::header_json(head).is_none()
+                {
+                    return Err(AnswerError::from(Unproved::Encoding).into());
+                }
                 let (subscriber, _feed) = oneshot::channel();
                 let feed = LogFeed {
                     subscription: id,
-                    filter: filter.clone(),
                     rpc: rpc.clone(),
                     caller: caller.clone(),
                     deliveries: deliveries(),
@@ -90,7 +97,9 @@ impl Subscription {
     /// The memory that it takes.
     pub(super) fn bytes(&self) -> usize {
         match &self.kind {
-            Kind::Logs { filter, .. } => size_of::<Self>() + filter.bytes() + FEED_BYTES,
+            Kind::Logs { filter, .. } => {
+                size_of::<Self>() + logs::terms(filter) * size_of::<B256>() + FEED_BYTES
+            }
             Kind::Heads(_) | Kind::Changes(..) => size_of::<Self>(),
         }
     }
@@ -105,7 +114,9 @@ impl Subscription {
                     return None;
                 }
                 for head in heads {
-                    let make = |()| ready(header_json(&head).ok().map(|json| to_json(&json)));
+                    let make = |()| {
+                        ready(header_json(&*rpc.source, &head).ok().map(|json| to_json(&json)))
+                    };
                     let json = rpc.news.headers.get(head.hash(), ready(()), make).await?;
                     client.notify(self.id, &json).await?;
                 }
@@ -136,7 +147,7 @@ impl Subscription {
             // Many long filters that match nothing must not keep the thread.
             tokio::task::consume_budget().await;
             if filter.allows(log) {
-                client.notify(self.id, &to_json(&log.clone().removed(delivery.is_removed))).await?;
+                client.notify(self.id, &log.to_json(delivery.is_removed)).await?;
             }
         }
         Some(())

@@ -40,9 +40,11 @@ impl Tags {
             _ => (Tag::Finalized, &mut self.finalized),
         };
         source.open(BlockId::Latest)?;
+        let client = Some(caller.client);
         let ask = move || {
-            let upstream = source.root_sources().ok_or(Error::NoTag(tag.name()))?;
-            source.tagged_block(tag, &upstream)?.ok_or(Error::NoTag(tag.name()))
+            let block =
+                source.gateway().with_source(client, |upstream| source.tagged_block(tag, upstream));
+            block.transpose()?.flatten().ok_or(Error::NoTag(tag.name()))
         };
         let BlockRef { number, hash } =
             pass_on(Question::new(AnswerSize::Small, ask), caller).await?;

@@ -18,24 +18,17 @@ fn results(it: &Sourced, calls: &[Value]) -> Vec<Value> {
     answers.iter().map(|answer| answer.get("result").unwrap_or(answer).clone()).collect()
 }
 
-/// Has one batch ask for 100 receipts. The source gives `refusal` to every 40th. Returns how many round trips that took.
+/// Has one batch ask for 100 receipts. The source gives `refusal` to every 40th. Returns how many it was asked for.
 fn ask_for_receipts(it: &Sourced, refusal: Option<Value>) -> usize {
-    let (receipts, trips) = (AtomicUsize::new(0), Arc::<AtomicUsize>::default());
-    let counted = trips.clone();
+    let receipts = Arc::<AtomicUsize>::default();
+    let counted = receipts.clone();
     it.source.set_fault(move |method, params| {
-        counted.fetch_add((params[0] == "0x1").into(), SeqCst);
         if method != "eth_getTransactionReceipt" {
             return None;
         }
-        counted.fetch_add(1, SeqCst);
-        let refusal = refusal.clone().filter(|_| receipts.fetch_add(1, SeqCst) % 40 == 39);
+        let is_refused = counted.fetch_add(1, SeqCst) % 40 == 39;
+        let refusal = refusal.clone().filter(|_| is_refused);
         refusal.or_else(|| Some(json!({ "result": { "transactionHash": params[0] } })))
-    });
-    let counted = trips.clone();
-    it.source.set_batcher(move |calls, answer| {
-        let replies = Vec::from_iter(calls.iter().rev().map(answer));
-        counted.fetch_sub(calls.len() - 1, SeqCst);
-        replies.iter().find(|reply| reply["status"] == 429).cloned().unwrap_or(replies.into())
     });
     let mut calls = Vec::new();
     let mut expected = Vec::new();
@@ -47,11 +40,11 @@ fn ask_for_receipts(it: &Sourced, refusal: Option<Value>) -> usize {
         expected.extend([json!("0x7"), json!({ "transactionHash": hash })]);
     }
     assert_eq!(results(it, &calls), expected);
-    trips.load(SeqCst)
+    receipts.load(SeqCst)
 }
 
 #[test]
-fn each_receipt_of_a_batch_takes_one_round_trip() {
+fn each_receipt_of_a_batch_is_asked_for_once() {
     assert_eq!(ask_for_receipts(&Sourced::start(), None), 100);
 }
 
@@ -59,29 +52,6 @@ fn each_receipt_of_a_batch_takes_one_round_trip() {
 fn a_batch_that_runs_into_a_rate_limit_loses_no_answer() {
     for refusal in [json!({ "status": 429 }), json!({ "error": { "code": 429 } })] {
         assert_eq!(ask_for_receipts(&Sourced::start(), Some(refusal)), 102);
-    }
-}
-
-#[test]
-fn a_source_that_takes_no_batches_is_asked_without_them_however_it_says_so() {
-    let error = |id: Value| json!({ "id": id, "error": { "code": -32600 } });
-    for refusal in [
-        error(Value::Null),
-        json!([error(json!(1))]),
-        json!([error(json!(1)), error(json!(2))]),
-        json!({ "status": 403 }),
-        json!({ "status": 500 }),
-    ] {
-        let (it, batches) = (Sourced::start(), Arc::<AtomicUsize>::default());
-        let counted = batches.clone();
-        it.source.set_batcher(move |_, _| {
-            counted.fetch_add(1, SeqCst);
-            refusal.clone()
-        });
-        for _ in 0..10 {
-            assert_eq!(it.receipt().get("result"), Some(&Value::Null));
-        }
-        assert!(batches.load(SeqCst) < 10);
     }
 }
 
@@ -108,24 +78,12 @@ fn a_transaction_is_sent_after_the_calls_before_it_and_before_those_after_it() {
 }
 
 #[test]
-fn a_first_batch_that_fails_for_its_question_does_not_end_the_probes() {
-    let it = Sourced::start();
-    it.source.set_batcher(|calls, answer| match calls[1]["method"].as_str() {
-        Some("eth_getLogs") => json!({ "status": 504 }),
-        Some("eth_chainId") => calls.iter().map(answer).collect(),
-        _ => calls.iter().map(|call| json!({ "id": call["id"], "result": null })).collect(),
-    });
-    assert_eq!(it.node.call("eth_getLogs", json!([{}]))["error"]["code"], -32603);
-    assert_eq!(it.receipt()["error"]["code"], -32603);
-}
-
-#[test]
 fn a_single_call_waits_out_only_a_short_pause() {
     for (seconds, is_answered) in [(1, true), (20, false)] {
         let (it, calls) = (Sourced::start(), AtomicUsize::new(0));
-        it.source.set_batcher(move |batch, answer| match calls.fetch_add(1, SeqCst) {
-            0 => json!({ "status": 429, "retry-after": seconds }),
-            _ => batch.iter().map(answer).collect(),
+        it.source.set_fault(move |method, _| {
+            let is_first = method == "eth_getTransactionReceipt" && calls.fetch_add(1, SeqCst) == 0;
+            is_first.then(|| json!({ "status": 429, "retry-after": seconds }))
         });
         assert_eq!(it.receipt().get("result").is_some(), is_answered, "{seconds} s");
     }
@@ -175,18 +133,6 @@ fn a_batch_that_cannot_end_in_time_keeps_the_answers_that_it_has() {
     assert_eq!(were_sent[0], json!(TRANSACTION));
     assert!(were_sent.iter().all(|it| *it == json!(TRANSACTION) || it["error"]["code"] == -32020));
     assert!(rest[1..].iter().all(|it| it["error"]["code"] == -32603), "{rest:?}");
-}
-
-#[test]
-fn an_outage_that_ends_just_before_a_single_call_does_not_end_the_probes() {
-    let (it, batches) = (Sourced::start(), AtomicUsize::new(0));
-    it.source.set_batcher(move |calls, _| match batches.fetch_add(1, SeqCst) {
-        0..4 => json!({ "status": 502 }),
-        _ => calls.iter().map(|call| json!({ "id": call["id"], "result": null })).collect(),
-    });
-    for _ in 0..2 {
-        assert_eq!(it.receipt()["error"]["code"], -32603);
-    }
 }
 
 #[test]

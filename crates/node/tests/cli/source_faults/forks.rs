@@ -27,7 +27,10 @@ fn node_with(forks: &[(u64, u64)], config_reply: Value) -> Sourced {
     it.place
         .write("network.toml", &format!("{NETWORK}{}", String::from_iter(forks.iter().map(entry))));
     it.source.reply_to("eth_config", config_reply);
-    let flags = format!("--root-source {} --fresh-intervals 1000 --evm-fork osaka", it.source.url);
+    let flags = format!(
+        "--root-source {} --trust-root-source --fresh-intervals 1000 --evm-fork osaka",
+        it.source.url
+    );
     it.node = it.place.start(&format!("{RUN} {flags}"));
     reach(&it, 0xa2);
     it

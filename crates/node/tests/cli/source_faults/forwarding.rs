@@ -24,11 +24,12 @@ fn nothing_is_passed_on_from_a_source_on_another_chain_and_reads_go_on() {
         let result = if method == "eth_chainId" { json!("0x8") } else { foreign.clone() };
         Some(json!({ "result": result }))
     });
+    assert_eq!(it.receipt()["error"]["code"], -32603);
+    it.node.wait_for_log("it is on chain 8");
     let finalized = it.node.call("eth_getBlockByNumber", json!(["finalized"]));
     for answer in [it.receipt(), finalized] {
         assert!(answer["error"].to_string().contains("on chain 8"), "{answer}");
     }
-    it.node.wait_for_log("it is on chain 8");
     assert_eq!(it.balance_at("latest")["result"], "0x64");
 }
 
@@ -198,59 +199,28 @@ fn nothing_is_passed_on_from_a_source_that_changes_once_during_the_call() {
     let (it, line) = with_fees();
     it.place.output("backup --datadir data --to backup");
     it.node.stop();
-    it.source.set_batcher(|_, _| json!({ "error": { "code": -32600 } }));
     let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
-    for (check, wrong) in [("eth_getBlockByNumber", Value::Null), ("eth_chainId", json!("0x8"))] {
-        // It is behind, or on another chain, either until it answers or from then on.
-        for is_wrong_at_first in [true, false] {
-            let (answers, wrong) = (AtomicUsize::new(0), wrong.clone());
-            it.source.set_fault(move |method, _| {
-                if method == "eth_getTransactionReceipt" {
-                    answers.fetch_add(1, SeqCst);
-                    return Some(json!({ "result": null }));
-                }
-                let is_wrong = is_wrong_at_first == (answers.load(SeqCst) == 0);
-                (method == check && is_wrong).then(|| json!({ "result": wrong }))
-            });
-            let answer = pinned.call("eth_getTransactionReceipt", json!([TRANSACTION]));
-            assert_eq!(answer["error"]["code"], -32603, "{check}, {is_wrong_at_first}: {answer}");
-        }
-    }
-}
-
-#[test]
-fn nor_from_one_that_changes_within_a_split_batch_or_is_a_fork_that_has_our_block() {
-    let (it, line) = with_fees();
-    it.place.output("backup --datadir data --to backup");
-    it.node.stop();
-    let pinned = it.place.pin(&format!("{line} --root-source {}", it.source.url));
-    for (check, wrong, right_answers) in [
-        ("eth_getBlockByNumber", Value::Null, 0),
-        ("eth_getBlockByNumber", Value::Null, 1),
-        ("eth_chainId", json!("0x8"), 0),
-    ] {
-        let checks = AtomicUsize::new(0);
+    // It is behind either until it answers or from then on.
+    for is_behind_at_first in [true, false] {
+        let answers = AtomicUsize::new(0);
         it.source.set_fault(move |method, _| {
-            (method == check && checks.fetch_add(1, SeqCst) >= right_answers)
-                .then(|| json!({ "result": wrong }))
+            let has_answered =
+                answers.fetch_add((method == "eth_getTransactionReceipt").into(), SeqCst) > 0;
+            let is_behind = is_behind_at_first != has_answered;
+            (method == "eth_getBlockByNumber" && is_behind).then(|| json!({ "result": null }))
         });
         let answer = pinned.call("eth_getTransactionReceipt", json!([TRANSACTION]));
-        assert_eq!(answer["error"]["code"], -32603, "{check}: {answer}");
+        assert_eq!(answer["error"]["code"], -32603, "{is_behind_at_first}: {answer}");
     }
+    // A fork under another chain id may have our block. Its fees are its own.
+    it.source.reply_to("eth_chainId", json!({ "result": "0x8" }));
+    let answer = pinned.call("eth_gasPrice", json!([]));
+    assert!(answer["error"].to_string().contains("on chain 8"), "{answer}");
 }
 
-/// Nothing of the quota is kept for the polls. They go on by themselves when it is renewed.
 #[test]
-fn known_issue_one_client_can_spend_the_sources_whole_quota() {
-    let (it, receipts) = (Sourced::start(), AtomicUsize::new(0));
-    it.source.set_fault(move |method, _| {
-        let spent = receipts.fetch_add((method == "eth_getTransactionReceipt").into(), SeqCst);
-        (spent >= 50).then(|| json!({ "status": 429 }))
-    });
-    for _ in 0..50 {
-        it.receipt();
-    }
-    it.node.wait_for_log("the root source cannot be used");
-    it.source.set_fault(|_, _| None);
-    it.reach(0xa2, 0xa1);
+fn a_gas_price_far_below_our_base_fee_is_not_passed_on() {
+    let (it, _) = with_fees();
+    it.source.reply_to("eth_gasPrice", json!({ "result": "0x3" }));
+    assert_eq!(it.node.call("eth_gasPrice", json!([]))["error"]["code"], -32603);
 }

@@ -84,7 +84,10 @@ fn held_roots_outlast_a_restart_that_misses_blocks_without_access_lists() {
 fn a_head_that_grows_stale_while_a_slow_source_links_the_next_is_put_down_to_the_source() {
     let mut it = Sourced::start();
     it.node.stop();
-    it.node = it.place.start(&format!("{RUN} --root-source {} --fresh-intervals 2", it.source.url));
+    it.node = it.place.start(&format!(
+        "{RUN} --root-source {} --trust-root-source --fresh-intervals 2",
+        it.source.url
+    ));
     it.node.wait_until("A1", |status| status["head"] == 1);
     let (_, _release) = it.hold("eth_getBlockByHash");
     it.source.add(&[(0xb2, 0xa1, it.root), (0xb3, 0xb2, it.root)]);

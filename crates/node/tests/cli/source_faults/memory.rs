@@ -15,7 +15,9 @@ fn with_the_least_memory() -> Sourced {
     it.node.stop();
     it.place.write("network.toml", &NETWORK.replace("32", "128").replace("1s", "200ms"));
     let flags = format!("--root-source {} --fresh-intervals 5000", it.source.url);
-    let node = it.place.start(&format!("{RUN} {flags} --memory {MEMORY_MIB}MiB --evm-fork osaka"));
+    let node = it.place.start(&format!(
+        "{RUN} {flags} --memory {MEMORY_MIB}MiB --evm-fork osaka --trust-root-source"
+    ));
     node.wait_for_block(1);
     Sourced { node, ..it }
 }

@@ -1,17 +1,18 @@
 //! A root source that is slow, refuses, skips blocks or is on another chain.
 
-mod backends;
-mod balancer;
 mod batches;
-mod far_behind;
 mod forks;
 mod forwarding;
 mod heads;
 mod late_heads;
-mod logs;
 mod memory;
+#[path = "../../../../gateway/tests/answers/model.rs"]
+#[allow(dead_code, reason = "the gateway's tests use the rest")]
+mod model;
+mod named;
 mod old_hashes;
 mod pinned;
+mod proved;
 mod rate_limits;
 mod several;
 mod stalled_disk;
@@ -54,9 +55,10 @@ impl Sourced {
         Self { node, source, place, root }
     }
 
+    /// These blocks' hashes are made up, so only a node that trusts its source gives them. See `proved` for real ones.
     fn run(place: &Place, source: &Source) -> Running {
         let flags = format!("--root-source {}/v3/SECRET --fresh-intervals 1000", source.url);
-        place.start(&format!("{RUN} {flags}"))
+        place.start(&format!("{RUN} {flags} --trust-root-source"))
     }
 
     fn restart(self) -> Self {
@@ -125,7 +127,7 @@ fn with_a_transaction() -> (Sourced, String) {
     it.reach_block(a2);
     let whole = json!({ "transactions": [{ "hash": TRANSACTION, "nonce": "0x5" }] });
     it.source.reply_to("eth_getBlockByHash", json!({ "result": whole }));
-    let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
+    let line = format!("pin backup --root {} --http 127.0.0.1:0 --trust-root-source", it.root);
     (it, line)
 }
 
@@ -135,7 +137,7 @@ fn with_fees() -> (Sourced, String) {
     let mut a2 = block((0xa2, 0xa1, it.root));
     a2["baseFeePerGas"] = json!("0x8");
     it.reach_block(a2);
-    let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
+    let line = format!("pin backup --root {} --http 127.0.0.1:0 --trust-root-source", it.root);
     (it, line)
 }
 

@@ -15,7 +15,7 @@ use crate::RUN;
 const HEAD: u64 = 1_000;
 
 /// Returns the hash of the block 200 before its own.
-const READ_ONE: &str = "0x60c84303405f5260205ff3";
+pub(super) const READ_ONE: &str = "0x60c84303405f5260205ff3";
 
 /// Returns those of the last 256 blocks, newest first.
 const READ_ALL: &str = "0x5f5b806001014303408160051b5260010180610100116001576120005ff3";
@@ -24,7 +24,8 @@ const READ_ALL: &str = "0x5f5b806001014303408160051b5260010180610100116001576120
 fn joined() -> (Sourced, Value) {
     let it = Sourced::start();
     it.node.stop();
-    let flags = format!("--root-source {} --fresh-intervals 1000", it.source.url);
+    let flags =
+        format!("--root-source {} --trust-root-source --fresh-intervals 1000", it.source.url);
     let it = Sourced { node: it.place.start(&format!("{RUN} {flags} --evm-fork cancun")), ..it };
     let mut model = json!(larkspur_evm::Header::default());
     model["stateRoot"] = json!(it.root);
@@ -130,19 +131,4 @@ fn known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408() {
     };
     assert!(Vec::from_iter((0..40).map(send)).iter().any(has_timed_out));
     assert_eq!(it.balance_at("latest")["result"], "0x64");
-}
-
-/// Other backends get every probe and every call for the chain's id, and the state records no hashes.
-#[test]
-fn known_issue_a_backend_of_another_chain_gives_its_block_for_a_number_that_is_over_128_old() {
-    let (it, model) = joined();
-    serve(&it, &model, |_, block| move_to_another_chain(block));
-    let hash_at = |number| {
-        let params = json!([U64::from(number), false]);
-        it.node.call("eth_getBlockByNumber", params)["result"]["hash"].take()
-    };
-    assert_eq!(hash_at(HEAD - 128), Value::Null);
-    assert!(hash_at(HEAD - 129).as_str().unwrap().starts_with("0xff"));
-    serve(&it, &model, |_, _| {});
-    assert_eq!(hash_at(HEAD - 129), json!(numbered_hash(HEAD - 129)));
 }

@@ -26,7 +26,10 @@ fn a_source_that_fails_costs_no_read_while_a_later_one_is_well_and_is_used_again
     let first_block = it.source.blocks.lock()[0].clone();
     second.blocks.lock().push(first_block.clone());
     it.node.stop();
-    let sources = format!("--root-source {}/SECRET --root-source {}", it.source.url, second.url);
+    let sources = format!(
+        "--root-source {}/SECRET --root-source {} --trust-root-source",
+        it.source.url, second.url
+    );
     it.node = it.place.start(&format!("{RUN} {sources} --fresh-intervals 1000"));
     it.node.wait_for_block(1);
     let wait_for = |place: u64, name: u8| {

@@ -128,7 +128,8 @@ fn a_subscriber_in_a_first_join_gets_the_logs_of_a_branch_that_replaces_the_firs
     give_each_block_a_log(&it);
     let unserved = B256::repeat_byte(1);
     it.source.add(&[(0xa2, 0xa1, unserved), (0xa3, 0xa2, unserved)]);
-    let flags = format!("--root-source {} --peer {}", it.source.url, it.node.enode());
+    let flags =
+        format!("--root-source {} --trust-root-source --peer {}", it.source.url, it.node.enode());
     let joiner = it.place.start(&format!("{RUN} --datadir new --fresh-intervals 1000 {flags}"));
     joiner.wait_until("the first head", |status| status["head"] == 3);
     let _server = it.node;

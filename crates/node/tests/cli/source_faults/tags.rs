@@ -93,7 +93,10 @@ fn a_chain_without_the_finalized_block_stops_reads_until_the_source_is_back_or_t
     leave(&it);
     assert_is_stopped(&it);
     it.node.stop();
-    let flags = format!("--root-source {} --fresh-intervals 1000 {step}", it.source.url);
+    let flags = format!(
+        "--root-source {} --trust-root-source --fresh-intervals 1000 {step}",
+        it.source.url
+    );
     it.node = it.place.start(&format!("{RUN} {flags}"));
     it.node.wait_for_block(7);
     assert_eq!(tags_after(&it, 0xf3, 0xa2), ["0x3", "0x3"]);

@@ -78,7 +78,7 @@ impl Evm {
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
         let start = Instant::now();
         let deadline = start + TIMEOUT;
-        let state = HeldState::new(source, state, deadline);
+        let state = HeldState::new(source, state, deadline, params.client);
         // The other calls of a batch still get their answers.
         let answer = pool::catch_panic(|| {
             method(Call::new(request, state, header, source.network(), *rules, deadline)?)

@@ -28,18 +28,18 @@ pub(super) fn at(
     let chain_id = source.network();
     let time = time.unwrap_or(header.timestamp);
     let rules = || forks.list.lock().rules(chain_id, (header, trusted.hash()), time, chosen);
-    match source.root_sources() {
-        // A backup has asked nothing yet, and a node's first question may still be on its way.
-        Some(sources)
-            if !forks.list.lock().has_answer() && (source.is_pinned() || rules().is_err()) =>
-        {
-            match Description::ask_forks(&sources) {
-                Ok(answer) => drop(forks.list.lock().describe(&answer.config, chain_id)),
-                Err(failure) => return rules().map_err(|_| failure.into()),
-            }
+    // A backup has asked nothing yet, and a node's first question may still be on its way.
+    let has_answer = forks.list.lock().has_answer();
+    if !source.gateway().has_source() {
+        forks.list.lock().describe(&serde_json::Value::Null, chain_id);
+    } else if !has_answer
+        && (source.is_pinned() || rules().is_err())
+        && let Some(answer) = source.gateway().with_source(None, Description::ask_forks)
+    {
+        match answer {
+            Ok(answer) => drop(forks.list.lock().describe(&answer.config, chain_id)),
+            Err(failure) => return rules().map_err(|_| failure.into()),
         }
-        Some(_) => {}
-        None => drop(forks.list.lock().describe(&serde_json::Value::Null, chain_id)),
     }
     rules().map_err(|why| match why {
         NoRules::Unknown => Error::UnknownFork(header.number),

@@ -1,28 +1,33 @@
 //! A held root, as the EVM reads it.
 
-use std::cell::RefCell;
+use std::thread;
 use std::time::Instant;
 
 use alloy_primitives::{B256, U256};
 use larkspur_evm::Code;
+use larkspur_gateway::answers::AnswerError;
 use larkspur_trie::Account;
+use larkspur_wire::Host;
 
 use crate::http::rpc::error::Error;
 use crate::http::rpc::hot::HotState;
 use crate::http::rpc::source::StateSource;
-use crate::source_client::Ancestors;
 
 pub(super) struct HeldState<'a> {
     source: &'a dyn StateSource,
     state: HotState<'a>,
     deadline: Instant,
-    /// Few calls need any.
-    ancestors: RefCell<Option<Ancestors>>,
+    client: Host,
 }
 
 impl<'a> HeldState<'a> {
-    pub(super) fn new(source: &'a dyn StateSource, state: HotState<'a>, deadline: Instant) -> Self {
-        Self { source, state, deadline, ancestors: RefCell::default() }
+    pub(super) fn new(
+        source: &'a dyn StateSource,
+        state: HotState<'a>,
+        deadline: Instant,
+        client: Host,
+    ) -> Self {
+        Self { source, state, deadline, client }
     }
 }
 
@@ -46,8 +51,22 @@ impl larkspur_evm::State for HeldState<'_> {
         if let Some(hash) = self.source.hash_at(number, head) {
             return Ok(hash);
         }
-        let root_source = self.source.root_source().ok_or(Error::UnknownBlockHash(number))?;
-        let begin = || Ancestors::new(root_source.through(head), self.deadline);
-        Ok(self.ancestors.borrow_mut().get_or_insert_with(begin).hash_at(number)?)
+        if !head.is_from_root_source() {
+            return Err(Error::UnknownBlockHash(number));
+        }
+        let gateway = self.source.gateway();
+        loop {
+            let hash = gateway
+                .with_chain(head, Some(self.client), Some(self.deadline), |it| it.hash_at(number));
+            let pause = gateway.pause_left();
+            match hash {
+                Err(AnswerError::NeedsSource) => return Err(Error::UnknownBlockHash(number)),
+                // The headers that were fetched are kept, so the next attempt goes on from there.
+                Err(_) if !pause.is_zero() && Instant::now() + pause < self.deadline => {
+                    thread::sleep(pause)
+                }
+                hash => return Ok(hash?),
+            }
+        }
     }
 }

@@ -1,6 +1,6 @@
-//! How many of a batch's calls, or of the headers that a contract call needs, the root source is asked for at once.
+//! How many of a batch's calls the root source is asked for at once.
 //!
-//! A burst trips its rate limit, which then fails every client's calls. So each asks one at a time if it will
+//! A burst trips its rate limit, which then fails every client's calls. So a batch asks one at a time if it will
 //! end in time like that, and otherwise no more than it must.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::rpc_client::LOOKUP_TIMEOUT;
 
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(super) struct Pace {
     rounds: u32,
     spent: Duration,
     /// The source's answers since it last failed or asked for a pause.
@@ -16,14 +16,14 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub(crate) fn note_round(&mut self, time: Duration, calls: usize, is_answered: bool) {
+    pub(super) fn note_round(&mut self, time: Duration, calls: usize, is_answered: bool) {
         self.rounds += 1;
         self.spent += time;
         self.answers = if is_answered { self.answers + calls } else { 0 };
     }
 
     /// How many of these `calls` go into the next round. That at most doubles, so one slow answer starts no burst.
-    pub(crate) fn width(&self, calls: usize, time_left: Duration) -> usize {
+    pub(super) fn width(&self, calls: usize, time_left: Duration) -> usize {
         // The last call may be a slow one.
         let time = time_left.saturating_sub(LOOKUP_TIMEOUT).max(time_left / 2);
         let one_by_one = self.spent / self.rounds.max(1) * calls as u32;

@@ -1,0 +1,157 @@
+//! A block's receipts, hashed against its header. The root covers all of them, so one receipt takes all.
+
+use std::sync::Arc;
+
+use alloy_consensus::proofs::calculate_receipt_root;
+use alloy_consensus::{EMPTY_ROOT_HASH, Eip658Value, Receipt, ReceiptEnvelope, TxType};
+use alloy_eips::eip7840::BlobParams;
+use alloy_primitives::{B256, Bytes, Log, U8, U64, U128};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::cache::Weighed;
+use super::links::Link;
+use super::{AnswerError, Chain, Result, Unproved, parse};
+use crate::SourceError;
+
+pub(super) const OF_BLOCK: &str = "eth_getBlockReceipts";
+pub(super) const OF_TRANSACTION: &str = "eth_getTransactionReceipt";
+
+/// How many blocks' receipts are asked for together. Each answer may have megabytes.
+pub(super) const BLOCKS_AT_ONCE: usize = 4;
+
+/// The same for single receipts.
+const RECEIPTS_AT_ONCE: usize = 16;
+
+pub(super) struct Receipts(pub Vec<ReceiptEnvelope>);
+
+impl Weighed for Receipts {
+    fn bytes(&self) -> usize {
+        let logs = self.0.iter().flat_map(ReceiptEnvelope::logs);
+        let bytes = |log: &Log| size_of::<Log>() + size_of_val(log.topics()) + log.data.data.len();
+        size_of_val(&self.0[..]) + logs.map(bytes).sum::<usize>()
+    }
+}
+
+/// What the root covers of a receipt's JSON.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Given {
+    #[serde(rename = "type")]
+    kind: Option<U8>,
+    status: Option<U8>,
+    /// The state root, which receipts had in place of a status before the Byzantium fork.
+    root: Option<Bytes>,
+    cumulative_gas_used: U64,
+    logs: Vec<Log>,
+    /// The root does not cover this. If it differs from ours, the chain may price blobs in its own way.
+    blob_gas_price: Option<U128>,
+}
+
+impl Given {
+    fn encodable(self) -> Option<ReceiptEnvelope> {
+        let kind = TxType::try_from(self.kind.unwrap_or_default().to::<u8>()).ok()?;
+        let status = match self.status {
+            Some(status) => Eip658Value::Eip658(!status.is_zero()),
+            None => Eip658Value::PostState(B256::try_from(&self.root?[..]).ok()?),
+        };
+        let receipt =
+            Receipt { status, cumulative_gas_used: self.cumulative_gas_used.to(), logs: self.logs };
+        Some(ReceiptEnvelope::from_typed(kind, receipt.with_bloom()))
+    }
+}
+
+impl Chain<'_> {
+    /// The receipts of `block`, on whichever branch it is.
+    pub(super) fn receipts(&self, block: &Link) -> Result<Arc<Receipts>> {
+        if let Some(receipts) = self.caches.receipts.get(block.hash) {
+            return Ok(receipts);
+        }
+        if block.header()?.receipts_root == EMPTY_ROOT_HASH {
+            return Ok(Arc::new(Receipts(Vec::new())));
+        }
+        self.source()?;
+        self.caches.receipts.get_or(block.hash, || {
+            use SourceError::{NoMethod, Refused, TooLarge};
+            match self.ask(OF_BLOCK, json!([block.hash]), |text| self.prove_list(block, text)) {
+                Err(AnswerError::Source(NoMethod(..) | Refused(..) | TooLarge(_))) => {
+                    super::retry(|| self.fetch_one_by_one(block))
+                }
+                receipts => receipts,
+            }
+        })
+    }
+
+    /// The same for several blocks, which are asked for together.
+    pub(super) fn receipts_of_all(&self, blocks: &[Arc<Link>]) -> Result<Vec<Arc<Receipts>>> {
+        let mut found = Vec::from_iter(blocks.iter().map(|it| self.caches.receipts.get(it.hash)));
+        let missing = Vec::from_iter((0..blocks.len()).filter(|index| found[*index].is_none()));
+        if missing.len() > 1 {
+            let calls = missing.iter().map(|index| (OF_BLOCK, json!([blocks[*index].hash])));
+            for (index, text) in missing.iter().zip(self.source()?.texts(calls.collect())) {
+                let block = &blocks[*index];
+                // A failure is met again below, where it is dealt with.
+                if let Ok(Ok(receipts)) = text.map(|text| self.prove_list(block, text.get())) {
+                    found[*index] = Some(self.caches.receipts.keep(block.hash, receipts));
+                }
+            }
+        }
+        blocks
+            .iter()
+            .zip(found)
+            .map(|(block, it)| it.map_or_else(|| self.receipts(block), Ok))
+            .collect()
+    }
+
+    /// For a source that does not give a block's receipts in one answer.
+    fn fetch_one_by_one(&self, block: &Link) -> Result<Receipts> {
+        let read = |text: &str| {
+            parse::<Option<Given>>(OF_TRANSACTION, text)?.ok_or(AnswerError::Lacks("a receipt"))
+        };
+        let mut given = Vec::new();
+        for some in self.body(block)?.transactions.chunks(RECEIPTS_AT_ONCE) {
+            let calls = some.iter().map(|it| (OF_TRANSACTION, json!([it.hash])));
+            for (transaction, text) in some.iter().zip(self.source()?.texts(calls.collect())) {
+                given.push(match text.map_err(AnswerError::from).and_then(|it| read(it.get())) {
+                    Err(failure) if failure.may_be_one_backends() => {
+                        self.ask(OF_TRANSACTION, json!([transaction.hash]), read)?
+                    }
+                    receipt => receipt?,
+                });
+            }
+        }
+        self.prove_receipts(block, given)
+    }
+
+    fn prove_list(&self, block: &Link, text: &str) -> Result<Receipts> {
+        let given = parse::<Option<_>>(OF_BLOCK, text)?;
+        self.prove_receipts(block, given.ok_or(AnswerError::Lacks("a block's receipts"))?)
+    }
+
+    fn prove_receipts(&self, block: &Link, given: Vec<Given>) -> Result<Receipts> {
+        let is_blobs = |it: &&Given| it.kind == Some(U8::from(TxType::Eip4844 as u8));
+        if let Some(theirs) = given.iter().filter(is_blobs).find_map(|it| it.blob_gas_price)
+            && self.blob_gas_price(block).is_ok_and(|ours| U128::from(ours) != theirs)
+        {
+            return Err(Unproved::Encoding.into());
+        }
+        let receipts: Option<Vec<_>> = given.into_iter().map(Given::encodable).collect();
+        let receipts = receipts.ok_or(Unproved::Encoding)?;
+        if calculate_receipt_root(&receipts) != block.header()?.receipts_root {
+            return Err(AnswerError::Contradicts("a block's receipts"));
+        }
+        Ok(Receipts(receipts))
+    }
+
+    pub(super) fn blob_gas_price(&self, block: &Link) -> Result<u128> {
+        let header = block.header()?;
+        let mut params = BlobParams::cancun();
+        let excess = header.excess_blob_gas.unwrap_or_default();
+        // Without any excess, the price is the least under every fork's constant.
+        if excess > 0 {
+            let fraction = self.known.blob_fraction(header).filter(|it| *it > 0);
+            params.update_fraction = fraction.ok_or(Unproved::BlobPrice(block.number))?.into();
+        }
+        Ok(params.calc_blob_fee(excess))
+    }
+}

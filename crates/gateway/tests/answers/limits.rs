@@ -1,0 +1,140 @@
+//! What has no proof, what the operator's trust changes, and what proofs cost in calls.
+
+use alloy_consensus::Header;
+use alloy_primitives::{Address, B256};
+use larkspur_gateway::Upstream;
+use larkspur_gateway::answers::{AnswerError, BlockRef, Filter, Unproved};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::model::{Model, sign};
+use crate::{CHAIN_ID, Node, Scripted, Source, chain_of};
+
+fn assert_is_unproved(answer: Result<Value, AnswerError>, why: Unproved) {
+    let error = answer.unwrap_err();
+    assert!(matches!(error, AnswerError::Unproved(it) if it == why), "{error}");
+    assert!(error.to_string().contains("--trust-root-source"));
+}
+
+#[test]
+fn a_block_that_hashes_do_not_reach_is_given_only_from_a_trusted_source() {
+    let chain = chain_of(CHAIN_ID, 270);
+    let (node, source) = (Node::at(&chain), Source::of(&chain));
+    let block =
+        |node: &Node, number| node.ask(&source, |it| it.block(BlockRef::Number(number), true));
+    // The node has three headers, and parent hashes are followed for 256 more.
+    assert_eq!(block(&node, 11).unwrap(), chain.blocks[11].json);
+    assert_is_unproved(block(&node, 10), Unproved::Unlinked(10));
+    assert_eq!(block(&Node::at(&chain).trusting(), 10).unwrap(), chain.blocks[10].json);
+
+    let recording = Node { recorded: 8_191, ..Node::at(&chain) };
+    source.calls.take();
+    assert_eq!(block(&recording, 10).unwrap(), chain.blocks[10].json);
+    assert_eq!(source.calls.take(), ["eth_getBlockByHash"; 2]);
+}
+
+#[test]
+fn a_block_is_null_by_hash_only_if_the_chain_has_another_in_its_place() {
+    let mut chain = chain_of(CHAIN_ID, 3);
+    let abandoned = chain.head().hash;
+    chain.rewind(2);
+    chain.mine(&[]);
+    let node = Node::at(&chain);
+    let later = chain.mine(&[]).hash;
+    let source = Source::of(&chain);
+    let block = |node: &Node, hash| node.ask(&source, |it| it.block(BlockRef::Hash(hash), false));
+    assert_eq!(block(&node, abandoned).unwrap(), Value::Null);
+    assert!(matches!(block(&node, later), Err(AnswerError::NotReached(4))));
+    assert_is_unproved(block(&node, B256::ZERO), Unproved::UnknownBlock);
+    let logs = node.ask(&source, |it| it.logs_in_block(abandoned, &Filter::default()));
+    assert!(matches!(logs, Err(AnswerError::NotOnChain)));
+    assert_eq!(block(&node.trusting(), B256::ZERO).unwrap(), Value::Null);
+}
+
+#[test]
+fn a_search_that_is_too_wide_names_a_range_that_is_answered() {
+    let mut chain = chain_of(CHAIN_ID, 200);
+    let (node, source) = (Node::at(&chain), Source::of(&chain));
+    let search =
+        |node: &Node, last| node.ask(&source, |it| it.logs_in_range(1..=last, &Filter::default()));
+    let error = search(&node, 200).unwrap_err().to_string();
+    assert!(
+        error.contains("exceed maximum block range")
+            && error.contains("Try with this block range [0x1, 0xaa]"),
+        "{error}"
+    );
+    assert!(!source.calls.take().contains(&"eth_getBlockReceipts"));
+    let mut right = |last| {
+        chain.result("eth_getLogs", &json!([{ "fromBlock": "0x1", "toBlock": last }])).unwrap()
+    };
+    assert_eq!(search(&node, 0xaa).unwrap(), right("0xaa"));
+
+    source.calls.take();
+    assert_eq!(search(&node.trusting(), 200).unwrap(), right("0xc8"));
+    assert_eq!(
+        source.calls.take(),
+        ["eth_getBlockByNumber", "eth_getLogs", "eth_getBlockByNumber"]
+    );
+}
+
+#[test]
+fn a_search_fetches_only_what_the_blooms_allow_and_a_second_one_nothing() {
+    let chain = chain_of(CHAIN_ID, 3);
+    let (node, source) = (Node::at(&chain), Source::of(&chain));
+    let quiet = Filter { addresses: vec![Address::ZERO], topics: Vec::new() };
+    let of_second =
+        Filter { addresses: Vec::new(), topics: vec![vec![], vec![B256::with_last_byte(2)]] };
+    // The number 2 is also a first topic in block 3, whose receipts then show no match.
+    let fetched = ["eth_getBlockReceipts", "eth_getBlockReceipts", "eth_getBlockByHash"];
+    for (filter, calls) in [(&quiet, &[][..]), (&of_second, &fetched), (&of_second, &[])] {
+        node.ask(&source, |it| it.logs_in_range(1..=3, filter)).unwrap();
+        assert_eq!(source.calls.take(), calls);
+    }
+}
+
+/// Checks that the node answers only if it trusts a source that writes each answer as `change` leaves it.
+fn assert_needs_trust(chain: &Model, change: impl Fn(&mut Value)) {
+    let source = Source::of(chain);
+    let foreign = Scripted(|method, params| {
+        let mut result = source.call(method, params)?;
+        each_object(&mut result, &change);
+        Ok(result)
+    });
+    let receipt = chain.head().receipts.last().unwrap();
+    let hash = B256::deserialize(&receipt["transactionHash"]).unwrap();
+    let node = || {
+        let mut node = Node::at(chain);
+        node.held.iter_mut().for_each(|it| each_object(it, &change));
+        node
+    };
+    let ask = |node: Node| node.ask(&foreign, |it| Ok(it.receipt(hash)?.json));
+    assert_is_unproved(ask(node()), Unproved::Encoding);
+    assert_eq!(
+        ask(node().trusting()).unwrap(),
+        foreign.call("eth_getTransactionReceipt", json!([hash])).unwrap()
+    );
+}
+
+fn each_object(json: &mut Value, change: &impl Fn(&mut Value)) {
+    if json.is_object() {
+        change(json);
+    }
+    match json {
+        Value::Object(fields) => fields.values_mut().for_each(|it| each_object(it, change)),
+        Value::Array(items) => items.iter_mut().for_each(|it| each_object(it, change)),
+        _ => {}
+    }
+}
+
+#[test]
+fn a_chain_with_headers_types_or_blob_prices_of_its_own_is_passed_on_only_from_a_trusted_source() {
+    let mut chain = Model::new(CHAIN_ID, Header::default());
+    chain.mine(&[sign(CHAIN_ID, 1, 0, 0), sign(CHAIN_ID, 1, 4, 0)]);
+    for (name, value) in [("gasLimit", "0x1"), ("type", "0x7e"), ("blobGasPrice", "0x3b9aca00")] {
+        assert_needs_trust(&chain, |object| {
+            if let Some(field) = object.get_mut(name) {
+                *field = json!(value);
+            }
+        });
+    }
+}
