@@ -286,5 +286,6 @@ func TestABackupOfAnUnknownChainRunsNoCallUntilItsForkIsNamed(tt *testing.T) {
 	totalSupply, named := fields{"to": token, "data": "0x18160ddd"}, pin("--evm-fork", "osaka")
 	t.equal("the code without a fork", t.callOn(pin(), "eth_call", totalSupply).Code, -32004)
 	t.equal("the supply", t.callOn(named, "eth_call", totalSupply).Result, common.BigToHash(supply))
-	t.equal("the code for a hash that it lacks", t.callOn(named, "eth_call", fields{"data": "0x5f40"}).Code, -32001)
+	genesis := chain.Eth.BlockChain().Genesis().Hash()
+	t.equal("a hash that its state records", t.callOn(named, "eth_call", fields{"data": "0x5f405f5260205ff3"}).Result, genesis)
 }

@@ -169,7 +169,7 @@ func TestEthersAndViemHearEachEventOnceThroughABalancerWithBadBackends(tt *testi
 		{"empty", answerEmpty},
 	} {
 		b.Log("a backend is", bad.what)
-		b.divert("eth_getLogs", bad.answer, func() { listeners.hear(b.grow(), nil) })
+		b.divert("eth_getBlockReceipts", bad.answer, func() { listeners.hear(b.grow(), nil) })
 		b.divert("latest", bad.answer, func() {})
 	}
 	last := b.grow()
@@ -178,7 +178,7 @@ func TestEthersAndViemHearEachEventOnceThroughABalancerWithBadBackends(tt *testi
 }
 
 func answerEmpty(call string, w http.ResponseWriter) {
-	if strings.Contains(call, "eth_getLogs") {
+	if strings.Contains(call, "eth_getBlockReceipts") {
 		io.WriteString(w, `{"id":1,"result":[]}`)
 	} else {
 		io.WriteString(w, `{"id":1,"result":null}`)

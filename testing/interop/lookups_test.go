@@ -27,6 +27,10 @@ func TestUnderARootSourceTransactionsReceiptsAndOldBlocksAreGeths(tt *testing.T)
 	old, head := t.mine(chain, 1), t.mine(chain, 2)
 	node := t.startNode(t.followerOf(chain, chain.URL()))
 	t.await(node, larkspur.SyncedAt(head.Root))
+	config := t.followerOf(chain, chain.URL())
+	config.Flags = append(config.Flags, "--trust-root-source")
+	trusting := t.startNode(config)
+	t.await(trusting, larkspur.SyncedAt(head.Root))
 	for !chain.Eth.BlockChain().TxIndexDone() {
 		t.check(t.ctx.Err())
 		time.Sleep(10 * time.Millisecond)
@@ -38,13 +42,23 @@ func TestUnderARootSourceTransactionsReceiptsAndOldBlocksAreGeths(tt *testing.T)
 		got := t.ask(node.URL, method, args...)
 		t.equal(method, []any{got != nil, got}, []any{exists, t.ask(chain.URL(), method, args...)})
 	}
+	// Nothing proves that the chain lacks an unknown hash.
+	unproved := func(method string, args ...any) {
+		t.Helper()
+		pair{t, chain, node}.refuses(-32001, "--trust-root-source", method, args...)
+		t.equal(method, t.ask(trusting.URL, method, args...), nil)
+	}
+	unproved("eth_getBlockReceipts", unknown)
+	unproved("eth_getBlockTransactionCountByHash", unknown)
+	unproved("eth_getTransactionByBlockHashAndIndex", unknown, "0x0")
+	pair{t, chain, trusting}.refuses(-32000, "unknown block", "eth_getLogs", fields{"blockHash": unknown})
 	for _, method := range []string{"eth_getTransactionByHash", "eth_getTransactionReceipt"} {
 		same(true, method, mined)
-		same(false, method, unknown)
+		unproved(method, unknown)
 	}
 	for _, full := range []bool{false, true} {
 		same(true, "eth_getBlockByHash", old.Hash(), full)
-		same(false, "eth_getBlockByHash", unknown, full)
+		unproved("eth_getBlockByHash", unknown, full)
 		same(false, "eth_getBlockByNumber", "0x1000", full)
 		for _, block := range []string{"earliest", "0x1", "safe", "finalized"} {
 			same(true, "eth_getBlockByNumber", block, full)
@@ -63,7 +77,7 @@ func TestUnderARootSourceTransactionsReceiptsAndOldBlocksAreGeths(tt *testing.T)
 	fails("block 0 (0x", "eth_getBalance", chain.Sender(), "finalized")
 	fails("not held", "eth_feeHistory", "0x1", "0x1", []int{50})
 	t.check(chain.Close())
-	fails("root source", "eth_getTransactionReceipt", mined)
+	fails("root source", "eth_getTransactionReceipt", unknown)
 }
 
 func TestABlockFilterGivesEveryNewHead(tt *testing.T) {

@@ -97,10 +97,10 @@ func TestTransactionsGoToTheSourceAndTheirLogsAndReceiptsComeBack(tt *testing.T)
 		}
 	}
 	p.refuses(-32001, "not held", "eth_getLogs", fields{"fromBlock": "0x1", "toBlock": "0x100"})
-	p.refuses(-32000, "unknown block", "eth_getLogs", fields{"blockHash": common.Hash{1}})
+	p.refuses(-32001, "--trust-root-source", "eth_getLogs", fields{"blockHash": common.Hash{1}})
 	for by, blocks := range map[string][]any{
 		"Number": {"latest", "finalized", "0x1", "0x2", "0x100"},
-		"Hash":   {head.Hash(), p.chain.Eth.BlockChain().GetCanonicalHash(1), common.Hash{1}},
+		"Hash":   {head.Hash(), p.chain.Eth.BlockChain().GetCanonicalHash(1)},
 	} {
 		for _, block := range blocks {
 			p.same("eth_getBlockReceipts", block)

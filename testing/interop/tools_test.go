@@ -249,6 +249,7 @@ func TestFoundryAndHardhatForkAPinnedBackupAfterItsNodeAndItsSourceHaveGone(tt *
 }
 
 // cast asks for its receipt at once, and anvil passes that call on if it has not mined the transaction yet.
+// Only anvil has seen that transaction, so no proof shows the backup that its chain lacks it.
 func TestCastSendsThroughAForkOfAPinnedBackupThatHasARootSource(tt *testing.T) {
 	t := begin(tt)
 	chain, node, token := t.tokenFollower()
@@ -259,7 +260,7 @@ func TestCastSendsThroughAForkOfAPinnedBackupThatHasARootSource(tt *testing.T) {
 	t.mine(chain, 2)
 
 	url := t.serve("larkspur pin", func(address string) *exec.Cmd {
-		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address, "--root-source", chain.URL())
+		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address, "--root-source", chain.URL(), "--trust-root-source")
 	})
 	anvil := t.fork("anvil", "--fork-url", url, "--auto-impersonate", "--block-time", "1")
 	t.cast(anvil, "rpc", "anvil_setBalance", holder.Hex(), "0xde0b6b3a7640000")

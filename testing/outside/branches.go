@@ -47,7 +47,8 @@ func (n *node) withSource() *source {
 	go http.Serve(listener, s)
 	n.isSourced = true
 	n.begin("sourced")
-	n.flags = append(n.flags, "--root-source", "http://"+listener.Addr().String()+"/"+sourceKey)
+	// Its blocks have made-up hashes and fields of their own, which a node gives only from a source that it trusts.
+	n.flags = append(n.flags, "--trust-root-source", "--root-source", "http://"+listener.Addr().String()+"/"+sourceKey)
 	return s
 }
 

@@ -47,7 +47,10 @@ pub enum Unproved {
     Unlinked(u64),
     #[error("the root source's answer is not in Ethereum's encoding, so this node cannot hash it")]
     Encoding,
-    #[error("this node does not know how blob gas was priced in block {0}")]
+    #[error(
+        "the price of blob gas in block {0} depends on its fork, which the network file does not list \
+         (`larkspur network from-source` writes the forks)"
+    )]
     BlobPrice(u64),
     // Indexers know these phrases from go-ethereum and from providers, and go on with the range that is named.
     #[error(

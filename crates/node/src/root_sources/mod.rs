@@ -90,6 +90,13 @@ impl RootSources {
     }
 }
 
+/// For a command that asks by itself, with no clients beside it.
+impl Upstream for RootSources {
+    fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
+        self.in_use().call(method, params)
+    }
+}
+
 /// One of them. As an [`Upstream`] it makes the node's own calls.
 pub(crate) struct RootSource {
     pub client: RpcClient,

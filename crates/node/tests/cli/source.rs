@@ -15,15 +15,11 @@ use tokio::runtime::Runtime;
 /// Sees each call's method and parameters, and may give the whole reply, with an HTTP `status` and `retry-after`. It may also block.
 type Fault = Arc<dyn Fn(&str, &Value) -> Option<Value> + Send + Sync>;
 
-/// Gives the whole reply to a batch, from its calls and what answers each.
-type Batcher = Arc<dyn Fn(&[Value], &dyn Fn(&Value) -> Value) -> Value + Send + Sync>;
-
 /// An endpoint that has some blocks, of which the last is its head.
 pub(crate) struct Source {
     pub blocks: Arc<Mutex<Vec<Value>>>,
     pub url: String,
     fault: Arc<Mutex<Fault>>,
-    batcher: Arc<Mutex<Batcher>>,
     runtime: Option<Runtime>,
 }
 
@@ -39,9 +35,6 @@ impl Source {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let fault = Arc::new(Mutex::<Fault>::new(Arc::new(|_, _| None)));
         let (known, current_fault) = (blocks.clone(), fault.clone());
-        let batcher: Batcher = Arc::new(|calls, answer| calls.iter().map(answer).collect());
-        let batcher = Arc::new(Mutex::new(batcher));
-        let current_batcher = batcher.clone();
         let answer = async move |Json(request): Json<Value>| {
             let answer = |call: &Value| {
                 let (method, params) = (call["method"].as_str().unwrap(), &call["params"]);
@@ -53,12 +46,7 @@ impl Source {
                 }
                 reply
             };
-            let batcher = current_batcher.lock().clone();
-            let reply = tokio::task::block_in_place(|| match request.as_array() {
-                Some(calls) if is_for_handshake(calls) => calls.iter().map(answer).collect(),
-                Some(calls) => batcher(calls, &answer),
-                None => answer(&request),
-            });
+            let reply = tokio::task::block_in_place(|| answer(&request));
             let date = httpdate::fmt_http_date(SystemTime::now() - by);
             let status = StatusCode::from_u16(reply["status"].as_u64().unwrap_or(200) as u16);
             (
@@ -68,7 +56,7 @@ impl Source {
             )
         };
         runtime.spawn(axum::serve(listener, Router::new().fallback(post(answer))).into_future());
-        Self { blocks, url, fault, batcher, runtime: Some(runtime) }
+        Self { blocks, url, fault, runtime: Some(runtime) }
     }
 
     /// Adds blocks all at once. Each has a name such as 0xa2, whose last digit is its number, the name
@@ -84,14 +72,6 @@ impl Source {
         *self.fault.lock() = Arc::new(fault);
     }
 
-    /// Until this is called, each call of a batch is answered as if it had come alone.
-    pub(crate) fn set_batcher(
-        &self,
-        batcher: impl Fn(&[Value], &dyn Fn(&Value) -> Value) -> Value + Send + Sync + 'static,
-    ) {
-        *self.batcher.lock() = Arc::new(batcher);
-    }
-
     /// From now on it gives this whole `reply` to `method`, and has no other fault.
     pub(crate) fn reply_to(&self, method: &'static str, reply: Value) {
         self.set_fault(move |called, _| (called == method).then(|| reply.clone()));
@@ -103,13 +83,6 @@ impl Drop for Source {
         // A fault may still block a call.
         self.runtime.take().unwrap().shutdown_background();
     }
-}
-
-/// A node sends these batches on a thread of their own, at any moment after its start. So no test's batcher sees them.
-fn is_for_handshake(calls: &[Value]) -> bool {
-    let [question, check] = calls else { return false };
-    check["method"] == "eth_chainId"
-        && (question["method"] == "net_version" || question["params"][0] == "0x0")
 }
 
 /// A head is left only for a newer one, so each branch from B on is dated a second after the one before.

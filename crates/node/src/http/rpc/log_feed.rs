@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
@@ -20,6 +20,9 @@ use crate::http::listener::{AnswerSize, Caller, Turn};
 /// How often the root source is asked for a subscriber, and the pause between. A backend that lags soon catches up.
 const ATTEMPTS: usize = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A pause that the source asks for is no failure, until pauses have taken this long.
+const PAUSES_TIME: Duration = Duration::from_secs(120);
 
 /// What has lately been fetched for some subscriber. It keeps failures too, or each subscriber would ask again.
 #[derive(Default)]
@@ -116,13 +119,16 @@ async fn ask<T: Send + 'static>(
 ) -> Option<Option<T>> {
     let gateway = rpc.source.gateway().clone();
     let keep_asking = move || {
-        for _ in 1..ATTEMPTS {
-            if let Ok(answer) = gateway.with_chain(&head, None, None, &prove) {
-                return Ok(Some(answer));
+        let (start, mut failures) = (Instant::now(), 0);
+        loop {
+            let answer = gateway.with_chain(&head, None, None, &prove).ok();
+            let pause = gateway.pause_left();
+            failures += usize::from(pause.is_zero());
+            if answer.is_some() || failures == ATTEMPTS || start.elapsed() > PAUSES_TIME {
+                return Ok(answer);
             }
-            thread::sleep(RETRY_INTERVAL.max(gateway.pause_left()));
+            thread::sleep(RETRY_INTERVAL.max(pause));
         }
-        Ok(gateway.with_chain(&head, None, None, &prove).ok())
     };
     ask_on_thread(keep_asking, turn).await.ok()
 }

@@ -72,8 +72,8 @@ impl Proved {
 
     /// A call of each proved method about block `number`.
     fn calls_about(&self, number: usize) -> Vec<(&'static str, Value)> {
-        let (hash, transaction) =
-            (self.chain.lock().blocks[number].hash, self.transaction_in(number));
+        let hash = self.chain.lock().blocks[number].hash;
+        let transaction = self.transaction_in(number);
         let number = U64::from(number);
         vec![
             ("eth_getBlockByNumber", json!([number, false])),
@@ -180,7 +180,7 @@ fn a_backend_of_another_chain_never_gives_its_block_or_its_hash_for_an_old_numbe
     let call = json!([{ "data": super::old_hashes::READ_ONE }, "latest"]);
     let mut answer = Value::Null;
     // The headers may take longer than one call has.
-    proved.it.node.wait_until("the hash", |_| {
+    crate::harness::wait_until("the hash", || {
         answer = proved.it.node.call("eth_call", call.clone());
         answer.get("result").is_some()
     });
@@ -287,6 +287,9 @@ fn a_backup_without_its_transactions_gives_its_block_only_under_the_flag() {
     std::fs::remove_file(proved.it.place.path("backup/transactions")).unwrap();
     assert_names_the_flag(&block(""));
     assert_eq!(block(FLAG)["result"], right);
+    // This state records no hashes, and the code reads that of block 0.
+    let call = proved.pin("--evm-fork cancun").call("eth_call", json!([{ "data": "0x5f40" }]));
+    assert_eq!(call["error"]["code"], -32001, "{call}");
 }
 
 #[test]
