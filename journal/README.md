@@ -92,8 +92,9 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Asking before voting](asking-before-voting.md)
 - [No answer, no vote](no-answer-no-vote.md)
 - [No record, no signature](no-record-no-signature.md)
-- [A root source is many machines](many-backends.md) (partly replaced)
+- [A root source is many machines](many-backends.md) (replaced)
 - [Following heads by three rules](following-heads.md)
+- [Proving a root source's answers](proved-answers.md)
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Where a store stands](where-a-store-stands.md) (partly replaced)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md) (partly replaced)

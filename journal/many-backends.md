@@ -1,6 +1,6 @@
 # A root source is many machines
 
-Overturned for heads, tags and forks by [Following heads by three rules](following-heads.md).
+Overturned: for heads, tags and forks by [Following heads by three rules](following-heads.md), and for all else by [Proving a root source's answers](proved-answers.md).
 
 A provider's URL deals its calls out to backends, of which some are late, on an abandoned branch, or still making a block's receipts.
 The node took it for one machine: it checked the source by some calls, and believed the others. Testers with two go-ethereum nodes behind a proxy got wrong heads, logs, blocks and receipts that way.

@@ -15,16 +15,12 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
-| [One client can spend the root source's quota](ethereum/client-spends-the-quota.md) | `known_issue_one_client_can_spend_the_sources_whole_quota` |
-| [A backend of another chain gives its own block for an old number if batches are split](ethereum/old-hash-of-another-chain.md) | `known_issue_a_backend_of_another_chain_gives_its_block_for_a_number_that_is_over_128_old` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
 | [An orphan that the source names as latest is followed](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_that_the_source_names_as_latest_is_followed_until_the_next_block` |
-| [A late backend that no poll has met denies an old transaction if batches are split or refused](ethereum/late-backend-denies-a-transaction.md) | `known_issue_a_late_backend_that_gets_neither_probes_nor_polls_denies_an_old_transaction` |
 | [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
-| [A source that gives only some of a block's logs cannot show that there are none](ethereum/source-wants-an-address.md) | `known_issue_no_logs_from_such_a_block_are_an_error_unless_the_blooms_rule_them_out` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside full pages of short values passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_full_pages_of_short_values` |

@@ -1,6 +1,6 @@
 # One backend of another chain was believed, since others gave the chain id
 
-Fixed, but in part only if a balancer splits or refuses batches. Found by a tester of clients and connectors.
+Overturned by [Proving a root source's answers](../../proved-answers.md) and [Following heads by three rules](../../following-heads.md). Found by a tester of clients and connectors.
 
 **How it showed.** One poll reached chain 5, and the node took its block 100,011 for the head. One `net_version` did, and the node dropped every peer from then on. A wallet got that chain's pending nonce.
 

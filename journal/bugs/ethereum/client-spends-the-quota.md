@@ -1,6 +1,6 @@
 # One client can spend the root source's quota
 
-Open. Found by a tester of clients.
+Fixed by [Proving a root source's answers](../../proved-answers.md), but a quota that is not renewed within a minute needs `--root-source-rate`. Found by a tester of clients.
 
 **How it showed.** A provider allowed 1,500 requests a minute, of which following took 360. One client's receipts took the rest within seconds. The polls then failed until the minute's end, the root went stale, and nobody could read.
 

@@ -1,6 +1,6 @@
 # A late backend made the node deny a transaction of its own newest block
 
-Fixed for every backend that a probe or a poll has met. Found by a tester of the connectors to Ethereum.
+Fixed by [Proving a root source's answers](../../proved-answers.md), which replaces the probes below. Found by a tester of the connectors to Ethereum.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A backend of another chain gave its own hash for an old block
 
-Fixed for `BLOCKHASH`, and for the blocks that the state records. Open for older blocks by number. Found by a tester of the fixes to root sources.
+Fixed by [Proving a root source's answers](../../proved-answers.md), which replaces the fix below. Found by a tester of the fixes to root sources.
 
 **How it showed.** A balancer split batches. It gave the probes to a sound backend, and the call for a block over 128 old to one of another chain. A contract got that chain's hash.
 

@@ -1,6 +1,6 @@
 # A source that wants an address in each search ended every subscription to logs
 
-Fixed in part. A tester of the clients and connectors found it, against go-ethereum.
+Fixed by [Proving a root source's answers](../../proved-answers.md), which no longer asks the source for logs. A tester of the clients and connectors found it, against go-ethereum.
 
 **How it showed.** A proxy imitated a provider's rule. A search by address and block hash was -32603, and a subscriber with an address was disconnected at the first block: 3 of 3 runs.
 

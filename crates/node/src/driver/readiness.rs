@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use larkspur_chain::{Distrust, Header, TrustedHeader, Untrusted};
-use larkspur_gateway::SourceError;
 use larkspur_net::{CloseReason, NetworkHandle};
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};

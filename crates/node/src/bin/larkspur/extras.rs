@@ -1,6 +1,6 @@
 //! What a backup keeps of an Ethereum block beyond its header: its whole transactions, and its fees.
 //!
-//! Hardhat asks for the first before it forks a pinned backup, and anvil passes calls for the second
+//! A pinned backup proves its block with the first, and anvil passes calls for the second
 //! on. So `backup` asks the running node, which asks its root source, and `pin` reads them back.
 //! Each file is JSON after its Keccak-256.
 
@@ -31,7 +31,7 @@ pub(crate) fn save(head: &TrustedHeader, from: &DataDir, backup: &DataDir) {
         writeln!(io::stderr(), "warning: {name} is without its block's {what}: {why:#}").ok();
     };
     if let Err(why) = save_transactions(head, &json, from, backup) {
-        warn("transactions, which Hardhat needs to fork it", why);
+        warn("transactions, which a fork of it needs", why);
     }
     if let Err(why) = save_fees(head, from, backup) {
         warn("fees, which a fork's clients ask for", why);

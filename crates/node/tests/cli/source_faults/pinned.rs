@@ -248,8 +248,9 @@ fn a_pinned_state_gives_nothing_of_the_blocks_after_its_own() {
     ] {
         assert_eq!(pinned.call(method, params).get("result"), Some(&Value::Null), "{method}");
     }
+    let finalized = pinned.call("eth_getBlockByNumber", json!(["finalized"]));
+    assert_eq!(finalized["result"]["number"], "0x2", "{finalized}");
     for (method, params) in [
-        ("eth_getBlockByNumber", json!(["finalized"])),
         ("eth_getLogs", json!([{ "blockHash": later }])),
         ("eth_feeHistory", json!(["0x1", "0x3"])),
     ] {

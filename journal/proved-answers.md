@@ -1,0 +1,1 @@
+# Proving a root source's answers
