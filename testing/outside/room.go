@@ -9,10 +9,11 @@ import (
 
 // outgrow leaves a node down at block 1, or at 2 if it has confirmed that, while its only peer goes on to a large state and keeps its blocks to itself.
 // It returns three quarters of that state's size, or no nodes if their disks cannot be filled.
-func outgrow(name string, hasConfirmed bool) (n, server *node, roomBytes int64) {
+func outgrow(name string, hasConfirmed bool) (l *link, server *node, roomBytes int64) {
 	c, genesis := newSlowChain(name, slowInterval)
 	l, w := newJoiner(c, name), crowd{contracts: 4400, slots: 400, valueBytes: 32}
-	if n = l.joiner; !n.disk.own {
+	n := l.joiner
+	if !n.disk.own {
 		return nil, nil, 0
 	}
 	server = founder(c, genesis, name+"-server", nil)
@@ -33,15 +34,16 @@ func outgrow(name string, hasConfirmed bool) (n, server *node, roomBytes int64) 
 	}
 	n.terminate()
 	w.fill(c, server)
-	return n, server, w.flatBytes() * 3 / 4
+	return l, server, w.flatBytes() * 3 / 4
 }
 
 // waitForRoom has a node that confirmed a block. It must keep its root.
 func waitForRoom() {
-	n, server, roomBytes := outgrow("no-room-confirmed", true)
-	if n == nil {
+	l, server, roomBytes := outgrow("no-room-confirmed", true)
+	if l == nil {
 		return
 	}
+	n := l.joiner
 	n.onFullDisk(func() {
 		n.disk.leaveRoom(roomBytes)
 		for range 2 {
@@ -63,10 +65,11 @@ func waitForRoom() {
 // validators hand it the blocks since. It can check none of them against its parent, and may confirm only the next.
 // For that it needs its peer back, or else its operator's word.
 func giveUpRoot(name string, peerReturns bool) {
-	n, server, roomBytes := outgrow(name, false)
-	if n == nil {
+	l, server, roomBytes := outgrow(name, false)
+	if l == nil {
 		return
 	}
+	n := l.joiner
 	c := n.chain
 	n.onFullDisk(func() {
 		n.disk.leaveRoom(roomBytes)
@@ -86,6 +89,10 @@ func giveUpRoot(name string, peerReturns bool) {
 	}
 	n.extendUnheard(changeOne)
 	if peerReturns {
+		// The peer holds the parent, and may now show that. So its answer must do, without the operator's word.
+		l.hidesBlocks = false
+		l.barred[getBlocks].Store(false)
+		n.oneWayRelays.Clear()
 		server.start()
 	} else {
 		n.goOnAlone(n.crashAtRandom)
@@ -100,10 +107,11 @@ func giveUpRoot(name string, peerReturns bool) {
 // whileShortOfRoom runs a step once a node that has confirmed a block says that it has no room to heal.
 func whileShortOfRoom(name string, step func(*node)) story {
 	return story{name, func() {
-		n, server, roomBytes := outgrow(name, true)
-		if n == nil {
+		l, server, roomBytes := outgrow(name, true)
+		if l == nil {
 			return
 		}
+		n := l.joiner
 		n.onFullDisk(func() {
 			n.disk.leaveRoom(roomBytes)
 			n.start()

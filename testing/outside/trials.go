@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
 // With this interval a block stays fresh for as long as any trial lasts.
@@ -81,6 +83,17 @@ func (n *node) hand(c *chain, first uint64) {
 	}
 }
 
+// handHeaders gives a node the headers of c from `first` to the head, without their blocks.
+func (n *node) handHeaders(c *chain, first uint64) {
+	for page := range slices.Chunk(c.all()[first:], 64) {
+		var signed []hexutil.Bytes
+		for _, b := range page {
+			signed = append(signed, encode(c.sign(b.header)...))
+		}
+		n.expect("recovers", n.call("larkspur_submitHeaders", signed).Error == nil, "it takes the headers of the blocks that it lacks")
+	}
+}
+
 // takesUnconfirmed gives a node a block that it must take, but may not confirm for what it lacks.
 func (n *node) takesUnconfirmed(b block, claim, lack string) {
 	n.until("recovers", "it takes a block, and names the next", func(status) bool {
@@ -100,11 +113,14 @@ func (n *node) extendUnheard(grow func(*chain)) {
 }
 
 // refusesUnheard gives such a node the block after its own.
-func (n *node) refusesUnheard(b block) {
+func (n *node) refusesUnheard(b block) { n.refusesWith(b, "larkspur go-on") }
+
+// refusesWith waits until the node gives one of these reasons not to confirm the block.
+func (n *node) refusesWith(b block, reasons ...string) {
 	var got reply
 	n.until("trust", "it lacks only word from a peer to take the next block", func(status) bool {
 		got = n.offerWith(patient, n.chain, b)
-		return got.Result != nil || got.Error != nil && strings.Contains(got.Error.Message, "larkspur go-on")
+		return got.Result != nil || got.Error != nil && slices.ContainsFunc(reasons, func(it string) bool { return strings.Contains(got.Error.Message, it) })
 	})
 	n.expect("votes", got.Error != nil && got.Error.Code == -32020, "it confirms no new block before it has heard from a peer: %v", got.Error)
 }

@@ -186,19 +186,20 @@ func upgradesAlone() (stories []story) {
 }
 
 // upgradeInHeal leaves a heal unfinished, and its only peer down. To take any block, the node needs that peer back,
-// or else its operator's word.
+// or else its operator's word and the headers that link the block to the highest one that it has saved.
 func upgradeInHeal(name string, peerReturns bool) story {
 	return story{name, func() {
 		t := newOlderTrial(name)
 		last := t.chain.head()
 		t.leaveHealing()
 		t.upgradeAt(last)
-		t.refusesUnheard(t.chain.all()[last.Number+1])
+		t.refusesWith(t.chain.all()[last.Number+1], "larkspur go-on", "this node is behind")
 		t.until("votes", "it has written no block without word from a peer", func(s status) bool { return s.Root != nil && *s.Root == last.Root })
 		if peerReturns {
 			t.relay.isDown.Store(false)
 		} else {
 			t.goOnFrom(last.Number, t.crashAtRandom)
+			t.handHeaders(t.chain, last.Number+1)
 		}
 		t.hand(t.chain, last.Number+1)
 		t.chain.grow()
