@@ -2,7 +2,7 @@
 //!
 //! It takes two locks. That of the folder itself cannot be deleted, and is the one that releases up to 0.3.0 know.
 //! But a network file system keeps it to one machine. So a writer also locks an empty file, whose lock a share passes
-//! on. The file is there only while it is held, or after a kill. A reader makes no file.
+//! on. A writer removes the file that it has made. A reader makes no file.
 
 use std::fs::{File, TryLockError};
 use std::io;
@@ -19,7 +19,8 @@ pub const LOCK_FILE: &str = "folder.larkspur-lock";
 pub(super) struct FolderLock {
     file: Option<Locked>,
     folder: Locked,
-    is_shared: bool,
+    /// A file that a killed writer has left stays, so that a refused start changes nothing.
+    has_made_file: bool,
 }
 
 impl FolderLock {
@@ -27,8 +28,9 @@ impl FolderLock {
     pub(super) fn take(dir: &Path, is_shared: bool) -> io::Result<Option<Self>> {
         let Some(folder) = Locked::take(File::open(dir)?, is_shared)? else { return Ok(None) };
         loop {
+            let has_made_file = !is_shared && open_lock_file(&folder.0, true)?.is_none();
             let Some(file) = open_lock_file(&folder.0, is_shared)? else {
-                return Ok(Some(Self { file: None, folder, is_shared }));
+                return Ok(Some(Self { file: None, folder, has_made_file }));
             };
             let Some(file) = Locked::take(file, is_shared)? else { return Ok(None) };
             // The last holder may have removed the file since it was opened.
@@ -36,7 +38,7 @@ impl FolderLock {
                 continue;
             }
             if is_shared || file.0.metadata()?.nlink() == 1 {
-                return Ok(Some(Self { file: Some(file), folder, is_shared }));
+                return Ok(Some(Self { file: Some(file), folder, has_made_file }));
             }
             // A copy of the folder by hard links would share the lock.
             unlinkat(&folder.0, LOCK_FILE, AtFlags::empty())?;
@@ -47,7 +49,7 @@ impl FolderLock {
 impl Drop for FolderLock {
     fn drop(&mut self) {
         if let Some(file) = &self.file
-            && !self.is_shared
+            && self.has_made_file
             && is_lock_file(&self.folder.0, &file.0).unwrap_or(false)
         {
             unlinkat(&self.folder.0, LOCK_FILE, AtFlags::empty()).ok();
