@@ -74,7 +74,7 @@ So the store checks each block, by a method of `BlockChanges` that is empty for 
 | Accounts or slots out of order, or twice | a wrong root, and a lost change | `Error::Invalid` |
 | A padded or overlong slot value; slots of a deleted account | "the store is damaged", or a block that no peer decodes | `Error::Invalid` |
 | `commit` of a header that is no later than the head, or of the next with another parent | a head on no chain | `Error::Invalid`; `replace_head` is for a reorg |
-| `apply` of no blocks, of blocks that are not consecutive, or of none after the head | a panic, or a head that went back | `Error::Invalid` |
+| `apply` of no blocks, or of none after the head | a panic, or a head that went back | `Error::Invalid` |
 | `commit` of what another store has prepared | its pages in this store | `Error::Incomplete` |
 | `roll_back` without a base; `reclaim` after `roll_back` | a panic | `Error::Invalid` |
 | An import out of order, or into a used store | `Error::Io` | `Error::Invalid` |
@@ -84,6 +84,8 @@ So the store checks each block, by a method of `BlockChanges` that is empty for 
 | Unsorted keys for `verify_named_nodes` | an honest peer was called a liar | they are sorted |
 | A `Network` that a program has made, with a validator twice | one key counted twice | it counts once, and `Node::start` runs the file's checks |
 | Unsorted trees for `verify_storage`; overlapping `Proven`s; requests for `serve`; calls for `evm` | | were already refused or put in order |
+
+We also refused blocks of `apply` whose headers are not consecutive, and took that back: the last root decides there, and the store's fuzzer gives merged blocks one header.
 
 These still take their rules on trust: `Hasher`, `Branches`, the `Packer`s, `PackedRange`, `Diff` and the methods of `Path`, `Leaves` and `NodeRef`. They are the inner loops of a join, their input has been
 checked by the verifier or the decoder, and nothing that they make enters a store unchecked. The numbers in the engine's `Config` are not checked either.

@@ -16,7 +16,7 @@ use super::debts::{debt_of, list_debts};
 use super::repair::{Repair, most_dropped_bytes};
 use crate::dropped::{Dropped, FailedFile, highest};
 use crate::error::unless_damaged;
-use crate::files::{Location, Log, LogPosition};
+use crate::files::{Location, LogPosition};
 use crate::index::Version;
 use crate::meta::Meta;
 use crate::pages::RawPage;
@@ -77,21 +77,20 @@ fn is_sound(shared: &Shared, live: &Live) -> Result<bool> {
 }
 
 /// The report of dropping `bad`. A page that only earlier roots read is no loss to the state.
-pub(crate) fn report(log: &Log, bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Result<Repair> {
+pub(crate) fn report(bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Repair {
     let mut repair = Repair::default();
-    let mut failed = BTreeSet::new();
     for live in bad {
         match live {
             Live::Page(page) => repair.lost_pages.push((page.tree, page.path)),
             Live::Code(hash, _) => repair.lost_codes.push(*hash),
             Live::Held(_) => continue,
         }
-        failed.extend(live.locations().filter(|record| suspects.contains(&record.start)));
+        let failed = live.locations().filter(|record| suspects.contains(&record.start));
+        repair.failed_records.extend(failed);
         let (first, delta) = live.records();
         repair.lost_bytes += first.bytes() + delta.map_or(0, |delta| delta.bytes());
     }
-    let numbers = failed.iter().map(|record| record.start.file).collect();
-    Ok(Repair { failed_files: FailedFile::of_log(log, numbers, &failed)?, ..repair })
+    repair
 }
 
 /// Drops what `repair` says is lost. If that has pages, no view of the store may be left.
@@ -103,7 +102,11 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let whole_base = position.base().filter(|_| position.has_base());
     let Shared { log, blocks, .. } = &**writer.shared();
     let first_drop = || Dropped::new(log, &highest(blocks, Some(whole_base?))?);
-    let dropped = dropped.clone().or_else(first_drop).map(|it| it.with(&repair.failed_files));
+    let mut dropped = dropped.clone().or_else(first_drop);
+    if let Some(earlier) = dropped {
+        let numbers = repair.failed_records.iter().map(|record| record.start.file).collect();
+        dropped = Some(earlier.with(&FailedFile::of_log(log, numbers, &repair.failed_records)?));
+    }
     let mut meta = Meta { root, repairing: true, dropped, ..writer.meta().clone() };
     meta = meta.after(Step::Damage { has_lost_records: !lost.is_empty() });
     // What those records held cannot be measured any more, and is about as large as they were.

@@ -50,6 +50,8 @@ pub struct Repair {
     pub lost_bytes: u64,
     /// The size of the leaves and code that are left, if all were read.
     pub(crate) kept_bytes: u64,
+    /// The records that have failed a read, whatever another would give by now.
+    pub(crate) failed_records: BTreeSet<Location>,
     /// The files that have failed a read or a checksum.
     pub(crate) failed_files: Vec<FailedFile>,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
@@ -259,12 +261,12 @@ pub(super) fn drop_damage(
             unreadable.push((record.start.file, record.bytes()));
         }
     }
-    // These have failed a read, whatever another would give by now.
     let suspects = shared.log.take_suspects();
-    let failed = lost.into_iter().filter(|record| suspects.contains(&record.start)).collect();
+    repair.failed_records =
+        lost.into_iter().filter(|record| suspects.contains(&record.start)).collect();
     let numbers = damaged_places.iter().map(|place| place.file);
     let numbers = numbers.filter(|number| files.contains_key(number)).collect();
-    repair.failed_files = FailedFile::of_log(&shared.log, numbers, &failed)?;
+    repair.failed_files = FailedFile::of_log(&shared.log, numbers, &repair.failed_records)?;
     Ok((replayed, repair))
 }
 

@@ -68,9 +68,6 @@ impl Store {
     /// [tip](Self::tip) or the base. A validator's must follow the base while the store has that.
     pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
         require(!blocks.is_empty(), "there is no block to apply")?;
-        let are_consecutive =
-            blocks.is_sorted_by(|a, b| b.0.number.checked_sub(a.0.number) == Some(1));
-        require(are_consecutive, "the blocks must be consecutive")?;
         if let Some(head) = self.head() {
             require(blocks[blocks.len() - 1].0.number > head.number, DOES_NOT_FOLLOW)?;
             let waiting =

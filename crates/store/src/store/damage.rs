@@ -64,7 +64,7 @@ impl Store {
         let mut suspects = log.take_suspects();
         let bad = mend::find_bad(self.writer.shared(), &suspects)?;
         suspects.extend(log.take_suspects());
-        let repair = mend::report(log, &bad, &suspects)?;
+        let repair = mend::report(&bad, &suspects);
         self.mended_bytes += repair.lost_bytes;
         if suspects.is_empty() || self.mended_bytes > LITTLE_BYTES {
             return Err(Error::Damaged("all of it has to be read, to find what is lost".into()));

@@ -214,7 +214,8 @@ fn after_missing_blocks(is_restarted: bool) -> Joiner {
 #[test]
 fn stale_roots_that_are_skipped_after_an_absence_count_as_given_up_for_that_reason() {
     let reader = after_missing_blocks(true).store().reader();
-    let skipped = *reader.held_numbers().unwrap().start() as usize - 2;
+    let held = reader.held();
+    let skipped = (held[0].number..=30).count() - held.len();
     assert!(skipped > 1);
     assert_eq!((reader.roots_given_up(), reader.roots_skipped_after_absence()), (skipped, skipped));
 }
