@@ -44,7 +44,7 @@ pub(crate) fn commit_block(store: &mut Store, mut block: Block) {
     }
     let prepared = store.prepare(&[block]).unwrap();
     let header = next_header(store, prepared.root());
-    store.commit(prepared, header).unwrap();
+    store.replace_head(prepared, header).unwrap();
 }
 
 pub(crate) fn commit(store: &mut Store, accounts: impl IntoIterator<Item = AccountChange>) {
