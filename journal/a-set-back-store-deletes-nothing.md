@@ -33,6 +33,7 @@ We guessed that compaction was the only step that did. Reading each step of a re
 | Reading the store's salt | With no header readable it drew a new salt, under which no file could be read again. | The block log's header has the salt too. |
 | Going back to the root under a heal | A confirmed block that had found no room in the block log looked like a heal, and was cut off. | The store does not go back past a confirmed block, nor to a state that leaves it below its floor. |
 | A full disk | It dropped files of the block log that seemed empty. With no base, `--give-up-root` counted as given, since both were absent. | A block log that fails a read counts as having confirmed a block. |
+| The block log failed at a later start | The floor fell to the base, and the store seemed to lack nothing. | The commits of a set-back store have its floor too. |
 | All three witnesses away: the end of the log, the mark and the block log | It took the earlier root for the newest, and wrote that over the mark and the floor. | The repair stops, and names the file to delete. |
 
 Under a root source the store still does not go back. It confirms nothing there, and its peers have the state. `recovery/splits.rs` stays, since files of earlier formats have no parity.
@@ -99,6 +100,6 @@ checked by the verifier or the decoder, and nothing that they make enters a stor
 | The simulator's `Overdraft` | allows the room for a lost root as for a kept one, and asks only a kept one to be whole | The same. |
 | The lab's finding `roots_given_up`, the outside check `shares`, and the trap for a slow writer | leave out the roots that were skipped after an absence | They judge the count that they judged before. |
 | `a_node_that_has_been_killed_is_told_nothing` | replaced by two tests that it is told | The rule has changed. |
-| `held_roots.rs`, and the adversary's replica | call `replace_head` | They commit rival blocks. |
+| The helpers of `held_roots.rs`, `layout.rs` and the traps' chain, and the adversary's replica | call `replace_head` | They commit rival blocks, or a first block over any header. |
 | Three tests of memory | their headers name their parents | `commit` checks that. |
 | The small disk of `full_disk.rs` | has 200 inodes | One test uses them up. |

@@ -15,14 +15,15 @@ use crate::files::{Found, HEADER_BYTES, Location, Log, LogPosition, Name, Scanne
 
 /// See the [module](self).
 #[derive(Clone, Debug, RlpEncodable)]
+#[rlp(trailing)]
 pub(crate) struct Dropped {
     /// Where the log ended before the first record was dropped.
     end: u64,
-    /// The number of the highest block that the store had reached by then.
-    pub reached: u64,
     /// How many files the log had up to that end. One that was missing may be put back.
     log_files: usize,
     files: Vec<FailedFile>,
+    /// The floor at that time. The block log has it too, but may be the next file to fail. Format 12 has none.
+    pub floor: Option<TrustedHeader>,
 }
 
 /// A file that has failed a read or a checksum.
@@ -41,12 +42,13 @@ impl Dropped {
     /// Under a root source no store goes back.
     pub(crate) fn new(log: &Log, reached: &TrustedHeader) -> Option<Self> {
         let (end, log_files) = (log.end().to_word(), log.files().len());
-        reached.is_signed().then(|| Self {
-            end,
-            reached: reached.number,
-            log_files,
-            files: Vec::new(),
-        })
+        let floor = Some(reached.clone());
+        reached.is_signed().then(|| Self { end, log_files, files: Vec::new(), floor })
+    }
+
+    /// The number of the highest block that the store had reached.
+    pub(crate) fn reached(&self) -> u64 {
+        self.floor.as_ref().map_or(0, |floor| floor.number)
     }
 
     /// With the `failed` files too.
@@ -74,10 +76,10 @@ impl Dropped {
         LogPosition::from_word(self.end)
     }
 
-    /// Whether a person has since lowered the floor of a store with this `base`. The store then waits for nothing.
-    pub(crate) fn is_given_up(&self, blocks: &BlockLog, base: Option<&TrustedHeader>) -> bool {
-        blocks.unread_sectors().is_empty()
-            && highest(blocks, base).is_some_and(|header| header.number < self.reached)
+    /// Whether a person has since had the store leave that chain. The store then waits for nothing.
+    pub(crate) fn is_given_up(&self, blocks: &BlockLog) -> bool {
+        let hash = |header: Option<&TrustedHeader>| header.map(TrustedHeader::hash);
+        self.floor.is_some() && hash(blocks.floor().given_up.as_ref()) == hash(self.floor.as_ref())
     }
 
     /// Whether a file of the block log has failed. Only that file may have known of a confirmed block.
@@ -110,10 +112,11 @@ impl Decodable for Dropped {
         let fields = &mut alloy_rlp::Header::decode_bytes(input, true)?;
         let end = u64::decode(fields)?;
         if fields.first().is_some_and(|byte| *byte >= alloy_rlp::EMPTY_LIST_CODE) {
-            return Ok(Self { end, reached: 0, log_files: 0, files: Vec::new() });
+            return Ok(Self { end, log_files: 0, files: Vec::new(), floor: None });
         }
-        let reached = u64::decode(fields)?;
-        Ok(Self { end, reached, log_files: usize::decode(fields)?, files: Vec::decode(fields)? })
+        let (log_files, files) = (usize::decode(fields)?, Vec::decode(fields)?);
+        let floor = (!fields.is_empty()).then(|| TrustedHeader::decode(fields)).transpose()?;
+        Ok(Self { end, log_files, files, floor })
     }
 }
 

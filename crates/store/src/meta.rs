@@ -112,7 +112,7 @@ impl Meta {
         let position = self.position.after(step);
         if !position.has_lost_records() && !self.repairing {
             let number = position.base().map(|base| base.number);
-            self.dropped.take_if(|dropped| number >= Some(dropped.reached));
+            self.dropped.take_if(|dropped| number >= Some(dropped.reached()));
         }
         Self { position, ..self }
     }

@@ -182,7 +182,10 @@ pub(super) fn way_back(replayed: &Replayed, repair: &Repair) -> Option<Dropped> 
     let reached = highest(&shared.blocks, replayed.declared());
     let number = reached.as_ref().map(|header| header.number);
     // A store whose floor has risen since an earlier drop had got over that drop.
-    let earlier = meta.dropped.clone().filter(|it| it.reached >= number.unwrap_or(0));
+    let earlier = meta
+        .dropped
+        .clone()
+        .filter(|it| !it.is_given_up(&shared.blocks) && it.reached() >= number.unwrap_or(0));
     let base = meta.position.base();
     let was_whole = noted_base.is_some()
         || base.is_some_and(|base| base.root == meta.root)

@@ -46,7 +46,8 @@ pub(crate) fn repair(
     let mut found = Vec::new();
     if let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? {
         let mut ways = ways_to_try(&replayed, &reach)?;
-        if let Some(kept) = way_back(&replayed, &repair).filter(|it| it.reached > reach.goal.number)
+        if let Some(kept) =
+            way_back(&replayed, &repair).filter(|it| it.reached() > reach.goal.number)
         {
             // None of these ways leads to the floor, so none may cut off what was there before the damage.
             ways.retain(|way| !way.removes_writes_before(kept.end()));
@@ -191,7 +192,7 @@ impl Steps<'_> {
         let (replayed, repair) = self.roll_back()?;
         let Replayed { shared, meta, has_floor, .. } = &replayed;
         let declared = replayed.declared();
-        let is_awaited = |it: &Dropped| !it.is_given_up(&shared.blocks, declared);
+        let is_awaited = |it: &Dropped| !it.is_given_up(&shared.blocks);
         let Some(mut dropped) = meta.dropped.clone().filter(is_awaited) else {
             return Ok((replayed, repair));
         };
@@ -199,8 +200,8 @@ impl Steps<'_> {
             return Ok((replayed, repair));
         }
         // If the last commits were among those records, only the floor still has their header.
-        let mut goals = Vec::from_iter(highest(&shared.blocks, declared));
-        dropped.reached = goals.first().map_or(dropped.reached, |floor| floor.number);
+        dropped.floor = dropped.floor.or_else(|| highest(&shared.blocks, declared));
+        let mut goals = Vec::from_iter(dropped.floor.clone());
         if meta.position.has_lost_records() || meta.repairing {
             goals.extend(declared.cloned());
             goals.dedup();

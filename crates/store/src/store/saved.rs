@@ -99,8 +99,9 @@ impl Store {
     /// chain that it had left. Its state must then not be given out as the newest, nor be built on.
     pub fn lost_base(&self) -> Option<TrustedHeader> {
         let base = self.base();
-        let anchor = base.iter().fold(self.block_log().floor(), Anchor::opened_at);
-        anchor.declared.filter(|declared| Some(declared.hash()) != base.map(|base| base.hash()))
+        self.anchor()
+            .declared
+            .filter(|declared| Some(declared.hash()) != base.map(|base| base.hash()))
     }
 
     /// Lets the next header that is declared take the place of the highest so far, if that has this `hash`.
@@ -115,6 +116,15 @@ impl Store {
         Ok(line.filter(|it| it.number < last.number).chain([**last]).collect())
     }
 
+    /// The anchor, with what the log knows: its base, and the floor that it had when it dropped records.
+    fn anchor(&self) -> Anchor {
+        let dropped =
+            self.writer.meta().dropped.as_ref().filter(|it| !it.is_given_up(self.block_log()));
+        let floor = dropped.and_then(|it| it.floor.as_ref());
+        let anchor = floor.into_iter().fold(self.block_log().floor(), Anchor::raised_to);
+        self.base().iter().fold(anchor, Anchor::opened_at)
+    }
+
     /// The anchor of a store that has just got to its base.
     fn anchor_at_base(&self) -> Anchor {
         self.base().iter().fold(self.block_log().floor(), Anchor::raised_to)
@@ -122,7 +132,7 @@ impl Store {
 
     /// Gives up the anchor if that has been [allowed](Self::allow_giving_up), or if `header` is to replace it at the base.
     pub(super) fn give_up_anchor_for(&self, header: &TrustedHeader) -> Result<()> {
-        let anchor = self.base().iter().fold(self.block_log().floor(), Anchor::opened_at);
+        let anchor = self.anchor();
         let is_given_up = |declared: &TrustedHeader| {
             let is_replaced = header.number <= declared.number && self.lost_base().is_none();
             header.hash() != declared.hash()

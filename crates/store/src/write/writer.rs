@@ -135,7 +135,7 @@ impl Writer {
 
     /// The number of the block whose files it keeps: the one that damage has cost, or else the base.
     pub(crate) fn kept_number(&self) -> Option<u64> {
-        let lost = self.meta.dropped.as_ref().map(|dropped| dropped.reached);
+        let lost = self.meta.dropped.as_ref().map(|dropped| dropped.reached());
         lost.max(self.meta.position.base().map(|base| base.number))
     }
 
@@ -338,7 +338,7 @@ impl Writer {
 
     /// The record that ends a write of `changes`.
     fn commit_for(&self, changes: &Changes, mut meta: Meta) -> Commit {
-        meta.dropped.take_if(|it| it.is_given_up(&self.shared.blocks, meta.position.base()));
+        meta.dropped.take_if(|it| it.is_given_up(&self.shared.blocks));
         let differs =
             |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
         let debt = |change: &DebtChange| AccountDebt {

@@ -376,6 +376,21 @@ fn the_root_comes_back_whichever_files_were_away_together_over_several_starts() 
 }
 
 #[test]
+fn a_set_back_store_keeps_its_floor_when_the_block_log_fails_at_a_later_start() {
+    let (validator, last) = restored();
+    let disk = validator.disk.copy();
+    disk.make_unreadable(&last, 0..usize::MAX);
+    live_through(&disk, &validator.options);
+    disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..usize::MAX));
+    live_through(&disk, &validator.options);
+    disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..0));
+    live_through(&disk, &validator.options);
+    assert_eq!(recover(&disk, &validator.options, None).lost_base(), Some(validator.head.clone()));
+    end_outage(&disk);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
+}
+
+#[test]
 fn a_repair_that_goes_on_without_the_last_file_may_crash_at_any_call() {
     let (validator, last) = restored();
     let disk = validator.disk.copy();
