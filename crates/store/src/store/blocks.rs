@@ -69,7 +69,8 @@ impl Store {
     pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
         require(!blocks.is_empty(), "there is no block to apply")?;
         if let Some(head) = self.head() {
-            require(blocks[blocks.len() - 1].0.number > head.number, DOES_NOT_FOLLOW)?;
+            let (last, _) = &blocks[blocks.len() - 1];
+            require(last.number > head.number || *last == head, DOES_NOT_FOLLOW)?;
             let waiting =
                 if sender == Sender::Peer { self.waiting_before(&blocks[0].0) } else { &[] };
             self.apply_to_base(&[waiting, blocks].concat(), sender)
