@@ -30,7 +30,6 @@ const REDRAWS: u32 = 16;
 #[derive(Clone)]
 pub(super) struct Draws {
     pub chain: spec::Chain,
-    heat: Zipf,
     /// These two may still list what a wipe destroyed. That is dropped when it is drawn.
     accounts: Pool,
     slots: Pool,
@@ -48,7 +47,6 @@ impl Draws {
         let pool = |len, which| Pool::new(len, genesis.rng(Topic::Shuffle, which, 0));
         Self {
             chain: chain.clone(),
-            heat: Zipf::new(chain.hot_skew),
             accounts: pool(genesis.state.accounts, 0),
             slots: pool(genesis.state.slots, 1),
             contracts: pool(genesis.state.contracts, 2),
@@ -84,9 +82,36 @@ fn first_leaf(genesis: &Genesis, kind: Kind, place: u32) -> Leaf {
     }
 }
 
+/// What kind of block is drawn.
+struct Recipe {
+    changes: u32,
+    heat: Zipf,
+    inserts: f64,
+    deletes: f64,
+    wipes: f64,
+}
+
+impl Recipe {
+    /// The blocks that age the state come first, and only write over leaves, so its size stays. The blocks that
+    /// backups have missed are the chain's usual ones. Bursts and reversals are counted from the run's first block.
+    fn of(Model { genesis, draws, head, .. }: &Model) -> Self {
+        let (state, chain) = (&genesis.state, &draws.chain);
+        if *head <= state.ageing_blocks() {
+            let each = state.changes_per_ageing_block();
+            let changes = each.min(state.aged_by - (head - 1) * each);
+            return Self { changes, heat: Zipf::new(0.0), inserts: 0.0, deletes: 0.0, wipes: 0.0 };
+        }
+        let in_run = (head - state.ageing_blocks()).saturating_sub(chain.missed_blocks);
+        let (inserts, deletes) = chain.inserts_and_deletes(in_run);
+        let (changes, heat) = (chain.changes_of(in_run), Zipf::new(chain.hot_skew));
+        Self { changes, heat, inserts, deletes, wipes: chain.wipes_per_root }
+    }
+}
+
 /// One block in the making.
 pub(super) struct Draft<'a> {
     model: &'a mut Model,
+    recipe: Recipe,
     rng: SplitMix,
 }
 
@@ -95,11 +120,11 @@ impl<'a> Draft<'a> {
     pub(super) fn draw(model: &'a mut Model) {
         model.head += 1;
         let rng = model.genesis.rng(Topic::Block, model.head, 0);
-        let changes = model.draws.chain.changes_of(model.head);
-        let wipes_per_root = model.draws.chain.wipes_per_root;
-        let mut draft = Self { model, rng };
+        let recipe = Recipe::of(model);
+        let Recipe { changes, wipes, .. } = recipe;
+        let mut draft = Self { model, recipe, rng };
 
-        let wipes = draft.rng.round(wipes_per_root).min(draft.model.draws.contracts.len());
+        let wipes = draft.rng.round(wipes).min(draft.model.draws.contracts.len());
         (0..wipes).for_each(|_| draft.wipe());
         let returns = draft.model.draws.returns.remove(&draft.model.head).unwrap_or_default();
         returns.into_iter().for_each(|contract| draft.bring_back(contract));
@@ -151,7 +176,7 @@ impl<'a> Draft<'a> {
     }
 
     fn change(&mut self, kind: Kind, count: u32) {
-        let (inserts, deletes) = self.model.draws.chain.inserts_and_deletes(self.model.head);
+        let Recipe { inserts, deletes, .. } = self.recipe;
         let mut inserts = self.rng.round(inserts * f64::from(count)).min(count);
         let mut deletes = self.rng.round(deletes * f64::from(count));
         let mut hottest = 0;
@@ -196,7 +221,7 @@ impl<'a> Draft<'a> {
     fn hot(&mut self, kind: Kind) -> Option<(Leaf, u32)> {
         loop {
             let len = Some(self.model.draws.pool(kind).len()).filter(|len| *len > 0)?;
-            let rank = self.model.draws.heat.rank(self.rng.unit(), len);
+            let rank = self.recipe.heat.rank(self.rng.unit(), len);
             if let Some(leaf) = self.at(kind, rank) {
                 return Some((leaf, rank));
             }

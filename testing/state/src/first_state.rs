@@ -46,6 +46,15 @@ pub fn generate(
 /// Copies the folder of a store that nobody is writing to, as a crash would leave it. The snapshot
 /// of the index and every file of the log but the last never change, so they are shared.
 pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
+    clone_store_by(from, to, &|from, to| fs::copy(from, to).map(drop))
+}
+
+/// As [`clone_store`], with a way to `copy` the files that are not shared.
+pub fn clone_store_by(
+    from: &Path,
+    to: &Path,
+    copy: &dyn Fn(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
     fs::create_dir_all(to)?;
     let paths = from.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let is_log = |path: &&PathBuf| path.extension().is_some_and(|ending| ending == "log");
@@ -53,11 +62,11 @@ pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
     for from in paths.iter().filter(|path| !path.ends_with("reserve")) {
         let to = to.join(from.file_name().unwrap_or_default());
         if from.is_dir() {
-            clone_store(from, &to)?;
+            clone_store_by(from, &to, copy)?;
         } else if from.ends_with("index") || (is_log(&from) && Some(from) != last_log) {
             fs::hard_link(from, to)?;
         } else {
-            fs::copy(from, to)?;
+            copy(from, &to)?;
         }
     }
     Ok(())
@@ -78,9 +87,16 @@ impl Genesis {
             Account { nonce, balance, storage_root, code_hash }.slim().len()
         };
         let state = &self.state;
-        sum(state.slots, &|n| self.value(0, n, 0).len())
-            + sum(state.contracts, &|n| account(n, B256::ZERO, B256::ZERO))
-            + sum(state.accounts - state.contracts, &|n| account(n, EMPTY_ROOT, EMPTY_CODE))
+        let value = |n: u32| {
+            let nth = u64::from(state.slots) * u64::from(n) / u64::from(SAMPLES);
+            let (contract, slot) = self.sizes.locate(nth as u32);
+            self.value(contract, slot, 0).len()
+        };
+        sum(state.slots, &value)
+            + sum(state.contracts, &|n| account(n % state.contracts.max(1), B256::ZERO, B256::ZERO))
+            + sum(state.accounts - state.contracts, &|n| {
+                account(state.contracts + n, EMPTY_ROOT, EMPTY_CODE)
+            })
             + u64::from(self.codes()) * u64::from(state.code_bytes)
     }
 

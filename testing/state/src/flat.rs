@@ -22,6 +22,12 @@ pub struct FlatGrowth {
 }
 
 impl FlatGrowth {
+    /// Begins after the blocks that age the state, which have grown it by `bytes`. They add and remove no leaf, so
+    /// nothing else need be known of them.
+    pub fn after_ageing(model: &Model, bytes: i64) -> Self {
+        Self { block: model.genesis.state.ageing_blocks(), bytes, ..Self::default() }
+    }
+
     /// By how much the state is larger after the model's newest block than it was at first.
     pub fn catch_up(&mut self, model: &Model) -> i64 {
         while self.block < model.head {

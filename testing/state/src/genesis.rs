@@ -11,7 +11,7 @@ use larkspur_chain::AccountState;
 use larkspur_trie::{EMPTY_CODE, keccak_all};
 
 use super::sizes::Sizes;
-use super::{SplitMix, Topic, token};
+use super::{SplitMix, Topic, real, token};
 use crate::spec::{self, MAX_CODE_BYTES, Values};
 
 /// A contract's first slots are at 0, 1 and 2, as its plain variables would be.
@@ -29,13 +29,33 @@ pub struct Genesis {
     pub(super) sizes: Arc<Sizes>,
     /// Hashed when first needed: all of them are 500 MB at full size, and a reader needs a few.
     code_hashes: Arc<[OnceLock<B256>]>,
+    /// See [`real::clone_counts`]. Without them all codes are as common as each other.
+    clone_counts: Option<Arc<[u32]>>,
 }
 
 /// A slot's value: big-endian, without leading zeros.
-#[derive(PartialEq)]
 pub(super) struct Value {
     bytes: [u8; 32],
     len: u32,
+}
+
+impl Value {
+    pub(super) const ONE: Self = Self { bytes: [1; 32], len: 1 };
+
+    /// A value of `len` random bytes.
+    #[inline]
+    pub(super) fn random(len: u32, rng: &mut SplitMix) -> Self {
+        let mut bytes = [0; 32];
+        rng.fill(&mut bytes[..len as usize]);
+        bytes[0] = 1 + rng.below(255) as u8;
+        Self { bytes, len }
+    }
+}
+
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
 }
 
 impl Deref for Value {
@@ -49,11 +69,14 @@ impl Deref for Value {
 impl Genesis {
     /// The state that `seed` gives. `state` must be possible, as that of a loaded scenario is.
     pub fn new(seed: u64, state: &spec::State) -> Self {
+        let codes = state.codes.min(state.contracts);
+        let is_real = state.values == Values::Real;
         Self {
             seed,
             state: state.clone(),
             sizes: Arc::new(Sizes::deal(state)),
-            code_hashes: (0..state.codes.min(state.contracts)).map(|_| OnceLock::new()).collect(),
+            code_hashes: (0..codes).map(|_| OnceLock::new()).collect(),
+            clone_counts: is_real.then(|| real::clone_counts(state.contracts, codes).into()),
         }
     }
 
@@ -143,26 +166,31 @@ impl Genesis {
         let original = self.sizes.original(account);
         let mut rng = self.rng(Topic::Value, original, slot).fork(version.into());
         let len = match (self.state.values, rng.below(4)) {
+            (Values::Real, _) => return self.real_value(original, slot, rng),
             (Values::Small, _) => 1 + rng.below(4),
             (Values::Mixed, 0 | 1) => 1 + rng.below(8),
             (Values::Mixed, 2) => 20,
             (Values::Mixed | Values::Full, _) => 32,
         };
-        let mut bytes = [0; 32];
-        rng.fill(&mut bytes[..len as usize]);
-        bytes[0] = 1 + rng.below(255) as u8;
-        Value { bytes, len }
+        Value::random(len, &mut rng)
     }
 
     /// One version of an account. Its nonce grows with the version, so no two are alike.
     pub(super) fn account(&self, account: u32, version: u32, code: Option<u32>) -> AccountState {
         let mut rng = self.rng(Topic::Account, account, 0);
-        // As on a real network, most nonces fit one byte, and a balance has up to ten.
-        let nonce = (rng.roll() >> 52 >> rng.below(12)) + u64::from(version);
-        let mut rng = rng.fork(version.into());
-        let balance = U256::from_be_slice(&rng.bytes::<10>()[rng.below(10) as usize..]);
+        let (nonce, balance);
+        if self.state.values == Values::Real {
+            let is_contract = account < self.state.contracts;
+            nonce = real::nonce(is_contract, &mut rng);
+            balance = real::balance(is_contract, &mut rng.fork(version.into()));
+        } else {
+            // As on a real network, most nonces fit one byte, and a balance has up to ten.
+            nonce = rng.roll() >> 52 >> rng.below(12);
+            let mut rng = rng.fork(version.into());
+            balance = U256::from_be_slice(&rng.bytes::<10>()[rng.below(10) as usize..]);
+        }
         AccountState {
-            nonce,
+            nonce: nonce + u64::from(version),
             balance,
             code_hash: code.map_or(EMPTY_CODE, |code| self.code_hash(code)),
         }
@@ -175,12 +203,25 @@ impl Genesis {
 
     /// The code that an account starts with.
     pub(super) fn code_of(&self, account: u32) -> Option<u32> {
-        (account < self.state.contracts).then(|| account % self.codes())
+        let smaller_contracts = self.state.contracts.checked_sub(account)?.checked_sub(1)?;
+        Some(match &self.clone_counts {
+            // The largest contracts each have a code of their own, and the smallest are the commonest clones.
+            Some(counts) if account >= self.codes() => {
+                counts.partition_point(|count| *count <= smaller_contracts) as u32
+            }
+            _ => account % self.codes(),
+        })
     }
 
     /// How many contracts start with a code.
     pub(super) fn users_of(&self, code: u32) -> u32 {
-        if code < self.codes() { (self.state.contracts - code).div_ceil(self.codes()) } else { 0 }
+        match &self.clone_counts {
+            _ if code >= self.codes() => 0,
+            Some(counts) => {
+                1 + counts[code as usize] - counts[..code as usize].last().unwrap_or(&0)
+            }
+            None => (self.state.contracts - code).div_ceil(self.codes()),
+        }
     }
 
     /// A code. Sizes lie evenly around the mean, as widely as the limits allow.
@@ -194,7 +235,10 @@ impl Genesis {
         let reach = mean.saturating_sub(serial.len() as u32).min(MAX_CODE_BYTES - mean);
         let mut rng = self.rng(Topic::Code, code, 0);
         let mut bytes = vec![0; (mean - reach + rng.below(2 * reach + 1)) as usize];
-        rng.fill(&mut bytes);
+        match self.state.values {
+            Values::Real => self.fill_real_code(&mut bytes, &mut rng),
+            _ => rng.fill(&mut bytes),
+        }
         bytes.iter_mut().zip(serial).for_each(|(byte, serial)| *byte = serial);
         bytes.into()
     }

@@ -14,6 +14,7 @@ mod history;
 mod model;
 mod oracle;
 mod pool;
+mod real;
 pub mod recipients;
 mod sizes;
 pub mod spec;
@@ -25,7 +26,7 @@ mod token;
 mod validators;
 mod zipf;
 
-pub use first_state::{FirstState, clone_store, generate};
+pub use first_state::{FirstState, clone_store, clone_store_by, generate};
 pub use flat::FlatGrowth;
 pub use genesis::Genesis;
 pub use history::Leaf;

@@ -56,6 +56,11 @@ impl Model {
         self.head.into()
     }
 
+    /// How many blocks come before a run: those that age the state, and those that backups have missed.
+    pub fn past_blocks(&self) -> u64 {
+        u64::from(self.genesis.state.ageing_blocks()) + u64::from(self.draws.chain.missed_blocks)
+    }
+
     /// Makes the next block.
     pub fn advance(&mut self) -> Block {
         Draft::draw(self);

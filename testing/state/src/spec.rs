@@ -36,6 +36,8 @@ pub struct State {
     /// Whether the first contract answers ERC-20's `balanceOf`. Its slots are then accounts' balances.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub token: bool,
+    /// How many uniform changes its store has applied before the run.
+    pub aged_by: u32,
 }
 
 impl Default for State {
@@ -53,6 +55,7 @@ impl Default for State {
             twins: 0.0,
             clustered: 0.0,
             token: false,
+            aged_by: 0,
         }
     }
 }
@@ -61,6 +64,18 @@ impl State {
     /// How many leaves it has.
     pub fn leaves(&self) -> u64 {
         u64::from(self.accounts) + u64::from(self.slots)
+    }
+
+    /// How many blocks age it.
+    pub fn ageing_blocks(&self) -> u32 {
+        self.aged_by.div_ceil(self.changes_per_ageing_block())
+    }
+
+    /// Large blocks age a store sooner, but a block that changed most leaves would not be like a chain's.
+    pub(crate) fn changes_per_ageing_block(&self) -> u32 {
+        // A third of a block's changes are to accounts, and it must find so many of each kind to write over.
+        let slots = if self.contracts == 0 { u32::MAX } else { self.slots };
+        (self.accounts.min(slots) / 2).clamp(1, 10_000)
     }
 
     /// How many of its contracts are not giants.
@@ -85,6 +100,8 @@ pub enum Values {
     Full,
     /// Half have one to eight bytes, a quarter 20, and a quarter 32.
     Mixed,
+    /// As on mainnet, and so are nonces, balances and codes.
+    Real,
 }
 
 /// How the state changes.
@@ -116,6 +133,9 @@ pub struct Chain {
     pub handover_every: Option<u32>,
     /// Whether the validators also sign the list of each block's chunks.
     pub sign_chunks: bool,
+    /// How many of its blocks are made before the run, for backups to have missed. The joiners decide this.
+    #[serde(skip)]
+    pub missed_blocks: u32,
 }
 
 /// A while in which blocks have a multiple of their usual changes.
@@ -181,6 +201,7 @@ impl Default for Chain {
             validators: 4,
             handover_every: None,
             sign_chunks: true,
+            missed_blocks: 0,
         }
     }
 }

@@ -29,6 +29,12 @@ pub enum Topic {
     Validator,
     /// What the checker asks of a node.
     Visit,
+    /// A value that the clones of a code share.
+    Setting,
+    /// A value that a large tree has many times.
+    Favourite,
+    /// A run of bytes that many codes have.
+    Run,
 }
 
 /// The odd number nearest to 2^64 over the golden ratio: SplitMix64's step.

@@ -251,13 +251,14 @@ prop_compose! {
         storage_skew in prop::sample::select(vec![0.0, 0.7, 1.0, 50.0]),
         (twins, clustered) in (0.0..=1.0, 0.0..=1.0),
         (codes, code_bytes) in (1..20u32, 1..40u32),
+        values in prop::sample::select(vec![Values::Small, Values::Real]),
     ) -> State {
         let contracts = ordinary + giants.len() as u32;
         let slots = giants.iter().sum::<u32>() + ordinary * min_slots + spare * ordinary.min(1);
-        let (accounts, values) = (plain + contracts, Values::Small);
+        let accounts = plain + contracts;
         State {
             accounts, contracts, slots, giants, min_slots, storage_skew, values, codes, code_bytes,
-            twins, clustered, token: false,
+            twins, clustered, token: false, aged_by: 0,
         }
     }
 }
@@ -325,4 +326,46 @@ proptest! {
             assert_eq!(apply(&model.advance(), &mut state).iter().sum::<u32>(), count);
         }
     }
+}
+
+#[test]
+fn the_blocks_that_age_a_state_change_so_many_leaves_and_neither_add_nor_remove_any() {
+    let chain =
+        Chain { missed_blocks: 2, changes_per_root: 90, wipes_per_root: 0.0, ..Chain::default() };
+    let mut model = Model::new(Genesis::new(1, &State { aged_by: 2_500, ..state() }), &chain);
+    let mut state = model.snapshot(0);
+    let changes = (0..model.past_blocks()).map(|_| apply(&model.advance(), &mut state));
+    let changes: Vec<_> = changes.collect();
+    assert_eq!(changes[..3], [[0, 1_000, 0], [0, 1_000, 0], [0, 500, 0]]);
+    assert!(changes[3..].iter().map(|counts| counts.iter().sum::<u32>()).eq([90, 90]));
+}
+
+#[test]
+fn real_values_and_codes_repeat_and_compress_as_mainnets_do() {
+    let state = State {
+        accounts: 60_000,
+        contracts: 50_000,
+        slots: 400_000,
+        giants: vec![100_000],
+        codes: 2_000,
+        values: Values::Real,
+        ..State::default()
+    };
+    let packed_share =
+        |bytes: Vec<u8>| zstd::bulk::compress(&bytes, 1).unwrap().len() as f64 / bytes.len() as f64;
+    let genesis = Genesis::new(1, &state);
+    let values: Vec<_> = (0..10_000).map(|slot| genesis.value(0, slot, 0).to_vec()).collect();
+    let mean_bytes = values.concat().len() as f64 / 1e4;
+    let with_lengths = values.iter().flat_map(|value| [&[value.len() as u8][..], value].concat());
+    let codes = (0..50).flat_map(|code| genesis.code(code));
+    let shares = [packed_share(with_lengths.collect()), packed_share(codes.collect())];
+    println!("{mean_bytes} bytes a value; values and codes pack to {shares:?}");
+    assert!((9.0..14.0).contains(&mean_bytes), "{mean_bytes}");
+    assert!((0.5..0.7).contains(&shares[0]) && (0.28..0.37).contains(&shares[1]), "{shares:?}");
+
+    let mut users = vec![0; 2_000];
+    (0..50_000).for_each(|account| users[genesis.code_of(account).unwrap() as usize] += 1);
+    assert!(users.iter().copied().eq((0..2_000).map(|code| genesis.users_of(code))));
+    let percents = [1, 10, 100, 1_000].map(|top| users[..top].iter().sum::<u32>() / 500);
+    assert_eq!(percents, [8, 49, 83, 95]);
 }
